@@ -1,0 +1,5 @@
+//! Aggregate and threshold BLS signatures, and certificate verification.
+
+mod scheme;
+
+pub use scheme::{Aggregation, CheckMethod, CheckedShare, Claim, Scheme, Share};

@@ -1,0 +1,71 @@
+//! Fixed-size byte strings, written as lowercase hex in text.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// `N` bytes. Parsing accepts upper case and a `0x` prefix.
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ByteArray<const N: usize>(#[serde(with = "const_hex::serde::no_prefix")] pub [u8; N]);
+
+/// A SHA-256 digest.
+pub type Hash = ByteArray<32>;
+/// A compressed G1 point, not yet validated.
+pub type Signature = ByteArray<48>;
+/// A compressed G2 point, not yet validated.
+pub type PublicKey = ByteArray<96>;
+/// An Ed25519 public key, which authenticates a validator's connections and proposals.
+pub type TransportKey = ByteArray<32>;
+/// An Ed25519 signature by a transport key.
+pub type ProposalSignature = ByteArray<64>;
+
+impl Hash {
+    /// Returns the SHA-256 digest of the concatenation of `parts`.
+    pub fn compute(parts: &[&[u8]]) -> Self {
+        let mut hasher = Sha256::new();
+        for part in parts {
+            hasher.update(part);
+        }
+        Self(hasher.finalize().into())
+    }
+}
+
+impl<const N: usize> Default for ByteArray<N> {
+    fn default() -> Self {
+        Self([0; N])
+    }
+}
+
+impl<const N: usize> fmt::Display for ByteArray<N> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&const_hex::encode(self.0))
+    }
+}
+
+impl<const N: usize> fmt::Debug for ByteArray<N> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{self:.12}")
+    }
+}
+
+impl<const N: usize> FromStr for ByteArray<N> {
+    type Err = const_hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const_hex::decode_to_array(text).map(Self)
+    }
+}

@@ -1,0 +1,133 @@
+//! What validators sign, and the certificates that their signatures form.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bitmap, Block, EPOCH, Hash, Header, Height, Signature, View};
+
+/// The subject of a vote. Each kind has its own domain tag, so no signature serves as another kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    Prepare { view: View, block_hash: Hash },
+    Skip { view: View },
+    Commit { height: Height, block_hash: Hash },
+    Store { height: Height },
+}
+
+impl Statement {
+    /// Returns the bytes that are signed.
+    pub fn encode(&self, chain_id: &Hash) -> Vec<u8> {
+        let (tag, number, block_hash): (&[u8], u64, &[u8]) = match self {
+            Self::Prepare { view, block_hash } => (b"tiercert/v1/prepare", *view, &block_hash.0),
+            Self::Skip { view } => (b"tiercert/v1/skip", *view, &[]),
+            Self::Commit { height, block_hash } => (b"tiercert/v1/commit", *height, &block_hash.0),
+            Self::Store { height } => (b"tiercert/v1/store", *height, &[]),
+        };
+        [tag, &chain_id.0, &EPOCH.to_be_bytes(), &number.to_be_bytes(), block_hash].concat()
+    }
+
+    /// The view of a prepare or skip statement.
+    pub fn get_view(&self) -> Option<View> {
+        match self {
+            Self::Prepare { view, .. } | Self::Skip { view } => Some(*view),
+            Self::Commit { .. } | Self::Store { .. } => None,
+        }
+    }
+}
+
+/// The sum of the vote-key signatures of `signers` on one statement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub signers: Bitmap,
+    pub signature: Signature,
+}
+
+/// An aggregate with its statement. With a quorum of prepare or skip votes it is called a proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub statement: Statement,
+    pub aggregate: Aggregate,
+}
+
+/// The group key's signature on a commit statement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct FullCertificate {
+    /// The validators whose shares were merged. The signature proves their number, not their identity.
+    pub contributors: Bitmap,
+    pub signature: Signature,
+}
+
+/// At least f+1 store votes. It covers every block up to `height`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SavedCertificate {
+    pub height: Height,
+    pub signers: Bitmap,
+    pub signature: Signature,
+}
+
+/// A block with both of its certificates.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalBlock {
+    pub block: Arc<Block>,
+    pub preliminary: Aggregate,
+    pub full: FullCertificate,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    Preliminary,
+    #[default]
+    Full,
+    Saved,
+}
+
+impl Level {
+    pub const ALL: [Self; 3] = [Self::Preliminary, Self::Full, Self::Saved];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Preliminary => "preliminary",
+            Self::Full => "full",
+            Self::Saved => "saved",
+        }
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl FromStr for Level {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let level = Self::ALL.into_iter().find(|level| level.as_str() == text);
+        level.ok_or_else(|| format!("level must be preliminary, full or saved, not {text:?}"))
+    }
+}
+
+/// The finality object of the HTTP API, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finality {
+    pub header: Header,
+    pub block_hash: Hash,
+    pub preliminary: Aggregate,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub full: Option<FullCertificate>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved: Option<SavedCertificate>,
+}
+
+/// A transaction's RFC 6962 audit path in a final block, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionProof {
+    pub id: Hash,
+    pub index: u32,
+    pub path: Vec<Hash>,
+    pub finality: Finality,
+}

@@ -1,0 +1,110 @@
+//! Baselines, injected faults and measurements. A node accepts the first two only on a development network.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Height, Slot, ValidatorIndex, View};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CombineMode {
+    /// Sharded, pipelined and batch-verified.
+    #[default]
+    Batch,
+    /// Sharded and pipelined. Every share pays the whole serial check.
+    Individual,
+    /// Baseline: one fixed combiner, one thread, one height at a time, no backpressure.
+    Serial,
+    /// Baseline: a failed batch is repeated with one share left out at a time, then checked share by share.
+    NaiveRetry,
+}
+
+impl CombineMode {
+    pub fn is_baseline(self) -> bool {
+        matches!(self, Self::Serial | Self::NaiveRetry)
+    }
+}
+
+/// The faults that one validator exhibits. The default is a correct validator.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Peers to which every message is silently dropped. Set on one side only, the partition is one-way.
+    pub blocked_peers: Vec<ValidatorIndex>,
+    /// Added to every message sent.
+    pub delay_ms: u64,
+    /// Added to the wall clock.
+    pub clock_offset_us: i64,
+    pub forge_probability: f64,
+    pub stale_probability: f64,
+    pub equivocate: bool,
+    pub corrupt_combine: bool,
+    pub withhold: bool,
+}
+
+/// The roles as one validator sees them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleAssignment {
+    pub view: View,
+    /// The proposers of `view` and of the next views, if none is skipped.
+    pub proposers: Vec<ValidatorIndex>,
+    pub aggregators: Vec<ValidatorIndex>,
+    pub combiners: Vec<ValidatorIndex>,
+    pub mergers: Vec<ValidatorIndex>,
+}
+
+/// Counters since the start of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Statistics {
+    pub view: View,
+    pub view_timeouts: u64,
+    /// Votes and shares that were sent again because their certificate was late.
+    pub hedges: u64,
+    /// Thread CPU time of all checking and merging of threshold shares.
+    pub combine_cpu_us: u64,
+    /// The most heights that were preliminary but not yet full.
+    pub max_backlog: u64,
+    /// The most shares of one height that this process checked or merged, divided by the threshold.
+    pub max_share_fraction: f64,
+    pub shares_checked: u64,
+    pub bad_shares_sent: u64,
+    /// Equal to the number of bad shares that this process found.
+    pub bad_shares_rejected: u64,
+    pub bad_signatures_rejected: u64,
+    /// Every validator to which an invalid input was traced.
+    pub blamed: Vec<ValidatorIndex>,
+    pub pool_transactions: u64,
+    pub connections: u64,
+    pub bytes_sent: u64,
+    pub cross_region_bytes_sent: u64,
+    /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of at least 8 stripes.
+    pub max_block_amplification: f64,
+    pub disk_bytes_written: u64,
+    pub syncs: u64,
+    pub sync_wait_us: u64,
+}
+
+/// When one validator reached each stage of one block, in microseconds after the block's slot time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockTrace {
+    pub height: Height,
+    pub slot: Slot,
+    pub proposer: ValidatorIndex,
+    pub received_us: Option<i64>,
+    pub prepare_sent_us: Option<i64>,
+    pub prepared_us: Option<i64>,
+    pub commit_sent_us: Option<i64>,
+    pub preliminary_us: Option<i64>,
+    pub full_us: Option<i64>,
+    pub store_sent_us: Option<i64>,
+    pub saved_us: Option<i64>,
+}
+
+/// The response of `GET /v1/development/diagnostics`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Diagnostics {
+    pub statistics: Statistics,
+    pub roles: RoleAssignment,
+    /// The 64 most recent heights.
+    pub traces: Vec<BlockTrace>,
+}

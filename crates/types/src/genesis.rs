@@ -1,0 +1,96 @@
+//! The genesis: the root of trust of a chain.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, PublicKey, Signature, Slot, TransportKey, ValidatorIndex, development::CombineMode};
+
+/// Returns f, the number of faulty validators that `validator_count` validators tolerate.
+pub fn get_fault_bound(validator_count: usize) -> usize {
+    validator_count.saturating_sub(1) / 3
+}
+
+/// Returns t = n - f.
+pub fn get_threshold(validator_count: usize) -> usize {
+    validator_count - get_fault_bound(validator_count)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub version: u32,
+    pub chain_id: Hash,
+    pub genesis_time_ms: u64,
+    pub block_interval_ms: u64,
+    pub threshold: usize,
+    pub share_width: usize,
+    pub group_key: PublicKey,
+    /// Whether baseline modes and injected faults are allowed.
+    #[serde(default)]
+    pub development: bool,
+    #[serde(default)]
+    pub parameters: Parameters,
+    pub validators: Vec<GenesisValidator>,
+}
+
+/// Clients need only the first four fields. A validator needs all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenesisValidator {
+    pub index: ValidatorIndex,
+    pub region: String,
+    /// `host:port` of the validator's peer listener.
+    pub address: String,
+    pub vote_key: PublicKey,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof_of_possession: Option<Signature>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transport_key: Option<TransportKey>,
+    /// The public key of each of the `share_width` points of the validator's share.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub share_keys: Vec<PublicKey>,
+}
+
+/// Protocol settings on which all validators agree. None of them affects safety.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    pub combine_mode: CombineMode,
+    pub max_block_bytes: usize,
+    /// The most validators in one shard.
+    pub shard_size: usize,
+    /// The number of combiners per shard, and of aggregators per region, that work without a hedge.
+    pub redundancy: usize,
+    /// The body size per stripe of a proposal. A value of `max_block_bytes` sends whole blocks.
+    pub stripe_bytes: usize,
+    /// The longest expected one-way delay between two validators. All timeouts derive from it.
+    pub max_delay_ms: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            combine_mode: CombineMode::Batch,
+            max_block_bytes: 2 << 20,
+            shard_size: 32,
+            redundancy: 2,
+            stripe_bytes: 48 << 10,
+            max_delay_ms: 150,
+        }
+    }
+}
+
+impl Genesis {
+    pub const VERSION: u32 = 1;
+
+    pub fn get_fault_bound(&self) -> usize {
+        get_fault_bound(self.validators.len())
+    }
+
+    /// Returns the scheduled time of `slot`, saturating at `u64::MAX`.
+    pub fn get_slot_time_ms(&self, slot: Slot) -> u64 {
+        slot.saturating_mul(self.block_interval_ms).saturating_add(self.genesis_time_ms)
+    }
+
+    /// Returns the last slot scheduled at or before `time_ms`, or 0 before the genesis time.
+    pub fn get_slot_at(&self, time_ms: u64) -> Slot {
+        time_ms.saturating_sub(self.genesis_time_ms) / self.block_interval_ms
+    }
+}

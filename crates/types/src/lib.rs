@@ -1,0 +1,42 @@
+//! The data that validators, clients and the harness share, with its binary and JSON encodings.
+//!
+//! This crate performs no I/O and verifies no signature.
+
+mod bitmap;
+mod block;
+mod byte_array;
+mod certificate;
+pub mod development;
+mod genesis;
+pub mod merkle;
+mod record;
+mod status;
+mod transaction;
+mod transaction_index;
+
+pub use bitmap::Bitmap;
+pub use block::{Block, BlockError, Header};
+pub use byte_array::{ByteArray, Hash, ProposalSignature, PublicKey, Signature, TransportKey};
+pub use certificate::{
+    Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
+    TransactionProof,
+};
+pub use genesis::{Genesis, GenesisValidator, Parameters, get_fault_bound, get_threshold};
+pub use record::{DurableState, Record, Vote, VoteKind};
+pub use status::{Refusal, State, Status};
+pub use transaction::{
+    MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction, compute_transaction_id,
+};
+pub use transaction_index::TransactionIndex;
+
+/// The index of a validator in the genesis.
+pub type ValidatorIndex = u32;
+/// The position of a block in the chain. The first block has height 1.
+pub type Height = u64;
+/// A consensus view. The first view is 1, and view 0 stands for the genesis.
+pub type View = u64;
+/// A scheduled block time: slot `s` is at `genesis_time_ms + s * block_interval_ms`.
+pub type Slot = u64;
+
+/// The epoch of every block, as long as the validator set is fixed by the genesis.
+pub const EPOCH: u64 = 0;

@@ -1,0 +1,81 @@
+//! What a validator writes to its log, and the state that replaying the log yields.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Block, Certificate, FinalBlock, Hash, Height, SavedCertificate, Statement, View};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum VoteKind {
+    Prepare(Hash),
+    Commit(Hash),
+    Skip,
+}
+
+/// One of this validator's votes that could conflict with another vote in the same view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub view: View,
+    pub kind: VoteKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// A block that is not yet known to be final.
+    Block(Arc<Block>),
+    Vote(Vote),
+    /// A quorum certificate that allowed a vote.
+    Proof(Certificate),
+    /// No vote may be cast up to this view. It also clears `StateLost`.
+    Floor(View),
+    /// The log is known to lack votes that this validator sent.
+    StateLost,
+    /// The block after the tip, or the replacement of a damaged block at or below the tip.
+    Final(FinalBlock),
+    Saved(SavedCertificate),
+}
+
+/// Everything that a restart needs from the log. It holds nothing at or below the view of `tip`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DurableState {
+    /// Whether the log was missing, damaged or shown to be old, with no floor recorded since.
+    pub is_lost: bool,
+    pub floor: View,
+    pub tip: Option<FinalBlock>,
+    pub saved: Option<SavedCertificate>,
+    pub blocks: BTreeMap<Hash, Arc<Block>>,
+    pub votes: BTreeSet<Vote>,
+    pub proofs: BTreeMap<Statement, Certificate>,
+}
+
+impl DurableState {
+    pub fn get_tip_height(&self) -> Height {
+        self.tip.as_ref().map_or(0, |tip| tip.block.header.height)
+    }
+
+    pub fn apply(&mut self, record: &Record) {
+        match record {
+            Record::Block(block) => drop(self.blocks.insert(block.hash, block.clone())),
+            Record::Vote(vote) => drop(self.votes.insert(*vote)),
+            Record::Proof(proof) => drop(self.proofs.insert(proof.statement, proof.clone())),
+            Record::Floor(view) => (self.floor, self.is_lost) = (self.floor.max(*view), false),
+            Record::StateLost => self.is_lost = true,
+            Record::Saved(saved) => self.saved = Some(saved.clone()),
+            Record::Final(tip) if tip.block.header.height > self.get_tip_height() => {
+                let header = &tip.block.header;
+                self.blocks.retain(|_, block| block.header.view > header.view);
+                self.votes.retain(|vote| vote.view > header.view);
+                self.proofs.retain(|statement, _| match statement {
+                    Statement::Commit { height, .. } => *height > header.height,
+                    _ => statement.get_view() > Some(header.view),
+                });
+                self.tip = Some(tip.clone());
+            }
+            Record::Final(_) => {}
+        }
+    }
+}

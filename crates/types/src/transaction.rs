@@ -1,0 +1,39 @@
+//! Transactions: opaque bytes with an expiry time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::Hash;
+
+pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
+/// How far `expires_at_ms` may be ahead of the entry validator's clock.
+pub const MAX_SUBMISSION_EXPIRY_MS: u64 = 120_000;
+/// How far `expires_at_ms` may be ahead of the slot time of the block that holds the transaction.
+pub const MAX_BLOCK_EXPIRY_MS: u64 = 125_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Transaction {
+    #[serde(serialize_with = "const_hex::serde::no_prefix::serialize", deserialize_with = "decode_payload")]
+    pub payload: Bytes,
+    pub expires_at_ms: u64,
+}
+
+fn decode_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    const_hex::deserialize::<D, Vec<u8>>(deserializer).map(Bytes::from)
+}
+
+pub fn compute_transaction_id(payload: &[u8], expires_at_ms: u64) -> Hash {
+    Hash::compute(&[b"tiercert/v1/transaction", &expires_at_ms.to_be_bytes(), payload])
+}
+
+impl Transaction {
+    pub fn compute_id(&self) -> Hash {
+        compute_transaction_id(&self.payload, self.expires_at_ms)
+    }
+
+    /// The number of bytes that the transaction occupies in a block body.
+    pub fn get_encoded_size(&self) -> usize {
+        crate::block::ENTRY_HEADER_BYTES + self.payload.len()
+    }
+}
