@@ -8,6 +8,7 @@ mod byte_array;
 mod certificate;
 pub mod development;
 mod genesis;
+mod limits;
 pub mod merkle;
 mod record;
 mod status;
@@ -22,6 +23,7 @@ pub use certificate::{
     TransactionProof,
 };
 pub use genesis::{Genesis, GenesisValidator, Parameters, get_fault_bound, get_threshold};
+pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use status::{Refusal, State, Status};
 pub use transaction::{
