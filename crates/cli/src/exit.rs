@@ -1,0 +1,38 @@
+//! The exit status: 0 for success, 1 for a failure or a broken promise, 2 for wrong usage or bad input.
+
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
+
+use crate::output::OutputClosed;
+
+/// An error in the user's arguments or files. It yields exit status 2, with any context added around it.
+#[derive(Debug)]
+pub struct BadInput(anyhow::Error);
+
+impl BadInput {
+    /// Marks `error` as bad input, as in `read_genesis(path).map_err(BadInput::wrap)?`.
+    pub fn wrap(error: impl Into<anyhow::Error>) -> anyhow::Error {
+        Self(error.into()).into()
+    }
+}
+
+impl std::fmt::Display for BadInput {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:#}", self.0)
+    }
+}
+
+impl std::error::Error for BadInput {}
+
+/// Prints the error of a command, if any, to standard error and returns the exit status.
+pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    if error.chain().any(|cause| cause.is::<OutputClosed>()) {
+        return ExitCode::SUCCESS;
+    }
+    // If standard error is closed too, the exit status is the only report.
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
+}

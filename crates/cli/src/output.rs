@@ -1,0 +1,39 @@
+//! Results go to standard output through this module, and logs to standard error through `tracing`.
+//!
+//! `println!` panics on a closed pipe. These functions return [`OutputClosed`], which ends the command quietly.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+
+use anyhow::Context;
+use serde::Serialize;
+use tracing::level_filters::LevelFilter;
+
+/// The reader of standard output has exited, as `head` does.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct OutputClosed;
+
+/// Writes `line` and a newline to standard output, and flushes it.
+pub fn print_line(line: impl Display) -> anyhow::Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Writes `value` to standard output as one line of JSON.
+pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
+    print_line(serde_json::to_string(value)?)
+}
+
+pub fn initialize_logging(level: LevelFilter) {
+    tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_max_level(level)
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+}
