@@ -1,5 +1,7 @@
 //! Baselines, injected faults and measurements. A node accepts the first two only on a development network.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Height, Slot, ValidatorIndex, View};
@@ -39,6 +41,19 @@ pub struct Faults {
     pub equivocate: bool,
     pub corrupt_combine: bool,
     pub withhold: bool,
+}
+
+/// The wide-area network that one validator emulates for what it sends. The default adds nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Shaping {
+    /// The one-way delay by destination region, the validator's own included. A missing region has none.
+    pub region_delays_ms: BTreeMap<String, f64>,
+    /// The upper bound of a uniform extra delay, drawn for each message. Each link stays in order.
+    pub jitter_ms: f64,
+    /// A cap on the rate at which the validator sends, to all peers together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mbit_s: Option<f64>,
 }
 
 /// The roles as one validator sees them.
