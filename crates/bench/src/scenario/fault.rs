@@ -1,0 +1,115 @@
+//! The `[[faults]]` entries of a scenario.
+
+use serde::{Deserialize, Serialize};
+use tiercert_types::get_fault_bound;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub target: Target,
+    /// Counted from the end of the warm-up. `None` stands for the cluster's start.
+    pub at_s: Option<f64>,
+    /// `None` makes the fault last.
+    pub duration_s: Option<f64>,
+    /// For `slow`.
+    pub delay_ms: Option<u64>,
+    /// For `forge_shares` and `stale_shares`.
+    pub probability: Option<f64>,
+    /// For `clock_skew`.
+    pub offset_ms: Option<i64>,
+    /// For `partition`.
+    pub direction: Option<Direction>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    WipeDisk,
+    RollbackDisk,
+    Slow,
+    ForgeShares,
+    StaleShares,
+    Equivocate,
+    CorruptCombine,
+    Withhold,
+    ClockSkew,
+}
+
+impl FaultKind {
+    /// Whether the target's process is dead for the duration of the fault.
+    pub fn kills_process(self) -> bool {
+        matches!(self, Self::Kill | Self::WipeDisk | Self::RollbackDisk)
+    }
+
+    /// Whether the target's process is dead or stopped for the duration of the fault.
+    pub fn halts_process(self) -> bool {
+        self.kills_process() || self == Self::Pause
+    }
+
+    /// Whether the target sends input for which other validators may rightly blame it.
+    pub fn sends_invalid_input(self) -> bool {
+        matches!(self, Self::ForgeShares | Self::StaleShares | Self::Equivocate | Self::CorruptCombine)
+    }
+}
+
+/// Which messages a partition drops, as its targets see them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    Inbound,
+    Outbound,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Target {
+    /// A part of all validators, or of those in `region` or on `host`.
+    pub fraction: Option<f64>,
+    pub count: Option<Count>,
+    pub region: Option<String>,
+    /// The index of a host in the hosts file.
+    pub host: Option<usize>,
+    pub role: Option<Role>,
+}
+
+/// A number of validators. The named ones follow the size of the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(expecting = "a number of validators, \"f\" or \"f+1\"")]
+pub enum Count {
+    #[serde(rename = "f")]
+    FaultBound,
+    #[serde(rename = "f+1")]
+    AboveFaultBound,
+    #[serde(untagged)]
+    Exact(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Combiner,
+    Aggregator,
+    Merger,
+}
+
+impl Target {
+    /// Returns the number of validators to select from a region, host or cluster of `group_size`.
+    pub fn get_size(&self, group_size: usize, validator_count: usize) -> usize {
+        match (self.count, self.fraction) {
+            (Some(Count::Exact(count)), _) => count,
+            (Some(Count::FaultBound), _) => get_fault_bound(validator_count),
+            (Some(Count::AboveFaultBound), _) => get_fault_bound(validator_count) + 1,
+            (None, Some(fraction)) => (fraction * group_size as f64).round() as usize,
+            (None, None) if self.role.is_some() => 1,
+            (None, None) => group_size,
+        }
+    }
+}

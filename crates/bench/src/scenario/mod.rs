@@ -1,0 +1,263 @@
+//! Scenario files: the cluster, network, load, faults and expected limits of one run.
+
+mod fault;
+mod source;
+#[cfg(test)]
+mod tests;
+mod validation;
+
+use serde::{Deserialize, Serialize};
+use tiercert_types::{Parameters, development::CombineMode};
+
+pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
+pub use source::ScenarioError;
+
+/// Obtain one from [`Scenario::read`] or [`Scenario::parse`], which validate it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    pub validators: usize,
+    pub duration_s: f64,
+    pub warmup_s: f64,
+    pub block_interval_ms: u64,
+    pub deadline_ms: u64,
+    pub regions: Vec<Region>,
+    pub network: Network,
+    pub combine: Combine,
+    pub parameters: Parameters,
+    pub load: Load,
+    pub faults: Vec<Fault>,
+    pub expect: Expect,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    pub name: String,
+    #[serde(default = "get_default_weight")]
+    pub weight: f64,
+}
+
+fn get_default_weight() -> f64 {
+    1.0
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// Whether the validators add the delays. If not, `links` describes a real network.
+    pub inject: bool,
+    pub jitter_ms: f64,
+    pub links: Vec<Link>,
+    pub local_delay_ms: Option<f64>,
+    pub validator_mbit_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub between: [String; 2],
+    /// One way.
+    pub delay_ms: f64,
+}
+
+impl Link {
+    fn connects(&self, first: &str, second: &str) -> bool {
+        self.between == [first, second] || self.between == [second, first]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Combine {
+    pub share_cost_ms: f64,
+    pub mode: CombineMode,
+    /// Skips the calibration.
+    pub share_width: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    pub transactions_per_second: f64,
+    /// The least and the greatest payload size.
+    pub transaction_bytes: [usize; 2],
+    pub senders: u64,
+    pub zipf_exponent: f64,
+    pub duplicate_fraction: f64,
+    pub subscribers: usize,
+    pub bursts: Vec<Burst>,
+    /// How long after its scheduled time a transaction expires.
+    pub expiry_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    /// Counted from the end of the warm-up.
+    pub at_s: f64,
+    pub duration_s: f64,
+    /// Replaces the base rate.
+    pub transactions_per_second: f64,
+}
+
+/// Upper limits. A run that exceeds one fails, and a timeout exceeds every latency.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// The slowest round at level full.
+    pub max_round_ms: Option<f64>,
+    pub max_full_p99_ms: Option<f64>,
+    pub max_timeouts: Option<f64>,
+    /// The time of the last missed slot, counted from the end of the warm-up.
+    pub no_missed_slot_after_s: Option<f64>,
+    /// From the end of a quorum loss to the next full certificate.
+    pub max_recovery_s: Option<f64>,
+    /// From the end of a fault until its targets are ready and at the tip.
+    pub max_catch_up_s: Option<f64>,
+    pub max_backlog: Option<f64>,
+    pub max_honest_blamed: Option<f64>,
+    pub max_transaction_p99_ms: Option<f64>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            name: "zaredo".into(),
+            seed: 1,
+            validators: 1000,
+            duration_s: 120.0,
+            warmup_s: 10.0,
+            block_interval_ms: 500,
+            deadline_ms: 10_000,
+            regions: ["a", "b", "c"].map(|name| Region { name: name.into(), weight: 1.0 }).into(),
+            network: Network::default(),
+            combine: Combine::default(),
+            parameters: Parameters::default(),
+            load: Load::default(),
+            faults: Vec::new(),
+            expect: Expect::default(),
+        }
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        let links = [(["a", "b"], 20.0), (["a", "c"], 80.0), (["b", "c"], 150.0)]
+            .map(|(between, delay_ms)| Link { between: between.map(String::from), delay_ms });
+        Self {
+            inject: true,
+            jitter_ms: 2.0,
+            links: links.into(),
+            local_delay_ms: None,
+            validator_mbit_s: None,
+        }
+    }
+}
+
+impl Default for Combine {
+    fn default() -> Self {
+        Self { share_cost_ms: 5.0, mode: CombineMode::Batch, share_width: None }
+    }
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            transactions_per_second: 1000.0,
+            transaction_bytes: [150, 350],
+            senders: 100_000,
+            zipf_exponent: 1.1,
+            duplicate_fraction: 0.01,
+            subscribers: 100,
+            bursts: Vec::new(),
+            expiry_s: 15.0,
+        }
+    }
+}
+
+impl Scenario {
+    /// Returns the number of validators in each region, rounded by largest remainder.
+    pub fn get_region_sizes(&self) -> Vec<usize> {
+        let total_weight: f64 = self.regions.iter().map(|region| region.weight).sum();
+        let quotas: Vec<f64> =
+            self.regions.iter().map(|region| region.weight / total_weight * self.validators as f64).collect();
+        let mut sizes: Vec<usize> = quotas.iter().map(|quota| *quota as usize).collect();
+        let mut order: Vec<usize> = (0..sizes.len()).collect();
+        order.sort_by(|&left, &right| quotas[right].fract().total_cmp(&quotas[left].fract()));
+        for &region in order.iter().take(self.validators - sizes.iter().sum::<usize>()) {
+            sizes[region] += 1;
+        }
+        sizes
+    }
+
+    /// Returns each validator's region index. The validators of a region have consecutive indices.
+    pub fn get_validator_regions(&self) -> Vec<usize> {
+        let sizes = self.get_region_sizes().into_iter().enumerate();
+        sizes.flat_map(|(region, size)| std::iter::repeat_n(region, size)).collect()
+    }
+
+    pub fn find_region(&self, name: &str) -> Option<usize> {
+        self.regions.iter().position(|region| region.name == name)
+    }
+
+    /// Returns the one-way delay between the regions with indices `from` and `to`, without jitter.
+    pub fn get_delay_ms(&self, from: usize, to: usize) -> f64 {
+        let (from, to) = (&self.regions[from].name, &self.regions[to].name);
+        let link = self.network.links.iter().find(|link| link.connects(from, to));
+        link.map(|link| link.delay_ms).or(self.network.local_delay_ms).unwrap_or(0.0)
+    }
+
+    /// Returns the expected size of each region without the validators that are offline for the whole run.
+    fn estimate_online_sizes(&self) -> Vec<f64> {
+        let mut sizes: Vec<f64> = self.get_region_sizes().into_iter().map(|size| size as f64).collect();
+        let is_lasting = |fault: &&Fault| fault.at_s.is_none() && fault.duration_s.is_none();
+        for fault in self.faults.iter().filter(is_lasting).filter(|fault| fault.kind.halts_process()) {
+            let region = fault.target.region.as_ref().and_then(|name| self.find_region(name));
+            let group = if let Some(region) = region { &mut sizes[region..=region] } else { &mut sizes[..] };
+            let group_size = group.iter().sum::<f64>().max(1.0);
+            let offline_count = fault.target.get_size(group_size.round() as usize, self.validators);
+            group.iter_mut().for_each(|size| *size *= (1.0 - offline_count as f64 / group_size).max(0.0));
+        }
+        sizes
+    }
+
+    /// Returns the network-only bound on preliminary finality: the proposal, a quorum of prepare votes and a
+    /// quorum of commit votes, by shortest paths, for the worst pair of proposer and observer regions.
+    pub fn compute_floor_ms(&self) -> f64 {
+        let sizes = self.estimate_online_sizes();
+        let regions = 0..sizes.len();
+        let mut delays: Vec<Vec<f64>> = regions
+            .clone()
+            .map(|from| regions.clone().map(|to| self.get_delay_ms(from, to)).collect())
+            .collect();
+        for via in regions.clone() {
+            for from in regions.clone() {
+                for to in regions.clone() {
+                    delays[from][to] = delays[from][to].min(delays[from][via] + delays[via][to]);
+                }
+            }
+        }
+        let threshold = tiercert_types::get_threshold(self.validators) as f64;
+        // Maps the time at which each region votes to the time at which each region holds t votes.
+        let compute_quorum_times = |vote_times: &[f64]| -> Vec<f64> {
+            let compute_time = |to: usize| {
+                let mut arrivals: Vec<(f64, f64)> =
+                    regions.clone().map(|from| (vote_times[from] + delays[from][to], sizes[from])).collect();
+                arrivals.sort_by(|left, right| left.0.total_cmp(&right.0));
+                let mut vote_count = 0.0;
+                let quorum = arrivals.iter().find(|(_, size)| {
+                    vote_count += size;
+                    vote_count >= threshold - 1e-6
+                });
+                quorum.unwrap_or(&arrivals[arrivals.len() - 1]).0
+            };
+            regions.clone().map(compute_time).collect()
+        };
+        let finality_times =
+            delays.iter().flat_map(|times| compute_quorum_times(&compute_quorum_times(times)));
+        finality_times.fold(0.0, f64::max)
+    }
+}

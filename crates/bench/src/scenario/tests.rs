@@ -1,0 +1,77 @@
+use std::path::Path;
+
+use super::*;
+
+fn parse(text: &str, overrides: &[&str]) -> Result<Scenario, String> {
+    let overrides: Vec<String> = overrides.iter().map(|text| text.to_string()).collect();
+    Scenario::parse(text, &overrides).map_err(|error| error.to_string())
+}
+
+#[test]
+fn zaredo_file_shows_every_default() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/zaredo.toml");
+    let scenario = Scenario::read(&path, &["faults=[]".into()]).unwrap();
+    assert_eq!(scenario, Scenario::default());
+    assert_eq!(scenario.get_region_sizes(), [334, 333, 333]);
+}
+
+#[test]
+fn errors_name_the_key_and_the_line() {
+    for (text, expected) in [
+        ("seed = 2", "key `validators`: is required"),
+        ("validators = 3", "line 1: key `validators`: must be from 4 to 4000, not 3"),
+        ("validators = 4\n\n[load]\nsendres = 1", "line 4: key `load.sendres`: unknown field"),
+        ("validators = 4\n[combine]\nmode = \"fast\"", "line 3: key `combine.mode`: unknown variant"),
+        ("validators = 4\nduration_s = nan", "line 2: key `duration_s`"),
+        ("validators = 4\n[[faults]]\nkind = \"slow\"\ntarget.count = 1", "line 2: key `faults[0].delay_ms`"),
+        (
+            "validators = 4\n[[faults]]\nkind = \"kill\"\ntarget.count = 5",
+            "line 4: key `faults[0].target.count`",
+        ),
+        ("validators = 4\nregions = [{ name = \"x\" }, { name = \"y\" }]", "no link between \"x\" and \"y\""),
+        ("validators = 4\nname = ", "line 2"),
+    ] {
+        let message = parse(text, &[]).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn overrides_take_dotted_keys_and_array_indices() {
+    let overrides = [
+        "validators=7",
+        "combine.mode=serial",
+        "regions[1].weight=2",
+        "faults.0={ kind = \"kill\", target = { count = \"f\" } }",
+        "faults[0].at_s=3",
+    ];
+    let scenario = parse("validators = 4", &overrides).unwrap();
+    assert_eq!(scenario.parameters.combine_mode, CombineMode::Serial);
+    assert_eq!(scenario.get_region_sizes(), [2, 3, 2]);
+    assert_eq!((scenario.faults[0].at_s, scenario.faults[0].target.get_size(7, 7)), (Some(3.0), 2));
+}
+
+#[test]
+fn errors_in_overrides_name_the_override() {
+    for assignment in ["validators=many", "load.rate=5", "faults.3.kind=kill", "seed", "validators.x=1"] {
+        let message = parse("validators = 4", &[assignment]).unwrap_err();
+        assert!(message.starts_with(&format!("--set {assignment}: ")), "{message}");
+    }
+}
+
+#[test]
+fn byte_order_mark_and_crlf_are_accepted() {
+    assert_eq!(parse("\u{feff}validators = 5\r\nseed = 9\r\n", &[]).unwrap().seed, 9);
+}
+
+#[test]
+fn floor_follows_shortest_paths_and_quorum_sizes() {
+    // With 501 validators a quorum needs all three regions, and b reaches c through a in 100 ms.
+    assert_eq!(parse("validators = 501", &[]).unwrap().compute_floor_ms(), 300.0);
+    // Two regions are exactly a quorum of 1,000, unless some of their validators are offline.
+    assert!(parse("validators = 1000", &[]).unwrap().compute_floor_ms() < 300.0);
+    let offline = "faults.0={ kind = \"kill\", target.fraction = 0.02 }";
+    assert_eq!(parse("validators = 1000", &[offline]).unwrap().compute_floor_ms(), 300.0);
+    // Region a alone is a quorum, so the worst case is from c to a and back.
+    assert_eq!(parse("validators = 100", &["regions.0.weight=8"]).unwrap().compute_floor_ms(), 160.0);
+}

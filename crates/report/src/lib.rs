@@ -1,0 +1,3 @@
+//! The results of benchmark runs.
+
+pub mod results;

@@ -1,0 +1,323 @@
+//! The contents of `summary.json`.
+//!
+//! Counters are differences over the measured window, which starts at the end of the warm-up. A latency of
+//! `None` is a timeout or a refusal, and ranks above every number.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiercert_types::{Height, Level, Slot, ValidatorIndex, development::CombineMode};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub name: String,
+    pub validators: usize,
+    pub threshold: usize,
+    pub mode: CombineMode,
+    pub share_width: usize,
+    /// The measured serial cost of one share at `share_width`.
+    pub serial_share_cost_ms: f64,
+    /// The network-only bound on preliminary finality, for the worst proposer and observer regions.
+    pub floor_ms: f64,
+    pub rounds: RoundCounts,
+    pub latency_ms: PerLevel<Percentiles>,
+    /// What a harness that drops timeouts would print as p99. It is for comparison only.
+    pub p99_without_timeouts_ms: PerLevel<Option<f64>>,
+    pub transactions: Transactions,
+    pub subscribers: Subscribers,
+    pub combine: Combine,
+    pub resources: Resources,
+    /// The broken promises.
+    pub violations: Vec<Violation>,
+    /// One entry for each limit in the scenario's `[expect]` table.
+    pub expectations: Vec<Expectation>,
+    /// The stages of a block in order, as the observers' validators traced them.
+    pub stages: Vec<Stage>,
+    pub faults: Vec<FaultOutcome>,
+    pub outages: Vec<Outage>,
+    /// Validator processes that ended although the harness had not killed them.
+    pub unexpected_exits: Vec<UnexpectedExit>,
+    pub layout: Layout,
+    pub hosts: Vec<HostSummary>,
+    /// The indices of hosts whose record is absent or ends early.
+    pub incomplete_hosts: Vec<usize>,
+    /// The scenario as it ran, with every default and override.
+    pub scenario: serde_json::Value,
+    /// The rows of `rounds.csv`.
+    pub round_rows: Vec<Round>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PerLevel<T> {
+    pub preliminary: T,
+    pub full: T,
+    pub saved: T,
+}
+
+impl<T> PerLevel<T> {
+    pub fn from_fn(mut compute: impl FnMut(Level) -> T) -> Self {
+        Self {
+            preliminary: compute(Level::Preliminary),
+            full: compute(Level::Full),
+            saved: compute(Level::Saved),
+        }
+    }
+
+    pub fn get(&self, level: Level) -> &T {
+        match level {
+            Level::Preliminary => &self.preliminary,
+            Level::Full => &self.full,
+            Level::Saved => &self.saved,
+        }
+    }
+}
+
+/// Nearest-rank percentiles. A value is `None` if it falls on a timeout, or if there is no sample.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Percentiles {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl Percentiles {
+    /// Ranks `samples`, with each `None` above every number.
+    pub fn compute(samples: impl IntoIterator<Item = Option<f64>>) -> Self {
+        let mut sample_count: usize = 0;
+        let mut values: Vec<f64> = samples.into_iter().inspect(|_| sample_count += 1).flatten().collect();
+        values.sort_unstable_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            let rank = (sample_count * percent).div_ceil(100);
+            values.get(rank.checked_sub(1)?).copied()
+        };
+        Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
+    }
+}
+
+/// `scheduled = completed + timed_out`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundCounts {
+    pub scheduled: u64,
+    /// Rounds that were saved before the deadline.
+    pub completed: u64,
+    pub timed_out: u64,
+    /// Slots for which no observer saw a block with that very slot.
+    pub missed_slots: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    pub slot: Slot,
+    /// The slot's time, counted from the end of the warm-up.
+    pub time_s: f64,
+    /// The height of the first block whose slot is at least `slot`.
+    pub height: Option<Height>,
+    pub is_missed: bool,
+    pub latency_ms: PerLevel<Option<f64>>,
+    /// The latency of a round that became full after its deadline.
+    pub late_full_ms: Option<f64>,
+}
+
+/// `scheduled = completed + refused + timed_out`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Transactions {
+    pub scheduled: u64,
+    pub completed: u64,
+    pub refused: u64,
+    pub timed_out: u64,
+    pub latency_ms: Percentiles,
+    pub p99_without_timeouts_ms: Option<f64>,
+    /// Transactions that were also submitted through a second validator.
+    pub duplicates: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscribers {
+    pub count: u64,
+    /// Finality events received, over all subscribers.
+    pub events: u64,
+    pub reconnections: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Combine {
+    /// Thread CPU time of all checking and merging of threshold shares, summed over the cluster.
+    pub cpu_ms_per_block: f64,
+    /// The most heights that were preliminary but not yet full.
+    pub max_backlog: u64,
+    /// The largest part of one certificate's shares that a single process checked or merged.
+    pub max_share_fraction: f64,
+    pub bad_shares_sent: u64,
+    pub bad_shares_rejected: u64,
+    pub bad_signatures_rejected: u64,
+    pub shares_checked: u64,
+    /// Validators that were blamed for invalid input although no fault made them send any.
+    pub honest_blamed: Vec<ValidatorIndex>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    /// The mean number of cores that all validators used together.
+    pub cpu_cores: f64,
+    pub max_validator_rss_mb: f64,
+    /// Whether [`HostSummary::is_saturated`] holds for any host.
+    pub host_saturated: bool,
+    pub cross_region_bytes_per_block: f64,
+    /// The blocks that became full in the measured window: the divisor of every per-block figure.
+    pub block_count: u64,
+    pub cpu_ms_per_validator_block: f64,
+    pub cpu_ms_per_validator_block_without_combine: f64,
+    /// The largest ratio of the bytes that one validator sent for a block to that block's size.
+    pub max_block_amplification: f64,
+    /// The time that a validator's threads were runnable but waited for a core.
+    pub run_queue_wait_ms_per_validator_block: f64,
+    /// The mean duration of one `fdatasync`.
+    pub sync_wait_ms: f64,
+    pub syncs_per_validator_block: f64,
+    pub view_timeouts: u64,
+    pub hedges: u64,
+    /// Over all validators that ran in the measured window.
+    pub per_validator: Usage,
+    /// Over the validators that held the role when the window started or ended. Roles rotate, so these
+    /// include the time spent outside the role.
+    pub per_combiner: Usage,
+    pub per_aggregator: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub validator_count: usize,
+    pub cpu_cores: Spread,
+    pub rss_mb: Spread,
+    pub sent_mbit_s: Spread,
+    pub disk_mb_s: Spread,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spread {
+    pub mean: f64,
+    pub max: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    /// `P1` to `P5`, or `transactions`.
+    pub promise: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expectation {
+    pub key: String,
+    pub limit: f64,
+    /// `None` if the awaited event never happened.
+    pub measured: Option<f64>,
+    pub is_met: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    /// `received`, `prepare_sent`, `prepared`, `commit_sent`, `preliminary`, `full`, `store_sent` or `saved`.
+    pub name: String,
+    pub sample_count: usize,
+    /// The time from the block's slot until the last of the observers' validators reached the stage.
+    pub since_slot_ms: Percentiles,
+    /// The time from the previous stage on the same validator, over all blocks and traced validators.
+    pub duration_ms: Percentiles,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultOutcome {
+    pub kind: String,
+    pub target_count: usize,
+    /// Counted from the end of the warm-up. `None` stands for the cluster's start.
+    pub start_s: Option<f64>,
+    /// `None` if the fault lasted.
+    pub end_s: Option<f64>,
+    /// The time from the end of the fault until all its targets were ready and at the tip.
+    pub catch_up_s: Option<f64>,
+}
+
+/// An interval in which the injected faults left fewer than t validators able to reach each other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outage {
+    pub start_s: f64,
+    pub end_s: Option<f64>,
+    /// The time from `start_s` until the last probed validator refused. `None` if one never did.
+    pub refusal_s: Option<f64>,
+    /// The time from `end_s` until every observer had verified a new full certificate.
+    pub recovery_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnexpectedExit {
+    pub validator: ValidatorIndex,
+    pub time_s: f64,
+    pub status: String,
+    pub log_tail: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    pub block_interval_ms: u64,
+    pub deadline_ms: u64,
+    pub duration_s: f64,
+    /// The number of validators in each region.
+    pub regions: BTreeMap<String, usize>,
+    /// The one-way delay in milliseconds for each pair of regions.
+    pub links: Vec<(String, String, f64)>,
+    /// Whether the validators injected the delays, as opposed to a real network.
+    pub is_delay_injected: bool,
+    pub local_delay_ms: Option<f64>,
+    pub validator_mbit_s: Option<f64>,
+    /// The cost that the calibration aimed at, or `None` if the scenario fixed the share width.
+    pub target_share_cost_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hardware {
+    pub cpu_model: String,
+    pub core_count: usize,
+    pub memory_mb: u64,
+    pub kernel: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostSummary {
+    pub index: usize,
+    pub validator_count: usize,
+    pub hardware: Hardware,
+    pub serial_share_cost_ms: f64,
+    /// The part of all cores' time that any process used, the harness and foreign ones included.
+    pub cpu_utilization: f64,
+    pub harness_cpu_cores: f64,
+    /// Whether `cpu_utilization` is above 85%, so that latencies mostly measure queueing for cores.
+    pub is_saturated: bool,
+    /// The last correction added to this host's clock to match host 0.
+    pub clock_offset_ms: f64,
+    /// The difference between the largest and the smallest correction during the run.
+    pub clock_drift_ms: f64,
+    /// The round-trip time of the sample behind `clock_offset_ms`. Half of it bounds the error.
+    pub clock_round_trip_ms: f64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank() {
+        let percentiles = Percentiles::compute((1..=200).rev().map(|value| Some(f64::from(value))));
+        assert_eq!(percentiles, Percentiles { p50: Some(100.0), p99: Some(198.0), max: Some(200.0) });
+    }
+
+    #[test]
+    fn timeouts_rank_above_every_latency() {
+        let compute = |timeout_count| {
+            Percentiles::compute((0..100).map(|index| (index >= timeout_count).then_some(5.0)))
+        };
+        assert_eq!(compute(1), Percentiles { p50: Some(5.0), p99: Some(5.0), max: None });
+        assert_eq!(compute(2), Percentiles { p50: Some(5.0), p99: None, max: None });
+        assert_eq!(Percentiles::compute([]), Percentiles::default());
+    }
+}
