@@ -1,0 +1,293 @@
+//! The [`Scheme`] of a validator, on BLS12-381 and Ed25519.
+
+use std::sync::{Arc, OnceLock};
+
+use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
+use ff::PrimeField;
+use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
+use tiercert_types::{
+    Aggregate, Bitmap, ByteArray, Genesis, Hash, ProposalSignature, Signature, Statement, ValidatorIndex,
+    development::CombineMode,
+};
+
+use crate::{
+    Aggregation, CheckMethod, CheckedShare, Claim, Error, MAX_SHARE_WIDTH, Scheme, SearchMethod, Share,
+    ShareSecret, TransportSecret, Verifier, VoteSecret,
+    aggregation::aggregate_parts,
+    curve::{
+        BulkPoint, Scalars, decode_signature, decode_uncompressed, decompress_point, encode_signature,
+        is_valid_signature,
+    },
+    lagrange::Interpolator,
+    message::Domain,
+    pairing::Residual,
+    share_check::{DecodedShare, ShareChecker},
+};
+
+pub struct BlsScheme {
+    genesis: Arc<Genesis>,
+    verifier: Verifier,
+    checker: ShareChecker,
+    interpolator: OnceLock<Interpolator>,
+    vote_secret: VoteSecret,
+    share_secret: ShareSecret,
+    transport_key_pair: Ed25519KeyPair,
+}
+
+/// The decoding of the serial cost: decompression and a subgroup check for each point.
+pub(crate) fn decode_each_point(share: &Share) -> Option<Vec<G1Affine>> {
+    share.0.iter().map(decode_signature).collect()
+}
+
+/// The merge of the serial cost: one scalar multiplication for each point.
+pub(crate) fn multiply_each_point(points: &[G1Affine], scalars: &[Scalar]) -> G1Projective {
+    points.iter().zip(scalars).map(|(point, scalar)| point * scalar).sum()
+}
+
+fn encode_checked(points: &[G1Affine]) -> CheckedShare {
+    CheckedShare(points.iter().map(|point| ByteArray(point.to_uncompressed())).collect())
+}
+
+/// Checks the fields that a validator needs and a client does not.
+fn check_validator_fields(genesis: &Genesis) -> Result<(), String> {
+    let width = genesis.share_width;
+    if !(1..=MAX_SHARE_WIDTH).contains(&width) {
+        return Err(format!("share_width is {width}, but must be 1 to {MAX_SHARE_WIDTH}"));
+    }
+    genesis.validators.iter().enumerate().try_for_each(|(index, validator)| {
+        match validator.share_keys.len() {
+            _ if validator.transport_key.is_none() => Err(format!("validator {index} has no transport_key")),
+            count if count != width => {
+                Err(format!("validator {index} has {count} share_keys, expected {width}"))
+            }
+            _ => Ok(()),
+        }
+    })
+}
+
+impl BlsScheme {
+    /// Fails if the genesis is malformed, or if a secret does not match the entry at `index`.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        index: ValidatorIndex,
+        vote_secret: VoteSecret,
+        share_secret: ShareSecret,
+        transport_secret: &TransportSecret,
+    ) -> Result<Self, Error> {
+        let verifier = Verifier::new(&genesis)?;
+        check_validator_fields(&genesis).map_err(Error::InvalidGenesis)?;
+        let (index, validator_count) = (index as usize, genesis.validators.len());
+        let entry =
+            genesis.validators.get(index).ok_or(Error::UnknownValidator { index, validator_count })?;
+        for (field, is_matching) in [
+            ("vote_key", entry.vote_key == vote_secret.get_public_key()),
+            ("transport_key", entry.transport_key == Some(transport_secret.get_public_key())),
+            ("share_keys", entry.share_keys == share_secret.get_public_keys()),
+        ] {
+            if !is_matching {
+                return Err(Error::SecretMismatch { field, index });
+            }
+        }
+        Ok(Self {
+            checker: ShareChecker::new(genesis.clone()),
+            genesis,
+            verifier,
+            interpolator: OnceLock::new(),
+            vote_secret,
+            share_secret,
+            transport_key_pair: transport_secret.to_key_pair(),
+        })
+    }
+
+    /// As [`Scheme::check_shares`] with [`CheckMethod::Batch`], but with a fixed search method if one is given.
+    pub fn check_shares_with_search(
+        &self,
+        statement: &Statement,
+        shares: &[(ValidatorIndex, Share)],
+        method: Option<SearchMethod>,
+    ) -> Vec<Option<CheckedShare>> {
+        let decoded = self.decode_shares(shares, |share| share.0.len(), decode_each_point);
+        self.keep_valid(statement, decoded, |message, shares| {
+            self.checker.check_batch(message, shares, method)
+        })
+    }
+
+    /// As [`Scheme::aggregate`], with the given search method.
+    pub fn aggregate_with_search(
+        &self,
+        statement: &Statement,
+        parts: &[&Aggregate],
+        method: SearchMethod,
+    ) -> Aggregation {
+        aggregate_parts(&self.verifier.vote_keys, self.hash_statement(Domain::Vote, statement), parts, method)
+    }
+
+    fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
+        self.verifier.group.hasher.hash_statement(domain, statement)
+    }
+
+    fn encode_proposal(&self, digest: &Hash) -> Vec<u8> {
+        [&b"tiercert/v1/proposal"[..], &self.genesis.chain_id.0, &digest.0].concat()
+    }
+
+    fn decode_shares<S>(
+        &self,
+        shares: &[(ValidatorIndex, S)],
+        get_width: impl Fn(&S) -> usize,
+        decode_points: impl Fn(&S) -> Option<Vec<G1Affine>>,
+    ) -> Vec<Option<DecodedShare>> {
+        let decode_share = |(validator, share): &(ValidatorIndex, S)| {
+            self.checker.get_share_keys(*validator).filter(|keys| keys.len() == get_width(share))?;
+            Some(DecodedShare { validator: *validator, points: decode_points(share)? })
+        };
+        shares.iter().map(decode_share).collect()
+    }
+
+    /// Runs `check` on the shares that have decoded, and returns the checked form of those that pass.
+    fn keep_valid(
+        &self,
+        statement: &Statement,
+        decoded: Vec<Option<DecodedShare>>,
+        check: impl FnOnce(&G1Affine, &[&DecodedShare]) -> Vec<bool>,
+    ) -> Vec<Option<CheckedShare>> {
+        let message = self.hash_statement(Domain::Group, statement);
+        let mut verdicts = check(&message, &decoded.iter().flatten().collect::<Vec<_>>()).into_iter();
+        let encode_if_valid = |share: Option<DecodedShare>| {
+            share.filter(|_| verdicts.next() == Some(true)).map(|share| encode_checked(&share.points))
+        };
+        decoded.into_iter().map(encode_if_valid).collect()
+    }
+
+    /// Returns `None` unless `members` are distinct and among the exactly t `contributors`.
+    fn compute_coefficients(&self, contributors: &Bitmap, members: &[ValidatorIndex]) -> Option<Vec<Scalar>> {
+        let validator_count = self.genesis.validators.len();
+        let is_well_formed = contributors.is_valid_for(validator_count)
+            && contributors.count() == self.genesis.threshold
+            && members.iter().all(|&member| contributors.contains(member))
+            && Bitmap::from_indices(validator_count, members.iter().copied()).count() == members.len();
+        is_well_formed.then(|| {
+            self.interpolator
+                .get_or_init(|| Interpolator::new(validator_count, self.genesis.share_width))
+                .compute_coefficients(contributors, members.iter().copied())
+        })
+    }
+
+    fn compute_partial_key(&self, contributors: &Bitmap, part: &Bitmap) -> Option<G2Affine> {
+        let members: Vec<_> = part.is_subset(contributors).then(|| part.iter().collect())?;
+        let scalars = Scalars::from_field(
+            self.compute_coefficients(contributors, &members)?,
+            Scalar::NUM_BITS as usize,
+        );
+        let keys: Option<Vec<_>> =
+            members.iter().map(|&member| self.checker.get_share_keys(member)).collect();
+        Some(G2Affine::multiply_all(keys?.into_iter().flatten(), &scalars).into())
+    }
+}
+
+impl Scheme for BlsScheme {
+    fn sign_vote(&self, statement: &Statement) -> Signature {
+        self.vote_secret.0.sign_point(&self.hash_statement(Domain::Vote, statement))
+    }
+
+    fn sign_share(&self, statement: &Statement) -> Share {
+        self.share_secret.sign_point(&self.hash_statement(Domain::Group, statement))
+    }
+
+    fn sign_proposal(&self, digest: &Hash) -> ProposalSignature {
+        let signature = self.transport_key_pair.sign(&self.encode_proposal(digest));
+        ByteArray(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn verify_proposal(
+        &self,
+        proposer: ValidatorIndex,
+        digest: &Hash,
+        signature: &ProposalSignature,
+    ) -> bool {
+        let key = self.genesis.validators.get(proposer as usize).and_then(|entry| entry.transport_key);
+        key.is_some_and(|key| {
+            UnparsedPublicKey::new(&ED25519, key.0)
+                .verify(&self.encode_proposal(digest), &signature.0)
+                .is_ok()
+        })
+    }
+
+    fn verify(&self, claims: &[Claim<'_>]) -> bool {
+        self.verifier.verify_claims(claims)
+    }
+
+    fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
+        self.aggregate_with_search(statement, parts, SearchMethod::Exponent)
+    }
+
+    fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
+        let points: Option<Vec<_>> = signatures.iter().map(decompress_point).collect();
+        Some(encode_signature(G1Affine::add_all(&points?)))
+    }
+
+    fn check_shares(
+        &self,
+        statement: &Statement,
+        shares: &[(ValidatorIndex, Share)],
+        method: CheckMethod,
+    ) -> Vec<Option<CheckedShare>> {
+        let check = match method {
+            CheckMethod::Batch => return self.check_shares_with_search(statement, shares, None),
+            CheckMethod::Individual => ShareChecker::check_individually,
+            CheckMethod::NaiveRetry => ShareChecker::check_with_naive_retry,
+        };
+        let decoded = self.decode_shares(shares, |share| share.0.len(), decode_each_point);
+        self.keep_valid(statement, decoded, |message, shares| check(&self.checker, message, shares))
+    }
+
+    fn recheck_shares(&self, statement: &Statement, shares: &[(ValidatorIndex, CheckedShare)]) -> Vec<bool> {
+        let decode_points = |share: &CheckedShare| {
+            share.0.iter().map(|bytes| decode_uncompressed(bytes).filter(is_valid_signature)).collect()
+        };
+        let decoded = self.decode_shares(shares, |share| share.0.len(), decode_points);
+        let checked = self.keep_valid(statement, decoded, |message, shares| {
+            self.checker.check_batch(message, shares, None)
+        });
+        checked.iter().map(Option::is_some).collect()
+    }
+
+    fn merge_shares(
+        &self,
+        contributors: &Bitmap,
+        shares: &[(ValidatorIndex, CheckedShare)],
+    ) -> Option<Signature> {
+        if shares.iter().any(|(_, share)| share.0.len() != self.genesis.share_width) {
+            return None;
+        }
+        let members: Vec<_> = shares.iter().map(|(validator, _)| *validator).collect();
+        let coefficients = self.compute_coefficients(contributors, &members)?;
+        let points: Vec<_> =
+            shares.iter().flat_map(|(_, share)| &share.0).map(decode_uncompressed).collect::<Option<_>>()?;
+        Some(encode_signature(match self.genesis.parameters.combine_mode {
+            // These modes take no discount from batching, so a share costs what `calibrate` measures.
+            CombineMode::Individual | CombineMode::Serial => multiply_each_point(&points, &coefficients),
+            CombineMode::Batch | CombineMode::NaiveRetry => {
+                G1Affine::multiply_all(&points, &Scalars::from_field(coefficients, Scalar::NUM_BITS as usize))
+            }
+        }))
+    }
+
+    fn verify_partial_sum(
+        &self,
+        statement: &Statement,
+        contributors: &Bitmap,
+        part: &Bitmap,
+        sum: &Signature,
+    ) -> bool {
+        decompress_point(sum).filter(|sum| sum.is_torsion_free().into()).is_some_and(|sum| {
+            let message = self.hash_statement(Domain::Group, statement);
+            let key = self.compute_partial_key(contributors, part);
+            key.is_some_and(|key| Residual::compute(&sum, &message, &key).is_one())
+        })
+    }
+
+    fn decode_unchecked(&self, share: &Share) -> Option<CheckedShare> {
+        let points: Option<Vec<_>> = share.0.iter().map(decompress_point).collect();
+        Some(encode_checked(&points?))
+    }
+}

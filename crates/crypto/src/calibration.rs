@@ -1,0 +1,100 @@
+//! Measures the serial cost of a share, with the functions that the `individual` and `serial` modes run.
+
+use std::{hint::black_box, time::Duration};
+
+use blstrs::Scalar;
+use ff::Field;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    MAX_SHARE_WIDTH,
+    bls_scheme::{decode_each_point, multiply_each_point},
+    curve::decode_trusted_key,
+    deal,
+    message::{Domain, hash_message},
+    share_check::verify_each_point,
+};
+
+/// The fraction of `share_cost_ms` that the serial cost must reach.
+const REQUIRED_COST_FRACTION: f64 = 0.9;
+/// Each measurement takes this many points in all, and at least `MIN_SAMPLE_COUNT` shares.
+const MEASURED_POINT_COUNT: usize = 128;
+const MIN_SAMPLE_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Calibration {
+    /// The target.
+    pub share_cost_ms: f64,
+    pub share_width: usize,
+    /// The measured cost of a share of `share_width` points.
+    pub serial_share_cost_ms: f64,
+}
+
+impl Calibration {
+    /// It is false only if even `MAX_SHARE_WIDTH` points cost too little.
+    pub fn is_target_met(&self) -> bool {
+        self.serial_share_cost_ms >= REQUIRED_COST_FRACTION * self.share_cost_ms
+    }
+}
+
+/// Returns the CPU time that the calling thread has used.
+pub fn get_thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid output location.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    assert_eq!(status, 0, "CLOCK_THREAD_CPUTIME_ID is not available");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Returns the thread CPU time, in milliseconds, of the decoding, the subgroup check, the pairing check and the
+/// scalar multiplication of `share_width` points. Panics unless `share_width` is in `1..=MAX_SHARE_WIDTH`.
+///
+/// The result is the fastest sample. Load on the machine only adds time, which would lead to a narrower share.
+pub fn measure_share_cost(share_width: usize) -> f64 {
+    let dealing = deal(1, share_width);
+    let keys: Vec<_> = dealing.share_keys[0].iter().filter_map(decode_trusted_key).collect();
+    let message = hash_message(Domain::Group, b"tiercert/v1/calibration");
+    let share = dealing.share_secrets[0].sign_point(&message);
+    let coefficients: Vec<_> = keys.iter().map(|_| Scalar::random(&mut rand::rng())).collect();
+    let measure_sample = |_| {
+        let start = get_thread_cpu_time();
+        let points = decode_each_point(black_box(&share)).expect("a signed share decodes");
+        assert!(verify_each_point(&points, &message, &keys), "a signed share verifies");
+        black_box(multiply_each_point(&points, &coefficients));
+        (get_thread_cpu_time() - start).as_secs_f64() * 1e3
+    };
+    let sample_count = MIN_SAMPLE_COUNT.max(MEASURED_POINT_COUNT / share_width);
+    (0..sample_count).map(measure_sample).fold(f64::INFINITY, f64::min)
+}
+
+/// Returns the smallest width whose serial cost is at least 90% of `share_cost_ms`, up to `MAX_SHARE_WIDTH`.
+pub fn calibrate(share_cost_ms: f64) -> Calibration {
+    select_width(share_cost_ms, measure_share_cost)
+}
+
+fn select_width(share_cost_ms: f64, mut measure_cost: impl FnMut(usize) -> f64) -> Calibration {
+    let estimate = (REQUIRED_COST_FRACTION * share_cost_ms / measure_cost(1)) as usize;
+    let mut share_width = estimate.clamp(1, MAX_SHARE_WIDTH);
+    loop {
+        let calibration =
+            Calibration { share_cost_ms, share_width, serial_share_cost_ms: measure_cost(share_width) };
+        if calibration.is_target_met() || share_width == MAX_SHARE_WIDTH {
+            return calibration;
+        }
+        share_width += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selects_the_smallest_width_that_reaches_ninety_percent_of_the_target() {
+        let select = |target_ms| select_width(target_ms, |width| 1.25 * width as f64);
+        let widths = [0.0, 1.0, 4.1, 4.2, 5.0, 5.6].map(|target_ms| select(target_ms).share_width);
+        assert_eq!(widths, [1, 1, 3, 4, 4, 5]);
+        assert_eq!(select(5.0).serial_share_cost_ms, 5.0);
+        assert_eq!((select(1e9).share_width, select(1e9).is_target_met()), (MAX_SHARE_WIDTH, false));
+    }
+}

@@ -1,0 +1,121 @@
+//! Point encodings, sums and multi-scalar multiplication on top of `blst`.
+
+use blst::{MultiPoint, blst_p1_affine, blst_p2_affine};
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
+use group::{CurveAffine, Group};
+use tiercert_types::{ByteArray, PublicKey, Signature};
+
+/// Decodes a point of the curve, which may be the identity or outside the subgroup.
+pub fn decompress_point(signature: &Signature) -> Option<G1Affine> {
+    G1Affine::from_compressed_unchecked(&signature.0).into()
+}
+
+/// Decodes an uncompressed point of the curve other than the identity. It may be outside the subgroup.
+pub fn decode_uncompressed(bytes: &ByteArray<96>) -> Option<G1Affine> {
+    const FLAG_BITS: u8 = 0xe0;
+    Option::from(G1Affine::from_uncompressed_unchecked(&bytes.0)).filter(|_| bytes.0[0] & FLAG_BITS == 0)
+}
+
+/// Whether `point` is in the prime-order subgroup and is not the identity.
+pub fn is_valid_signature(point: &G1Affine) -> bool {
+    (!point.is_identity() & point.is_torsion_free()).into()
+}
+
+pub fn decode_signature(signature: &Signature) -> Option<G1Affine> {
+    decompress_point(signature).filter(is_valid_signature)
+}
+
+pub fn encode_signature(point: impl Into<G1Affine>) -> Signature {
+    ByteArray(point.into().to_compressed())
+}
+
+/// Decodes a key of the genesis, which is the root of trust, without a subgroup check.
+pub fn decode_trusted_key(key: &PublicKey) -> Option<G2Affine> {
+    let point: G2Affine = Option::from(G2Affine::from_compressed_unchecked(&key.0))?;
+    bool::from(!point.is_identity()).then_some(point)
+}
+
+pub fn decode_key(key: &PublicKey) -> Option<G2Affine> {
+    decode_trusted_key(key).filter(|point| point.is_torsion_free().into())
+}
+
+pub fn compute_public_key(secret: &Scalar) -> PublicKey {
+    ByteArray((G2Projective::generator() * secret).to_compressed())
+}
+
+/// Little-endian scalars of a common bit length.
+pub struct Scalars {
+    bytes: Vec<u8>,
+    bit_count: usize,
+}
+
+impl Scalars {
+    pub fn from_coefficients(coefficients: impl IntoIterator<Item = u128>) -> Self {
+        Self { bytes: coefficients.into_iter().flat_map(u128::to_le_bytes).collect(), bit_count: 128 }
+    }
+
+    /// The scalars must be below `2^bit_count`.
+    pub fn from_field(scalars: impl IntoIterator<Item = Scalar>, bit_count: usize) -> Self {
+        let truncate = |scalar: Scalar| scalar.to_bytes_le().into_iter().take(bit_count.div_ceil(8));
+        Self { bytes: scalars.into_iter().flat_map(truncate).collect(), bit_count }
+    }
+}
+
+/// Bulk operations on affine points. Both return the identity for no points.
+pub trait BulkPoint: Sized {
+    type Projective;
+
+    /// Adds `points` in affine form, with one field inversion per level of the sum tree.
+    fn add_all<'a>(points: impl IntoIterator<Item = &'a Self>) -> Self::Projective
+    where
+        Self: 'a;
+
+    /// Returns the sum of the products of `points`, none of which is the identity, and `scalars`.
+    fn multiply_all<'a>(points: impl IntoIterator<Item = &'a Self>, scalars: &Scalars) -> Self::Projective
+    where
+        Self: 'a;
+}
+
+macro_rules! implement_bulk_point {
+    ($affine:ty, $projective:ty, $raw:ty) => {
+        impl BulkPoint for $affine {
+            type Projective = $projective;
+
+            fn add_all<'a>(points: impl IntoIterator<Item = &'a Self>) -> $projective {
+                let points: Vec<$raw> = points.into_iter().map(|point| *point.as_ref()).collect();
+                let mut sum = <$projective>::identity();
+                if !points.is_empty() {
+                    *sum.as_mut() = points.add();
+                }
+                sum
+            }
+
+            fn multiply_all<'a>(
+                points: impl IntoIterator<Item = &'a Self>,
+                scalars: &Scalars,
+            ) -> $projective {
+                let points: Vec<$raw> = points.into_iter().map(|point| *point.as_ref()).collect();
+                assert_eq!(scalars.bytes.len(), points.len() * scalars.bit_count.div_ceil(8));
+                let mut sum = <$projective>::identity();
+                if !points.is_empty() {
+                    *sum.as_mut() = points.mult(&scalars.bytes, scalars.bit_count);
+                }
+                sum
+            }
+        }
+    };
+}
+
+implement_bulk_point!(G1Affine, G1Projective, blst_p1_affine);
+implement_bulk_point!(G2Affine, G2Projective, blst_p2_affine);
+
+/// Converts `points`, none of which is the identity, to affine form with one field inversion.
+pub fn normalize_keys(points: &[G2Projective]) -> Vec<G2Affine> {
+    let points: Vec<blst::blst_p2> = points.iter().map(|point| *point.as_ref()).collect();
+    let convert = |raw: &blst_p2_affine| {
+        let mut point = G2Affine::identity();
+        *point.as_mut() = *raw;
+        point
+    };
+    blst::p2_affines::from(&points).as_slice().iter().map(convert).collect()
+}

@@ -1,0 +1,156 @@
+//! Secret keys. They serialize as hex, are zeroized on drop, and never appear in `Debug` output.
+
+use std::fmt;
+
+use blstrs::{G1Affine, Scalar};
+use ff::Field;
+use rand::{CryptoRng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use ring::signature::{Ed25519KeyPair, KeyPair};
+use serde::{Deserialize, Serialize};
+use tiercert_types::{ByteArray, Hash, PublicKey, Signature, TransportKey};
+use zeroize::Zeroize;
+
+use crate::{
+    Error, Share,
+    curve::{compute_public_key, encode_signature},
+    message::{Domain, hash_message},
+};
+
+/// Returns a generator that depends on `seed` and `purpose`, so that one seed yields independent keys.
+pub(crate) fn derive_generator(purpose: &str, seed: &[u8; 32]) -> ChaCha20Rng {
+    ChaCha20Rng::from_seed(Hash::compute(&[b"tiercert/v1/seed/", purpose.as_bytes(), seed]).0)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(transparent)]
+struct SecretBytes(ByteArray<32>);
+
+impl Drop for SecretBytes {
+    fn drop(&mut self) {
+        self.0.0.zeroize();
+    }
+}
+
+impl fmt::Debug for SecretBytes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+/// A non-zero scalar in canonical big-endian form.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "SecretBytes")]
+pub(crate) struct SecretScalar(SecretBytes);
+
+impl TryFrom<SecretBytes> for SecretScalar {
+    type Error = Error;
+
+    fn try_from(bytes: SecretBytes) -> Result<Self, Error> {
+        let is_valid = Scalar::from_bytes_be(&bytes.0.0).into_option().is_some_and(|s| s != Scalar::ZERO);
+        is_valid.then_some(Self(bytes)).ok_or(Error::InvalidSecret)
+    }
+}
+
+impl SecretScalar {
+    pub(crate) fn new(scalar: Scalar) -> Self {
+        Self(SecretBytes(ByteArray(scalar.to_bytes_be())))
+    }
+
+    pub(crate) fn generate(generator: &mut impl CryptoRng) -> Self {
+        Self::new(Scalar::random(generator))
+    }
+
+    pub(crate) fn to_scalar(&self) -> Scalar {
+        Scalar::from_bytes_be(&self.0.0.0).expect("the constructors accept only canonical scalars")
+    }
+
+    pub(crate) fn get_public_key(&self) -> PublicKey {
+        compute_public_key(&self.to_scalar())
+    }
+
+    /// The multiplication runs in constant time.
+    pub(crate) fn sign_point(&self, message: &G1Affine) -> Signature {
+        encode_signature(message * self.to_scalar())
+    }
+}
+
+/// The BLS key with which a validator signs votes. It is independent of the threshold shares.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct VoteSecret(pub(crate) SecretScalar);
+
+impl VoteSecret {
+    pub fn generate() -> Self {
+        Self(SecretScalar::generate(&mut rand::rng()))
+    }
+
+    /// Derives the key from `seed`, for development networks. Each validator needs its own seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(SecretScalar::generate(&mut derive_generator("vote", seed)))
+    }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Result<Self, Error> {
+        SecretBytes(ByteArray(bytes)).try_into().map(Self)
+    }
+
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0.0.0.0
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        self.0.get_public_key()
+    }
+
+    pub fn prove_possession(&self) -> Signature {
+        self.0.sign_point(&hash_message(Domain::Possession, &self.get_public_key().0))
+    }
+}
+
+/// The Ed25519 seed with which a validator authenticates its connections and proposals.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct TransportSecret(SecretBytes);
+
+impl TransportSecret {
+    pub fn generate() -> Self {
+        Self::from_bytes(rand::random())
+    }
+
+    /// Derives the key from `seed`, for development networks. Each validator needs its own seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self::from_bytes(derive_generator("transport", seed).get_seed())
+    }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(SecretBytes(ByteArray(bytes)))
+    }
+
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0.0.0
+    }
+
+    pub fn get_public_key(&self) -> TransportKey {
+        let key_pair = self.to_key_pair();
+        ByteArray(key_pair.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes"))
+    }
+
+    pub(crate) fn to_key_pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(self.as_bytes()).expect("any 32 bytes are an Ed25519 seed")
+    }
+}
+
+/// A validator's `share_width` evaluations of the dealer's polynomial. It serializes as a list of hex strings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ShareSecret(pub(crate) Vec<SecretScalar>);
+
+impl ShareSecret {
+    pub fn get_public_keys(&self) -> Vec<PublicKey> {
+        self.0.iter().map(SecretScalar::get_public_key).collect()
+    }
+
+    pub(crate) fn sign_point(&self, message: &G1Affine) -> Share {
+        Share(self.0.iter().map(|secret| secret.sign_point(message)).collect())
+    }
+}

@@ -1,0 +1,150 @@
+//! A deterministic chain with real keys and real certificates, for tests and benchmarks.
+
+use std::sync::Arc;
+
+use blstrs::{G1Affine, Scalar};
+use tiercert_types::{
+    Aggregate, Bitmap, Block, FinalBlock, Finality, FullCertificate, Genesis, GenesisValidator, Hash, Header,
+    Height, Parameters, SavedCertificate, Signature, Statement, Transaction, ValidatorIndex, get_threshold,
+};
+
+use crate::{
+    BlsScheme, Share, ShareSecret, TransportSecret, VoteSecret,
+    curve::encode_signature,
+    deal_from_seed,
+    lagrange::Interpolator,
+    message::{Domain, hash_message},
+};
+
+/// The secrets are indexed by validator. To change a field of the genesis, use `Arc::make_mut`.
+pub struct TestChain {
+    pub genesis: Arc<Genesis>,
+    pub vote_secrets: Vec<VoteSecret>,
+    pub transport_secrets: Vec<TransportSecret>,
+    pub share_secrets: Vec<ShareSecret>,
+    group_secret: Scalar,
+}
+
+impl TestChain {
+    pub fn new(validator_count: usize, share_width: usize) -> Self {
+        Self::from_seed(validator_count, share_width, 0)
+    }
+
+    /// Chains with different seeds have different keys and chain ids.
+    pub fn from_seed(validator_count: usize, share_width: usize, seed: u64) -> Self {
+        let chain_id = Hash::compute(&[b"test chain", &seed.to_be_bytes()]);
+        let seeds = (0..validator_count).map(|index| Hash::compute(&[&chain_id.0, &index.to_be_bytes()]).0);
+        let (vote_secrets, transport_secrets): (Vec<_>, Vec<_>) =
+            seeds.map(|seed| (VoteSecret::from_seed(&seed), TransportSecret::from_seed(&seed))).unzip();
+        let dealing = deal_from_seed(validator_count, share_width, &chain_id.0);
+        let build_entry = |(index, share_keys): (usize, _)| GenesisValidator {
+            index: index as ValidatorIndex,
+            region: ["a", "b", "c"][index * 3 / validator_count].into(),
+            address: format!("127.0.0.1:{}", 9000 + index),
+            vote_key: vote_secrets[index].get_public_key(),
+            proof_of_possession: Some(vote_secrets[index].prove_possession()),
+            transport_key: Some(transport_secrets[index].get_public_key()),
+            share_keys,
+        };
+        let threshold = get_threshold(validator_count);
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            chain_id,
+            genesis_time_ms: 1_800_000_000_000,
+            block_interval_ms: 500,
+            threshold,
+            share_width,
+            group_key: dealing.group_key,
+            development: true,
+            parameters: Parameters::default(),
+            validators: dealing.share_keys.into_iter().enumerate().map(build_entry).collect(),
+        };
+        let quorum = Bitmap::from_indices(validator_count, 0..threshold as ValidatorIndex);
+        let coefficients =
+            Interpolator::new(validator_count, share_width).compute_coefficients(&quorum, quorum.iter());
+        let values = dealing.share_secrets.iter().flat_map(|secret| &secret.0);
+        let group_secret = values.zip(coefficients).map(|(value, weight)| value.to_scalar() * weight).sum();
+        let share_secrets = dealing.share_secrets;
+        Self { genesis: Arc::new(genesis), vote_secrets, transport_secrets, share_secrets, group_secret }
+    }
+
+    pub fn get_scheme(&self, index: ValidatorIndex) -> BlsScheme {
+        let vote_secret = self.vote_secrets[index as usize].clone();
+        let share_secret = self.share_secrets[index as usize].clone();
+        let transport_secret = &self.transport_secrets[index as usize];
+        BlsScheme::new(self.genesis.clone(), index, vote_secret, share_secret, transport_secret)
+            .expect("the secrets match the genesis")
+    }
+
+    /// Returns the set of the first `count` validators.
+    pub fn get_first_validators(&self, count: usize) -> Bitmap {
+        Bitmap::from_indices(self.genesis.validators.len(), 0..count as ValidatorIndex)
+    }
+
+    fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
+        hash_message(domain, &statement.encode(&self.genesis.chain_id))
+    }
+
+    pub fn sign_aggregate(
+        &self,
+        statement: &Statement,
+        signers: impl IntoIterator<Item = ValidatorIndex>,
+    ) -> Aggregate {
+        let signers = Bitmap::from_indices(self.genesis.validators.len(), signers);
+        let secret: Scalar =
+            signers.iter().map(|index| self.vote_secrets[index as usize].0.to_scalar()).sum();
+        Aggregate {
+            signers,
+            signature: encode_signature(self.hash_statement(Domain::Vote, statement) * secret),
+        }
+    }
+
+    pub fn sign_share(&self, statement: &Statement, index: ValidatorIndex) -> Share {
+        self.share_secrets[index as usize].sign_point(&self.hash_statement(Domain::Group, statement))
+    }
+
+    /// Returns the signature of the group key.
+    pub fn sign_as_group(&self, statement: &Statement) -> Signature {
+        encode_signature(self.hash_statement(Domain::Group, statement) * self.group_secret)
+    }
+
+    /// Certifies `block` with the first t validators.
+    pub fn certify_block(&self, block: Block) -> FinalBlock {
+        let statement = Statement::Commit { height: block.header.height, block_hash: block.hash };
+        let contributors = self.get_first_validators(self.genesis.threshold);
+        let preliminary = self.sign_aggregate(&statement, contributors.iter());
+        let full = FullCertificate { contributors, signature: self.sign_as_group(&statement) };
+        FinalBlock { block: Arc::new(block), preliminary, full }
+    }
+
+    /// Seals and certifies the child of `parent`, or the first block, in `slot`. Its view is its height.
+    pub fn build_final_block(
+        &self,
+        parent: Option<&FinalBlock>,
+        slot: u64,
+        transactions: &[Transaction],
+    ) -> FinalBlock {
+        let height = parent.map_or(1, |parent| parent.block.header.height + 1);
+        let parent_hash = parent.map_or(self.genesis.chain_id, |parent| parent.block.hash);
+        let header = Header { height, view: height, slot, parent_hash, ..Header::default() };
+        self.certify_block(Block::seal(header, Default::default(), transactions))
+    }
+
+    /// Returns the store votes of the first f+1 validators for `height`.
+    pub fn certify_saved(&self, height: Height) -> SavedCertificate {
+        let signers = 0..=self.genesis.get_fault_bound() as ValidatorIndex;
+        let Aggregate { signers, signature } = self.sign_aggregate(&Statement::Store { height }, signers);
+        SavedCertificate { height, signers, signature }
+    }
+
+    /// Returns the finality object of `block` at level saved.
+    pub fn build_finality(&self, block: &FinalBlock) -> Finality {
+        Finality {
+            header: block.block.header.clone(),
+            block_hash: block.block.hash,
+            preliminary: block.preliminary.clone(),
+            full: Some(block.full.clone()),
+            saved: Some(self.certify_saved(block.block.header.height)),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Offline verification of finality objects and transaction proofs.
+
+use std::{borrow::Cow, slice};
+
+use tiercert_types::{
+    Aggregate, Bitmap, EPOCH, Finality, Genesis, Hash, Level, PublicKey, Signature, Statement,
+    TransactionProof, get_fault_bound, get_threshold, merkle,
+};
+
+use crate::{
+    Claim, Error, VerifyError,
+    curve::{decode_key, decode_signature},
+    message::{Domain, StatementHasher},
+    pairing::{Equation, KeyLines, verify_equations},
+    possession::check_distinct,
+    vote_keys::VoteKeys,
+};
+
+/// Checks the header against `block_hash`, and returns the commit statement.
+fn check_header(finality: &Finality) -> Result<Statement, VerifyError> {
+    if finality.header.compute_hash() != finality.block_hash {
+        return Err(VerifyError::BlockHashMismatch);
+    }
+    if finality.header.epoch != EPOCH {
+        return Err(VerifyError::UnsupportedEpoch(finality.header.epoch));
+    }
+    Ok(Statement::Commit { height: finality.header.height, block_hash: finality.block_hash })
+}
+
+fn check_audit_path(proof: &TransactionProof) -> Result<(), VerifyError> {
+    let header = &proof.finality.header;
+    merkle::verify_path(
+        &proof.id,
+        proof.index,
+        header.transaction_count,
+        &proof.path,
+        &header.transactions_root,
+    )
+    .then_some(())
+    .ok_or(VerifyError::InvalidAuditPath(proof.index))
+}
+
+/// Verifies the threshold signature alone, with no knowledge of the validators.
+pub struct GroupVerifier {
+    pub(crate) hasher: StatementHasher,
+    group_key: KeyLines,
+}
+
+impl GroupVerifier {
+    pub fn new(group_key: PublicKey, chain_id: Hash) -> Result<Self, Error> {
+        let group_key = KeyLines::new(&decode_key(&group_key).ok_or(Error::InvalidGroupKey)?);
+        Ok(Self { hasher: StatementHasher::new(chain_id), group_key })
+    }
+
+    fn build_equation(&self, statement: &Statement, signature: &Signature) -> Option<Equation<'_>> {
+        Some(Equation {
+            signature: decode_signature(signature)?,
+            message: self.hasher.hash_statement(Domain::Group, statement),
+            key: Cow::Borrowed(&self.group_key),
+        })
+    }
+
+    /// Verifies the header and `full.signature`, and ignores the other parts. The result is always level full.
+    pub fn verify_finality(&self, finality: &Finality, least: Level) -> Result<Level, VerifyError> {
+        if least == Level::Saved {
+            return Err(VerifyError::SavedRequiresGenesis);
+        }
+        let statement = check_header(finality)?;
+        let Some(full) = &finality.full else {
+            return Err(VerifyError::InsufficientLevel { actual: Level::Preliminary, least: Level::Full });
+        };
+        match self.build_equation(&statement, &full.signature) {
+            Some(equation) if verify_equations(slice::from_ref(&equation)) => Ok(Level::Full),
+            _ => Err(VerifyError::InvalidSignature(Level::Full)),
+        }
+    }
+
+    pub fn verify_transaction(&self, proof: &TransactionProof, least: Level) -> Result<Level, VerifyError> {
+        check_audit_path(proof)?;
+        self.verify_finality(&proof.finality, least)
+    }
+}
+
+/// Verifies every level against a genesis.
+///
+/// The genesis is the root of trust: [`crate::verify_possession`] checks its vote keys once, when it is made.
+/// They are decoded on first use, so keep a verifier for repeated calls.
+pub struct Verifier {
+    pub(crate) group: GroupVerifier,
+    pub(crate) vote_keys: VoteKeys,
+}
+
+impl Verifier {
+    pub fn new(genesis: &Genesis) -> Result<Self, Error> {
+        let Genesis { version, threshold, validators, .. } = genesis;
+        let reject = |cause: String| Err(Error::InvalidGenesis(cause));
+        if *version != Genesis::VERSION {
+            return reject(format!("version is {version}, but only {} is supported", Genesis::VERSION));
+        }
+        if validators.is_empty() || genesis.block_interval_ms == 0 {
+            return reject("validators must not be empty, and block_interval_ms must not be 0".into());
+        }
+        let (count, expected) = (validators.len(), get_threshold(validators.len()));
+        if *threshold != expected {
+            return reject(format!("threshold is {threshold}, but {count} validators require {expected}"));
+        }
+        for (index, validator) in validators.iter().enumerate() {
+            const FORM_BITS: u8 = 0xc0;
+            const COMPRESSED_FINITE_FORM: u8 = 0x80;
+            if validator.index as usize != index {
+                return reject(format!("validators[{index}] has index {}", validator.index));
+            }
+            if validator.vote_key.0[0] & FORM_BITS != COMPRESSED_FINITE_FORM {
+                return Err(Error::InvalidVoteKey(index));
+            }
+        }
+        check_distinct(validators.iter().map(|validator| &validator.vote_key))?;
+        Ok(Self {
+            group: GroupVerifier::new(genesis.group_key, genesis.chain_id)?,
+            vote_keys: VoteKeys::new(validators.iter().map(|validator| validator.vote_key)),
+        })
+    }
+
+    fn build_equation(&self, claim: &Claim<'_>) -> Option<Equation<'_>> {
+        match claim {
+            Claim::Group(statement, signature) => self.group.build_equation(statement, signature),
+            Claim::Aggregate(statement, aggregate) => Some(Equation {
+                signature: decode_signature(&aggregate.signature)?,
+                key: Cow::Owned(KeyLines::new(&self.vote_keys.add_keys(&aggregate.signers)?.into())),
+                message: self.group.hasher.hash_statement(Domain::Vote, statement),
+            }),
+        }
+    }
+
+    /// Whether all `claims` hold, by one Miller loop and one final exponentiation.
+    pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
+        let equations: Option<Vec<_>> = claims.iter().map(|claim| self.build_equation(claim)).collect();
+        equations.is_some_and(|equations| verify_equations(&equations))
+    }
+
+    fn check_quorum(&self, level: Level, signers: &Bitmap) -> Result<(), VerifyError> {
+        let (validator_count, count) = (self.vote_keys.get_count(), signers.count());
+        if !signers.is_valid_for(validator_count) {
+            return Err(VerifyError::InvalidBitmap { level, validator_count });
+        }
+        let required = match level {
+            Level::Preliminary | Level::Full => get_threshold(validator_count),
+            Level::Saved => get_fault_bound(validator_count) + 1,
+        };
+        if count < required { Err(VerifyError::TooFewSigners { level, count, required }) } else { Ok(()) }
+    }
+
+    /// Verifies every part that is present, and returns the level that they prove, which is at least `least`.
+    pub fn verify_finality(&self, finality: &Finality, least: Level) -> Result<Level, VerifyError> {
+        let commit = check_header(finality)?;
+        self.check_quorum(Level::Preliminary, &finality.preliminary.signers)?;
+        let mut claims = vec![Claim::Aggregate(&commit, &finality.preliminary)];
+        if let Some(full) = &finality.full {
+            self.check_quorum(Level::Full, &full.contributors)?;
+            claims.push(Claim::Group(&commit, &full.signature));
+        }
+        let (store, store_votes);
+        if let Some(saved) = &finality.saved {
+            let height = finality.header.height;
+            if finality.full.is_none() {
+                return Err(VerifyError::SavedWithoutFull);
+            }
+            if saved.height < height {
+                return Err(VerifyError::SavedBelowHeight { saved_height: saved.height, height });
+            }
+            self.check_quorum(Level::Saved, &saved.signers)?;
+            store = Statement::Store { height: saved.height };
+            store_votes = Aggregate { signers: saved.signers.clone(), signature: saved.signature };
+            claims.push(Claim::Aggregate(&store, &store_votes));
+        }
+        let actual = Level::ALL[claims.len() - 1];
+        if actual < least {
+            return Err(VerifyError::InsufficientLevel { actual, least });
+        }
+        if self.verify_claims(&claims) {
+            return Ok(actual);
+        }
+        let invalid_index = claims.iter().position(|claim| !self.verify_claims(slice::from_ref(claim)));
+        Err(VerifyError::InvalidSignature(invalid_index.map_or(actual, |index| Level::ALL[index])))
+    }
+
+    pub fn verify_transaction(&self, proof: &TransactionProof, least: Level) -> Result<Level, VerifyError> {
+        check_audit_path(proof)?;
+        self.verify_finality(&proof.finality, least)
+    }
+}
