@@ -1,0 +1,47 @@
+//! The errors of this crate.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use tiercert_types::{Hash, Height, ValidatorIndex};
+
+use crate::format::{FORMAT_VERSION, MAX_PAYLOAD_BYTES};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot {operation} {path}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("the data directory {path} is locked by another process")]
+    Locked { path: PathBuf },
+    #[error("the data directory {path} already holds a log")]
+    AlreadyInitialized { path: PathBuf },
+    #[error("{path} belongs to another chain: its chain id is {found}, expected {expected}")]
+    WrongChain { path: PathBuf, found: Hash, expected: Hash },
+    #[error("{path} belongs to validator {found}, expected validator {expected}")]
+    WrongValidator { path: PathBuf, found: ValidatorIndex, expected: ValidatorIndex },
+    #[error("{path} has the newer format version {found}; this release supports version {FORMAT_VERSION}")]
+    NewerFormat { path: PathBuf, found: u32 },
+    #[error("the stored block at height {height} is damaged or missing")]
+    Damaged { height: Height },
+    #[error("cannot append a final block at height {height}: the tip is at height {tip_height}")]
+    HeightGap { height: Height, tip_height: Height },
+    #[error("a record of {length} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes")]
+    RecordTooLarge { length: usize },
+    #[error("the log refuses writes after an earlier failure: {cause}")]
+    Poisoned { cause: String },
+}
+
+pub(crate) trait IoContext<T> {
+    /// Names the failed `operation` and its `path`.
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::Io { operation, path: path.to_owned(), cause })
+    }
+}

@@ -1,0 +1,63 @@
+//! A file whose errors name its path.
+
+use std::{
+    fs::{File, OpenOptions},
+    io::ErrorKind,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
+
+use crate::error::{Error, IoContext, Result};
+
+pub struct NamedFile {
+    pub file: File,
+    pub path: PathBuf,
+}
+
+impl NamedFile {
+    pub fn open(path: PathBuf, options: &OpenOptions) -> Result<Self> {
+        Ok(Self { file: options.open(&path).add_context("open", &path)?, path })
+    }
+
+    /// Creates an empty file, replacing any content.
+    pub fn create(path: PathBuf) -> Result<Self> {
+        Self::open(path, File::options().read(true).write(true).create(true).truncate(true))
+    }
+
+    /// Opens `path` for reading, or returns `None` if it does not exist.
+    pub fn find(path: PathBuf) -> Result<Option<Self>> {
+        match Self::open(path, File::options().read(true)) {
+            Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Reads `length` bytes. Bytes past the end of the file are zero, like those that were never written.
+    pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let (mut bytes, mut filled) = (vec![0; length], 0);
+        while filled < length {
+            match self.file.read_at(&mut bytes[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => filled += result.add_context("read", &self.path)?,
+            }
+        }
+        Ok(bytes)
+    }
+
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.file.write_all_at(bytes, offset).add_context("write", &self.path)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync_data().add_context("sync", &self.path)
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        Ok(self.file.metadata().add_context("inspect", &self.path)?.len())
+    }
+
+    pub fn set_length(&self, length: u64) -> Result<()> {
+        self.file.set_len(length).add_context("resize", &self.path)
+    }
+}

@@ -1,0 +1,207 @@
+//! Version 1 of the on-disk format. All values are borsh-encoded.
+//!
+//! A segment is two copies of its [`SegmentHeader`], then frames. A frame is a [`FrameHeader`] of
+//! [`FRAME_HEADER_BYTES`] and a payload, padded to a multiple of that size, so that no frame header spans
+//! two sectors. Everything that safety depends on is in frame headers, never in payloads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::{Aggregate, FullCertificate, Hash, Header, Height, ValidatorIndex, View, Vote};
+
+use crate::{
+    error::{Error, Result},
+    file::NamedFile,
+};
+
+pub const FORMAT_VERSION: u32 = 1;
+pub const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+pub const FRAME_HEADER_BYTES: usize = 64;
+pub const FIRST_FRAME_OFFSET: u32 = 2 * SEGMENT_HEADER_BYTES as u32;
+
+const MAGIC: [u8; 8] = *b"tiercert";
+const SEGMENT_HEADER_BYTES: usize = 512;
+/// The last bytes of every header. A bit flip cannot zero them, whereas an incomplete write does.
+const END_MARKER: [u8; 2] = [0xA5; 2];
+const CHECKSUM_BYTES: usize = 4;
+
+fn compute_checksum(seed: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// Returns `value | zero padding | checksum | END_MARKER`.
+fn encode_header<const N: usize>(value: &impl BorshSerialize, seed: u32) -> [u8; N] {
+    let mut bytes = [0; N];
+    let (content, trailer) = bytes.split_at_mut(N - CHECKSUM_BYTES - END_MARKER.len());
+    value.serialize(&mut &mut *content).expect("every header fits its fixed size");
+    trailer[..CHECKSUM_BYTES].copy_from_slice(&compute_checksum(seed, content).to_le_bytes());
+    trailer[CHECKSUM_BYTES..].copy_from_slice(&END_MARKER);
+    bytes
+}
+
+fn decode_header<T: BorshDeserialize>(bytes: &[u8], seed: u32) -> Option<T> {
+    let (mut content, checksum) = bytes[..bytes.len() - END_MARKER.len()].split_last_chunk()?;
+    (compute_checksum(seed, content) == u32::from_le_bytes(*checksum)).then_some(())?;
+    T::deserialize(&mut content).ok()
+}
+
+/// Whether the write of the frame header in `bytes` did not reach its end.
+pub fn is_unwritten(bytes: &[u8]) -> bool {
+    bytes.ends_with(&[0; END_MARKER.len()])
+}
+
+/// The owner of a data directory.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    pub chain_id: Hash,
+    pub validator_index: ValidatorIndex,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct SegmentHeader {
+    pub identity: Identity,
+    pub number: u32,
+    /// A random seed of the frame checksums, so that a transaction cannot imitate a frame header.
+    pub salt: u32,
+    /// The frames before this offset restate the `DurableState` at the creation of the segment.
+    pub checkpoint_end: u32,
+    /// The tip at the creation of the segment. The index file covers every height up to it.
+    pub tip_height: Height,
+    pub tip_view: View,
+}
+
+impl SegmentHeader {
+    /// Returns both copies. Every format version must begin each with the magic and the version.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_header::<SEGMENT_HEADER_BYTES>(&(MAGIC, FORMAT_VERSION, self), 0).repeat(2)
+    }
+
+    /// Returns `None` if both copies are damaged, and an error if the segment is not for `expected`.
+    pub fn read(file: &NamedFile, expected: Identity) -> Result<Option<Self>> {
+        let bytes = file.read_at(0, FIRST_FRAME_OFFSET as usize)?;
+        let copies: [_; 2] = bytes.split_at(SEGMENT_HEADER_BYTES).into();
+        let path = file.path.clone();
+        let decoded = copies.iter().find_map(|copy| decode_header::<([u8; 8], u32, Self)>(copy, 0));
+        let Some((MAGIC, FORMAT_VERSION, header)) = decoded else {
+            return match <([u8; 8], u32)>::deserialize(&mut &bytes[..]) {
+                Ok((MAGIC, found)) if found > FORMAT_VERSION => Err(Error::NewerFormat { path, found }),
+                _ => Ok(None),
+            };
+        };
+        let found = header.identity;
+        if found.chain_id != expected.chain_id {
+            return Err(Error::WrongChain { path, found: found.chain_id, expected: expected.chain_id });
+        }
+        if found.validator_index != expected.validator_index {
+            let (found, expected) = (found.validator_index, expected.validator_index);
+            return Err(Error::WrongValidator { path, found, expected });
+        }
+        Ok(Some(header))
+    }
+}
+
+/// What a frame means, with all that a replay needs in order to skip its payload.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    Vote(Vote),
+    Floor(View),
+    StateLost,
+    /// The payload is a `Certificate`.
+    Proof,
+    /// The payload is a `SavedCertificate`.
+    Saved,
+    /// The payload is a `Block` that is not yet final.
+    Block {
+        view: View,
+    },
+    /// The payload is the `Extent` of such a block in an earlier segment.
+    BlockReference {
+        view: View,
+    },
+    /// The payload is a `Block` that only a later `Final` frame refers to.
+    FinalBody,
+    /// The payload is a [`FinalPayload`].
+    Final {
+        height: Height,
+        view: View,
+    },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FinalPayload {
+    pub header: Header,
+    pub block: Extent,
+    pub preliminary: Aggregate,
+    pub full: FullCertificate,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct FrameHeader {
+    /// The segment was durable up to this offset when the frame was appended.
+    pub synced_offset: u32,
+    pub payload_length: u32,
+    pub payload_checksum: u32,
+    /// The result of [`count_zero_words`] for the payload, which an incomplete write increases.
+    pub zero_word_count: u32,
+    pub entry: Entry,
+}
+
+pub fn count_zero_words(payload: &[u8]) -> u32 {
+    payload.as_chunks::<8>().0.iter().map(|word| u32::from(*word == [0; 8])).sum()
+}
+
+impl FrameHeader {
+    pub fn new(entry: Entry, payload: &[u8], synced_offset: u32) -> Self {
+        Self {
+            synced_offset,
+            payload_length: payload.len() as u32,
+            payload_checksum: crc32fast::hash(payload),
+            zero_word_count: count_zero_words(payload),
+            entry,
+        }
+    }
+
+    /// The checksum binds the header to its segment and its `offset`.
+    pub fn encode(&self, segment: &SegmentHeader, offset: u32) -> [u8; FRAME_HEADER_BYTES] {
+        encode_header(self, segment.salt ^ offset)
+    }
+
+    pub fn decode(bytes: &[u8], segment: &SegmentHeader, offset: u32) -> Option<Self> {
+        decode_header::<Self>(bytes, segment.salt ^ offset)
+            .filter(|header| header.payload_length as usize <= MAX_PAYLOAD_BYTES)
+    }
+
+    /// The size of the frame, with its header and padding.
+    pub fn get_frame_length(&self) -> u32 {
+        (FRAME_HEADER_BYTES as u32 + self.payload_length).next_multiple_of(FRAME_HEADER_BYTES as u32)
+    }
+
+    pub fn get_payload_extent(&self, segment: &SegmentHeader, offset: u32) -> Extent {
+        Extent {
+            segment: segment.number,
+            offset: offset + FRAME_HEADER_BYTES as u32,
+            length: self.payload_length,
+            checksum: self.payload_checksum,
+        }
+    }
+}
+
+/// The location of a payload. It carries the checksum, so a wrong extent never yields data.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    pub segment: u32,
+    pub offset: u32,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl Extent {
+    /// Reads the payload from the `file` of its segment, or returns `None` if it is damaged.
+    pub fn read(&self, file: &NamedFile) -> Result<Option<Vec<u8>>> {
+        if self.length as usize > MAX_PAYLOAD_BYTES {
+            return Ok(None);
+        }
+        let payload = file.read_at(self.offset.into(), self.length as usize)?;
+        Ok((crc32fast::hash(&payload) == self.checksum).then_some(payload))
+    }
+}

@@ -1,0 +1,21 @@
+//! The durable log of a validator: its votes, its blocks and their certificates.
+//!
+//! [`open`] yields one [`Writer`], a clonable [`Reader`] of final blocks, and the state to restart from.
+//! All calls block. `docs/storage.md` describes the format and the fault model.
+
+mod appender;
+mod directory;
+mod error;
+mod file;
+mod format;
+mod index;
+mod reader;
+mod recovery;
+mod scan;
+mod writer;
+
+pub use error::{Error, Result};
+pub use format::FORMAT_VERSION;
+pub use reader::Reader;
+pub use recovery::{initialize, open, open_with_limits};
+pub use writer::{SegmentLimits, Writer};

@@ -1,0 +1,138 @@
+//! Reads final blocks by height, concurrently with the writer. No lock is held during I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tiercert_types::{FinalBlock, Finality, Height};
+
+use crate::{
+    directory::get_sealed_name,
+    error::{Error, Result},
+    file::NamedFile,
+    format::{Extent, FinalPayload},
+    index::HeightIndex,
+};
+
+/// Bounds the set of damaged heights. Later reads and scrubs find the others again.
+const MAX_DAMAGED_HEIGHTS: usize = 16_384;
+/// The least that a scrub counts for one height, so that `max_bytes` bounds its number of reads.
+const MIN_SCRUB_BYTES: u64 = 4096;
+
+/// What the writer publishes to the readers.
+#[derive(Default)]
+pub struct Catalog {
+    pub tip_height: Height,
+    /// The number and the file of the active segment, which stays readable across its rename.
+    pub active: Option<(u32, Arc<NamedFile>)>,
+    /// The `Final` payloads in the active segment. They take precedence over the index file.
+    pub recent: BTreeMap<Height, Extent>,
+    pub damaged: BTreeSet<Height>,
+}
+
+pub struct Shared {
+    pub directory: PathBuf,
+    pub index: HeightIndex,
+    pub catalog: Mutex<Catalog>,
+}
+
+/// Each read returns `None` for height 0 and above the tip, and [`Error::Damaged`] for damaged data.
+#[derive(Clone)]
+pub struct Reader(pub(crate) Arc<Shared>);
+
+impl Reader {
+    /// The height of the last appended final block, which may not be synced yet.
+    pub fn get_tip_height(&self) -> Height {
+        self.0.catalog.lock().tip_height
+    }
+
+    /// The heights that reads and scrubs since the start found damaged, ascending, until their repair.
+    pub fn get_damaged_heights(&self) -> Vec<Height> {
+        self.0.catalog.lock().damaged.iter().copied().collect()
+    }
+
+    /// Reads a block and checks its body against its header.
+    pub fn read_final(&self, height: Height) -> Result<Option<FinalBlock>> {
+        let Some(bytes) = self.read_final_encoded(height)? else { return Ok(None) };
+        borsh::from_slice(&bytes).map(Some).map_err(|_| self.mark_damaged(height))
+    }
+
+    /// Reads the borsh encoding of a `FinalBlock`, verifying its checksums without hashing it.
+    pub fn read_final_encoded(&self, height: Height) -> Result<Option<Vec<u8>>> {
+        let Some(payload) = self.read_final_payload(height)? else { return Ok(None) };
+        let mut bytes = self.read_payload(payload.block)?.ok_or_else(|| self.mark_damaged(height))?;
+        (payload.preliminary, payload.full).serialize(&mut bytes).expect("a Vec accepts any write");
+        Ok(Some(bytes))
+    }
+
+    /// Reads the header and both certificates, without the body.
+    pub fn read_finality(&self, height: Height) -> Result<Option<Finality>> {
+        Ok(self.read_final_payload(height)?.map(|FinalPayload { header, preliminary, full, .. }| Finality {
+            block_hash: header.compute_hash(),
+            header,
+            preliminary,
+            full: Some(full),
+            saved: None,
+        }))
+    }
+
+    /// Verifies about `max_bytes` from `from_height` on, and adds what fails to the damaged heights.
+    ///
+    /// Returns the height to continue from, which is above the tip once the pass is complete.
+    pub fn scrub(&self, from_height: Height, max_bytes: u64) -> Result<Height> {
+        let (mut height, mut byte_count) = (from_height.max(1), 0);
+        while byte_count < max_bytes {
+            let length = match self.read_final_encoded(height) {
+                Ok(Some(bytes)) => bytes.len() as u64,
+                Ok(None) => break,
+                Err(Error::Damaged { .. }) => 0,
+                Err(error) => return Err(error),
+            };
+            byte_count += length.max(MIN_SCRUB_BYTES);
+            height += 1;
+        }
+        Ok(height)
+    }
+
+    fn mark_damaged(&self, height: Height) -> Error {
+        let damaged = &mut self.0.catalog.lock().damaged;
+        if damaged.len() < MAX_DAMAGED_HEIGHTS {
+            damaged.insert(height);
+        }
+        Error::Damaged { height }
+    }
+
+    fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {
+        let recent = match self.0.catalog.lock() {
+            catalog if height == 0 || height > catalog.tip_height => return Ok(None),
+            catalog => catalog.recent.get(&height).copied(),
+        };
+        let extent = recent.map_or_else(|| self.0.index.read_extent(height), Ok)?;
+        let payload =
+            self.read_value::<FinalPayload>(extent)?.filter(|payload| payload.header.height == height);
+        payload.map(Some).ok_or_else(|| self.mark_damaged(height))
+    }
+
+    /// Returns `None` if the payload is damaged or its segment is missing.
+    fn read_payload(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
+        let active = self.0.catalog.lock().active.clone();
+        let file = match active {
+            Some((number, file)) if number == extent.segment => Some(file),
+            _ => NamedFile::find(self.0.directory.join(get_sealed_name(extent.segment)))?.map(Arc::new),
+        };
+        match file.map_or(Ok(None), |file| extent.read(&file)) {
+            // An unreadable sector is damage. Other errors, such as a lack of memory, are transient.
+            Err(Error::Io { cause, .. }) if Errno::from_io_error(&cause) == Some(Errno::IO) => Ok(None),
+            result => result,
+        }
+    }
+
+    pub(crate) fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> Result<Option<T>> {
+        Ok(self.read_payload(extent)?.and_then(|payload| borsh::from_slice(&payload).ok()))
+    }
+}

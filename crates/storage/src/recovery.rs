@@ -1,0 +1,206 @@
+//! Creates a log, and recovers its state at every start.
+
+use std::{fs::File, path::Path, sync::Arc};
+
+use parking_lot::Mutex;
+use tiercert_types::{Block, DurableState, FinalBlock, Hash, Record, ValidatorIndex};
+
+use crate::{
+    appender::Appender,
+    directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
+    error::{Error, Result},
+    file::NamedFile,
+    format::{Entry, Extent, Identity, SegmentHeader},
+    index::HeightIndex,
+    reader::{Reader, Shared},
+    scan::{Scan, scan_segment},
+    writer::{Checkpoint, SegmentLimits, Writer},
+};
+
+/// Writes the first log of a new validator. Fails if `data_directory` holds any part of a log.
+pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: ValidatorIndex) -> Result<()> {
+    let directory = Directory::lock(data_directory)?;
+    let has_index =
+        NamedFile::find(directory.path.join(INDEX_NAME))?.map_or(Ok(0), |file| file.get_length())? > 0;
+    if has_index || directory.contains(ACTIVE_NAME)? || !directory.list_sealed_segments()?.is_empty() {
+        return Err(Error::AlreadyInitialized { path: directory.path.clone() });
+    }
+    let identity = Identity { chain_id, validator_index };
+    let reader = create_reader(&directory, HeightIndex::open(&directory, identity, 0)?);
+    Checkpoint::default().start_segment(&directory, &reader, identity, 1).map(drop)
+}
+
+/// Locks `data_directory` and recovers its log. All that the returned state holds is durable.
+///
+/// If a vote that was sent may be missing, the state has `is_lost` set, until a [`Record::Floor`].
+pub fn open(
+    data_directory: &Path,
+    chain_id: Hash,
+    validator_index: ValidatorIndex,
+) -> Result<(Writer, Reader, DurableState)> {
+    open_with_limits(data_directory, chain_id, validator_index, SegmentLimits::default())
+}
+
+/// As [`open`], with other `limits` than the default ones.
+pub fn open_with_limits(
+    data_directory: &Path,
+    chain_id: Hash,
+    validator_index: ValidatorIndex,
+    limits: SegmentLimits,
+) -> Result<(Writer, Reader, DurableState)> {
+    let (directory, identity) = (Directory::lock(data_directory)?, Identity { chain_id, validator_index });
+    let (appender, checkpoint, reader) = match find_active_segment(&directory, identity)? {
+        Some((file, header)) => recover_active(&directory, file, header)?,
+        None => recover_sealed(&directory, identity)?,
+    };
+    let state = checkpoint.state.clone();
+    Ok((Writer::new(directory, appender, checkpoint, reader.clone(), limits), reader, state))
+}
+
+fn create_reader(directory: &Directory, index: HeightIndex) -> Reader {
+    Reader(Arc::new(Shared { directory: directory.path.clone(), index, catalog: Mutex::default() }))
+}
+
+fn find_segment(
+    directory: &Directory,
+    name: &str,
+    identity: Identity,
+) -> Result<Option<(NamedFile, SegmentHeader)>> {
+    let Some(file) = NamedFile::find(directory.path.join(name))? else { return Ok(None) };
+    Ok(SegmentHeader::read(&file, identity)?.map(|header| (file, header)))
+}
+
+/// Completes or undoes an interrupted change of segment. Returns the active segment, if it is usable.
+fn find_active_segment(
+    directory: &Directory,
+    identity: Identity,
+) -> Result<Option<(NamedFile, SegmentHeader)>> {
+    if !directory.contains(ACTIVE_NAME)? && find_segment(directory, NEXT_NAME, identity)?.is_some() {
+        directory.rename(NEXT_NAME, ACTIVE_NAME)?;
+    }
+    let Some((file, header)) = find_segment(directory, ACTIVE_NAME, identity)? else { return Ok(None) };
+    if directory.contains(NEXT_NAME)? {
+        directory.remove(NEXT_NAME)?;
+    }
+    // A sealed segment with the same number shows that the active one is an old copy.
+    Ok((!directory.contains(&get_sealed_name(header.number))?).then_some((file, header)))
+}
+
+fn recover_active(
+    directory: &Directory,
+    file: NamedFile,
+    header: SegmentHeader,
+) -> Result<(Appender, Checkpoint, Reader)> {
+    let reader = create_reader(directory, HeightIndex::open(directory, header.identity, header.tip_height)?);
+    let scan = scan_segment(&file, &header)?;
+    let path = file.path.clone();
+    reader.0.catalog.lock().active = Some((header.number, Arc::new(file)));
+    let (mut checkpoint, is_intact) = replay_segment(&reader, &header, &scan)?;
+    let file = NamedFile::open(path.clone(), File::options().read(true).write(true))?;
+    if is_intact && !scan.has_lost_frames {
+        // The previous process may have ended between a rename and its sync.
+        directory.sync()?;
+        return Ok((Appender::resume(file, header, &scan)?, checkpoint, reader));
+    }
+    tracing::warn!(votes_may_be_lost = scan.has_lost_frames, "{} is damaged", path.display());
+    checkpoint.state.is_lost |= scan.has_lost_frames;
+    // The damaged segment is not cut: its damage must stay visible until the next one records it.
+    file.sync()?;
+    let appender = checkpoint.start_segment(directory, &reader, header.identity, header.number + 1)?;
+    Ok((appender, checkpoint, reader))
+}
+
+/// Recovers the final blocks, as far as sealed segments hold them, when the active segment is unusable.
+fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
+    let numbers = directory.list_sealed_segments()?;
+    let mut segments =
+        numbers.iter().rev().map(|number| find_segment(directory, &get_sealed_name(*number), identity));
+    let newest = segments.find_map(Result::transpose).transpose()?;
+    tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
+    let indexed_height = newest.as_ref().map_or(0, |(_, header)| header.tip_height);
+    let reader = create_reader(directory, HeightIndex::open(directory, identity, indexed_height)?);
+    let mut checkpoint = match newest {
+        Some((file, header)) => replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0,
+        None => Checkpoint::default(),
+    };
+    checkpoint.state.is_lost = true;
+    let number = numbers.last().map_or(1, |number| number.saturating_add(1));
+    let appender = checkpoint.start_segment(directory, &reader, identity, number)?;
+    Ok((appender, checkpoint, reader))
+}
+
+/// Returns the state after the scanned segment, and whether all payloads that it needs were intact.
+///
+/// It fills the catalog of `reader`, and reads no block other than the tip and those above it.
+fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Result<(Checkpoint, bool)> {
+    let (mut tip_height, mut tip_view, mut tip_position) = (header.tip_height, header.tip_view, 0);
+    let mut catalog = reader.0.catalog.lock();
+    for (position, (entry, extent)) in scan.entries.iter().enumerate() {
+        let Entry::Final { height, view } = *entry else { continue };
+        catalog.recent.insert(height, *extent);
+        if height > tip_height {
+            (tip_height, tip_view, tip_position) = (height, view, position);
+        }
+    }
+    catalog.tip_height = tip_height;
+    drop(catalog);
+
+    // Views increase with heights, so applying the tip discards all that earlier final blocks did.
+    let (before_tip, after_tip) = scan.entries.split_at(tip_position);
+    let (mut checkpoint, mut is_intact) = (Checkpoint::default(), true);
+    let last_saved = before_tip.iter().rposition(|(entry, _)| matches!(entry, Entry::Saved));
+    for (position, &(entry, extent)) in before_tip.iter().enumerate() {
+        let is_obsolete = match entry {
+            Entry::Block { view } | Entry::BlockReference { view } => view <= tip_view,
+            Entry::Saved => Some(position) != last_saved,
+            _ => false,
+        };
+        is_intact &= is_obsolete || replay_entry(&mut checkpoint, reader, entry, extent)?;
+    }
+    if let Some(tip) = find_readable_tip(reader)? {
+        checkpoint.apply(&Record::Final(tip));
+    }
+    for &(entry, extent) in after_tip {
+        is_intact &= replay_entry(&mut checkpoint, reader, entry, extent)?;
+    }
+
+    let state = &mut checkpoint.state;
+    let readable_height = state.get_tip_height();
+    if readable_height < tip_height {
+        // The votes up to `tip_view` were discarded with the damaged tip, so those views stay closed.
+        state.floor = state.floor.max(tip_view);
+        state.saved.take_if(|saved| saved.height > readable_height);
+        let mut catalog = reader.0.catalog.lock();
+        catalog.tip_height = readable_height;
+        catalog.damaged.clear();
+        is_intact = false;
+    }
+    Ok((checkpoint, is_intact))
+}
+
+/// Applies one entry, except for final blocks. Returns false if its payload is damaged.
+fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, extent: Extent) -> Result<bool> {
+    let record = match entry {
+        Entry::Vote(vote) => Some(Record::Vote(vote)),
+        Entry::Floor(view) => Some(Record::Floor(view)),
+        Entry::StateLost => Some(Record::StateLost),
+        Entry::Proof => reader.read_value(extent)?.map(Record::Proof),
+        Entry::Saved => reader.read_value(extent)?.map(Record::Saved),
+        Entry::Block { .. } => reader.read_value::<Arc<Block>>(extent)?.map(|block| {
+            checkpoint.block_extents.insert(block.hash, extent);
+            Record::Block(block)
+        }),
+        Entry::BlockReference { view } => {
+            let Some(block_extent) = reader.read_value(extent)? else { return Ok(false) };
+            return replay_entry(checkpoint, reader, Entry::Block { view }, block_extent);
+        }
+        Entry::FinalBody | Entry::Final { .. } => return Ok(true),
+    };
+    Ok(record.inspect(|record| checkpoint.apply(record)).is_some())
+}
+
+/// Returns the highest final block that is not damaged.
+fn find_readable_tip(reader: &Reader) -> Result<Option<FinalBlock>> {
+    let mut results = (1..=reader.get_tip_height()).rev().map(|height| reader.read_final(height));
+    results.find(|result| !matches!(result, Err(Error::Damaged { .. }))).unwrap_or(Ok(None))
+}
