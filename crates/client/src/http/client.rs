@@ -1,0 +1,112 @@
+//! The client's state, and its reads of single certificates.
+
+use std::sync::Arc;
+
+use tiercert_crypto::Verifier;
+use tiercert_types::{Finality, Genesis, Hash, Height, Level, TransactionProof};
+
+use super::{Endpoints, Error, Failure, Options, Served};
+use crate::CachingVerifier;
+
+/// A verifying client of one chain. Clones are cheap, and share the certificate cache and the connections.
+#[derive(Clone)]
+pub struct Client {
+    genesis: Arc<Genesis>,
+    verifier: Arc<CachingVerifier>,
+    pub(super) endpoints: Endpoints,
+}
+
+impl Client {
+    /// Creates a client that tries `urls` in order. It opens no connection yet.
+    pub fn new(
+        genesis: impl Into<Arc<Genesis>>,
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let genesis = genesis.into();
+        let verifier = Verifier::new(&genesis)?;
+        let verifier = Arc::new(CachingVerifier::new(verifier));
+        Ok(Self { genesis, verifier, endpoints: Endpoints::new(urls, options)? })
+    }
+
+    /// Returns a client for other `urls` that shares this one's certificate cache and connections.
+    pub fn with_endpoints(&self, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        let endpoints =
+            Endpoints::from_pools(urls, self.get_options().clone(), self.endpoints.pools.clone())?;
+        Ok(Self { endpoints, ..self.clone() })
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn get_verifier(&self) -> &CachingVerifier {
+        &self.verifier
+    }
+
+    pub fn get_options(&self) -> &Options {
+        &self.endpoints.options
+    }
+
+    /// Returns the endpoints, for their URLs and their status.
+    pub fn get_endpoints(&self) -> &Endpoints {
+        &self.endpoints
+    }
+
+    /// Returns the finality object of `height`, at `level` or higher.
+    pub async fn get_finality(&self, height: Height, level: Level) -> Result<Served<Finality>, Error> {
+        self.endpoints.request_any(|index| self.fetch_finality(index, Some(height), level)).await
+    }
+
+    /// Returns an endpoint's latest finality object. It is valid, but nothing proves that none is newer.
+    pub async fn get_latest_finality(&self, level: Level) -> Result<Served<Finality>, Error> {
+        self.endpoints.request_any(|index| self.fetch_finality(index, None, level)).await
+    }
+
+    /// Returns the proof of a recent transaction. Validators forget an id a minute after its expiry.
+    pub async fn get_proof(&self, id: &Hash, level: Level) -> Result<Served<TransactionProof>, Error> {
+        let path = &format!("/v1/transactions/{id}?level={level}");
+        self.endpoints
+            .request_any(|index| async move {
+                self.check_proof(self.endpoints.fetch_path(index, path).await?, id, level)
+            })
+            .await
+    }
+
+    /// Fetches and verifies the finality object of `height`, or the latest for `None`.
+    pub(super) async fn fetch_finality(
+        &self,
+        index: usize,
+        height: Option<Height>,
+        level: Level,
+    ) -> Result<Finality, Failure> {
+        let segment = height.map_or("latest".to_owned(), |height| height.to_string());
+        let finality =
+            self.endpoints.fetch_path(index, &format!("/v1/finality/{segment}?level={level}")).await?;
+        self.check_finality(finality, height, level)
+    }
+
+    pub(super) fn check_finality(
+        &self,
+        finality: Finality,
+        expected_height: Option<Height>,
+        level: Level,
+    ) -> Result<Finality, Failure> {
+        let height = finality.header.height;
+        if let Some(expected) = expected_height.filter(|&expected| expected != height) {
+            return Err(Failure::Invalid(format!("expected height {expected}, received height {height}")));
+        }
+        self.get_verifier().verify_finality(&finality, level).map_err(Failure::from_invalid)?;
+        Ok(finality)
+    }
+
+    pub(super) fn check_proof(
+        &self,
+        proof: TransactionProof,
+        id: &Hash,
+        level: Level,
+    ) -> Result<TransactionProof, Failure> {
+        self.get_verifier().verify_inclusion(&proof, id, level).map_err(Failure::from_invalid)?;
+        Ok(proof)
+    }
+}

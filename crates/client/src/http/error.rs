@@ -1,0 +1,110 @@
+//! Errors of one endpoint, and of a whole operation.
+
+use std::{error::Error as _, iter};
+
+use serde::Deserialize;
+use tiercert_types::{Hash, Height, MAX_PAYLOAD_BYTES};
+
+/// The most endpoint errors that one message lists.
+const MAX_LISTED_ERRORS: usize = 4;
+/// The most characters of an endpoint's own text that an error keeps.
+const MAX_TEXT_CHARACTERS: usize = 300;
+
+/// Why one endpoint did not provide a verified answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("connection failed: {0}")]
+    Connection(String),
+    #[error("no response within the timeout")]
+    Timeout,
+    #[error("another endpoint already serves the next height")]
+    Stalled,
+    /// An error response, or an `error` event. `code` is one of the API's, or `http_<status>`.
+    #[error("{code}: {message}")]
+    Refused { code: String, message: String },
+    /// The response is malformed, too large, or fails verification.
+    #[error("invalid response: {0}")]
+    Invalid(String),
+}
+
+/// Bounds text that an endpoint controls, and removes control characters, which a terminal would interpret.
+fn sanitize_text(text: &str) -> String {
+    text.chars().filter(|character| !character.is_control()).take(MAX_TEXT_CHARACTERS).collect()
+}
+
+impl Failure {
+    /// Returns the API's error code, if the endpoint refused the request.
+    pub fn get_code(&self) -> Option<&str> {
+        match self {
+            Self::Refused { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
+    pub(super) fn from_invalid(reason: impl ToString) -> Self {
+        Self::Invalid(sanitize_text(&reason.to_string()))
+    }
+
+    /// Parses `{"error": {"code", "message"}}`.
+    pub(super) fn parse_refusal(body: &[u8]) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct Body {
+            error: Detail,
+        }
+        #[derive(Deserialize)]
+        struct Detail {
+            code: String,
+            message: String,
+        }
+        let Body { error } = serde_json::from_slice(body)?;
+        Ok(Self::Refused { code: sanitize_text(&error.code), message: sanitize_text(&error.message) })
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_timeout() {
+            return Self::Timeout;
+        }
+        let root_cause = iter::successors(error.source(), |&cause| cause.source()).last();
+        Self::Connection(sanitize_text(&root_cause.unwrap_or(&error).to_string()))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{url}: {failure}")]
+pub struct EndpointError {
+    pub endpoint_index: usize,
+    pub url: String,
+    pub failure: Failure,
+}
+
+/// No error proves that a transaction was left out: only [`Outcome`](super::Outcome) does.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    InvalidGenesis(#[from] tiercert_crypto::Error),
+    #[error("invalid endpoint {url:?}: {reason}")]
+    InvalidEndpoint { url: String, reason: String },
+    #[error("at least one endpoint is required")]
+    NoEndpoint,
+    #[error("the payload has {0} bytes, and the limit is {MAX_PAYLOAD_BYTES}")]
+    PayloadTooLarge(usize),
+    /// The most recent failure of each endpoint.
+    #[error("every endpoint failed{}", format_errors(.0))]
+    Endpoints(Vec<EndpointError>),
+    /// The timeout of the whole operation passed. It holds the failures of the last complete pass.
+    #[error("no verified proof within the timeout{}", format_errors(.0))]
+    Timeout(Vec<EndpointError>),
+    /// Either the checkpoint to resume from is wrong, or more than f validators are faulty.
+    #[error("the certified block at height {height} has parent_hash {actual}, expected {expected}")]
+    ParentMismatch { height: Height, expected: Hash, actual: Hash },
+}
+
+fn format_errors(errors: &[EndpointError]) -> String {
+    let mut text: String = errors.iter().take(MAX_LISTED_ERRORS).map(|error| format!("; {error}")).collect();
+    if errors.len() > MAX_LISTED_ERRORS {
+        text += &format!("; and {} more", errors.len() - MAX_LISTED_ERRORS);
+    }
+    text
+}

@@ -1,0 +1,80 @@
+//! One connection to `/v1/finality/stream`.
+//!
+//! The server-sent events parser is local because it must bound an event's size and count comments as
+//! heartbeats.
+
+use std::{mem, time::Duration};
+
+use reqwest::{RequestBuilder, Response};
+use tiercert_types::Finality;
+use tokio::time::timeout;
+
+use super::{
+    Failure,
+    transport::{MAX_RESPONSE_BYTES, send_request},
+};
+
+#[derive(Default)]
+struct Event {
+    name: Vec<u8>,
+    data: Vec<u8>,
+}
+
+pub(super) struct EventStream {
+    response: Response,
+    heartbeat_timeout: Duration,
+    buffer: Vec<u8>,
+    /// The number of bytes of `buffer` that have been parsed.
+    offset: usize,
+    event: Event,
+}
+
+impl EventStream {
+    pub(super) async fn open(request: RequestBuilder, heartbeat_timeout: Duration) -> Result<Self, Failure> {
+        let request = send_request(request.header("accept", "text/event-stream"));
+        let response = timeout(heartbeat_timeout, request).await.or(Err(Failure::Timeout))??;
+        Ok(Self { response, heartbeat_timeout, buffer: Vec::new(), offset: 0, event: Event::default() })
+    }
+
+    /// Returns the next finality object, unverified.
+    pub(super) async fn read_finality(&mut self) -> Result<Finality, Failure> {
+        loop {
+            while let Some(Event { name, data }) = self.parse_event() {
+                match &name[..] {
+                    b"error" => {
+                        return Err(Failure::parse_refusal(&data).unwrap_or_else(Failure::from_invalid));
+                    }
+                    b"heartbeat" => {}
+                    _ if data.trim_ascii().is_empty() => {}
+                    _ => return serde_json::from_slice(&data).map_err(Failure::from_invalid),
+                }
+            }
+            self.buffer.drain(..mem::take(&mut self.offset));
+            if self.buffer.len() + self.event.data.len() > MAX_RESPONSE_BYTES {
+                return Err(Failure::Invalid(format!("an event exceeds {MAX_RESPONSE_BYTES} bytes")));
+            }
+            let chunk =
+                timeout(self.heartbeat_timeout, self.response.chunk()).await.or(Err(Failure::Timeout))??;
+            self.buffer
+                .extend_from_slice(&chunk.ok_or_else(|| Failure::Connection("the stream ended".into()))?);
+        }
+    }
+
+    /// Consumes complete lines up to the end of an event.
+    fn parse_event(&mut self) -> Option<Event> {
+        loop {
+            let remaining = &self.buffer[self.offset..];
+            let length = remaining.iter().position(|&byte| byte == b'\n')?;
+            self.offset += length + 1;
+            let line = remaining[..length].trim_ascii_end();
+            if line.is_empty() {
+                return Some(mem::take(&mut self.event));
+            } else if let Some(name) = line.strip_prefix(b"event:") {
+                self.event.name = name.trim_ascii_start().to_vec();
+            } else if let Some(data) = line.strip_prefix(b"data:") {
+                self.event.data.extend_from_slice(data);
+                self.event.data.push(b'\n');
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The asynchronous client of the HTTP API. It needs a tokio runtime.
+
+mod block;
+mod client;
+mod endpoints;
+mod error;
+mod event_stream;
+mod follow;
+mod outcome;
+mod submit;
+mod transport;
+
+pub use block::VerifiedBlock;
+pub use client::Client;
+pub use endpoints::{Endpoints, Options, Served};
+pub use error::{EndpointError, Error, Failure};
+pub use follow::{FollowEvent, Follower, Start};
+pub use outcome::Outcome;
+pub use submit::create_transaction;

@@ -1,0 +1,121 @@
+//! HTTP requests to one endpoint, with bounded responses. Nothing here verifies an answer.
+
+use std::{collections::HashMap, net::IpAddr, time::Duration};
+
+use parking_lot::Mutex;
+use reqwest::{RequestBuilder, Response, Url, redirect};
+use serde::de::DeserializeOwned;
+
+use super::{Error, Failure};
+
+/// The limit for every response and event but a block. A proof takes under 5 KiB with 2,000 validators.
+pub(super) const MAX_RESPONSE_BYTES: usize = 64 * 1024;
+
+/// An HTTP/2 connection that answers no ping within this time is replaced, so it cannot absorb retries.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Connection pools by `(is_loopback, is_https)`, created on demand: loading root certificates is slow.
+#[derive(Default)]
+pub(super) struct Pools(Mutex<HashMap<(bool, bool), reqwest::Client>>);
+
+impl Pools {
+    fn get_pool(&self, url: &Url, http2_prior_knowledge: bool) -> reqwest::Result<reqwest::Client> {
+        let key @ (is_loopback, is_https) = (is_loopback(url), url.scheme() == "https");
+        let mut pools = self.0.lock();
+        if let Some(pool) = pools.get(&key) {
+            return Ok(pool.clone());
+        }
+        // An error means that the application has installed its own provider, which serves as well.
+        #[allow(deprecated, reason = "the validators use ring too, and aws-lc would be a second C library")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let mut builder = reqwest::Client::builder()
+            .redirect(redirect::Policy::none())
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_INTERVAL);
+        if is_loopback {
+            builder = builder.no_proxy();
+        }
+        if !is_https {
+            builder = builder.tls_certs_only([]);
+            if http2_prior_knowledge {
+                builder = builder.http2_prior_knowledge();
+            }
+        }
+        Ok(pools.entry(key).or_insert(builder.build()?).clone())
+    }
+}
+
+fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default();
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>().map(|address| address.to_canonical());
+    host == "localhost" || address.is_ok_and(|address| address.is_loopback() || address.is_unspecified())
+}
+
+pub(super) struct Endpoint {
+    /// The base URL for requests, without a trailing slash.
+    base_url: String,
+    /// The base URL for messages, without credentials.
+    pub(super) display_url: String,
+    pool: reqwest::Client,
+}
+
+impl Endpoint {
+    pub(super) fn new(text: &str, pools: &Pools, http2_prior_knowledge: bool) -> Result<Self, Error> {
+        let create_error = |reason: String| Error::InvalidEndpoint { url: text.to_owned(), reason };
+        let prefix = if text.contains("://") { "" } else { "http://" };
+        let mut url = Url::parse(&format!("{prefix}{}", text.trim()))
+            .map_err(|error| create_error(error.to_string()))?;
+        if !matches!(url.scheme(), "http" | "https") || url.query().is_some() || url.fragment().is_some() {
+            return Err(create_error("expected an http or https URL without a query or fragment".into()));
+        }
+        let pool = pools
+            .get_pool(&url, http2_prior_knowledge)
+            .map_err(|error| create_error(Failure::from(error).to_string()))?;
+        let base_url = url.as_str().trim_end_matches('/').to_owned();
+        // Both calls succeed for every http or https URL.
+        let _ = (url.set_username(""), url.set_password(None));
+        Ok(Self { base_url, display_url: url.as_str().trim_end_matches('/').to_owned(), pool })
+    }
+
+    pub(super) fn get(&self, path: &str) -> RequestBuilder {
+        self.pool.get(format!("{}{path}", self.base_url))
+    }
+
+    pub(super) fn post(&self, path: &str) -> RequestBuilder {
+        self.pool.post(format!("{}{path}", self.base_url))
+    }
+}
+
+/// Sends `request`, and converts any status but 2xx to [`Failure::Refused`].
+pub(super) async fn send_request(request: RequestBuilder) -> Result<Response, Failure> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let body = read_body(response, MAX_RESPONSE_BYTES).await?;
+    Err(Failure::parse_refusal(&body).unwrap_or_else(|_| Failure::Refused {
+        code: format!("http_{}", status.as_u16()),
+        message: status.canonical_reason().unwrap_or_default().to_owned(),
+    }))
+}
+
+pub(super) async fn fetch_json<T: DeserializeOwned>(
+    request: RequestBuilder,
+    timeout: Duration,
+    max_bytes: usize,
+) -> Result<T, Failure> {
+    let body = read_body(send_request(request.timeout(timeout)).await?, max_bytes).await?;
+    serde_json::from_slice(&body).map_err(Failure::from_invalid)
+}
+
+async fn read_body(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, Failure> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > max_bytes {
+            return Err(Failure::Invalid(format!("the body exceeds {max_bytes} bytes")));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}
