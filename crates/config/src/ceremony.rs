@@ -1,0 +1,110 @@
+//! The dealer's step: from a roster to a genesis and one share for each validator.
+//!
+//! The dealer is trusted. The group secret exists only inside `tiercert_crypto::deal`.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tiercert_crypto::{ShareSecret, deal, deal_from_seed};
+use tiercert_types::{
+    Genesis, GenesisValidator, Hash, Parameters, PublicKey, Signature, TransportKey, get_threshold,
+};
+
+use crate::{
+    Error, GENESIS_FILE, Result, compute_genesis_digest,
+    file::{PUBLIC_MODE, check_absent, create_file, encode_json},
+    genesis::{check_genesis, check_possession},
+    keys::ShareFile,
+    read_toml,
+};
+
+/// The public description of one validator. The concatenation of entry files is a roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RosterEntry {
+    pub region: String,
+    pub address: String,
+    pub vote_key: PublicKey,
+    pub proof_of_possession: Signature,
+    pub transport_key: TransportKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Roster {
+    pub validators: Vec<RosterEntry>,
+}
+
+/// What the dealer chooses.
+#[derive(Clone, Debug)]
+pub struct ChainSettings {
+    pub genesis_time_ms: u64,
+    pub block_interval_ms: u64,
+    pub share_width: usize,
+    pub development: bool,
+    pub parameters: Parameters,
+}
+
+/// Returns the entries of the roster files at `paths`, in order.
+pub fn read_roster(paths: &[PathBuf]) -> Result<Vec<RosterEntry>> {
+    let rosters = paths.iter().map(|path| read_toml::<Roster>(path)).collect::<Result<Vec<_>>>()?;
+    Ok(rosters.into_iter().flat_map(|roster| roster.validators).collect())
+}
+
+/// Validates `roster` and `settings`, verifies the proofs of possession, and deals the shares. A validator's
+/// index is its position in `roster`. `seed` determines the group secret, so only a development chain may have one.
+pub fn create_genesis(
+    roster: Vec<RosterEntry>,
+    settings: ChainSettings,
+    seed: Option<&[u8; 32]>,
+) -> Result<(Genesis, Vec<ShareSecret>)> {
+    assert!(seed.is_none() || settings.development, "a seeded dealing requires a development genesis");
+    let ChainSettings { genesis_time_ms, block_interval_ms, share_width, development, parameters } = settings;
+    let validator_count = roster.len();
+    let validators = roster.into_iter().zip(0..).map(|(entry, index)| GenesisValidator {
+        index,
+        region: entry.region,
+        address: entry.address,
+        vote_key: entry.vote_key,
+        proof_of_possession: Some(entry.proof_of_possession),
+        transport_key: Some(entry.transport_key),
+        share_keys: Vec::new(),
+    });
+    let mut genesis = Genesis {
+        version: Genesis::VERSION,
+        chain_id: Hash::default(),
+        genesis_time_ms,
+        block_interval_ms,
+        threshold: get_threshold(validator_count),
+        share_width,
+        group_key: PublicKey::default(),
+        development,
+        parameters,
+        validators: validators.collect(),
+    };
+    check_genesis(&genesis).and_then(|()| check_possession(&genesis)).map_err(Error::Invalid)?;
+    let dealing = match seed {
+        Some(seed) => deal_from_seed(validator_count, share_width, seed),
+        None => deal(validator_count, share_width),
+    };
+    genesis.group_key = dealing.group_key;
+    for (validator, share_keys) in genesis.validators.iter_mut().zip(dealing.share_keys) {
+        validator.share_keys = share_keys;
+    }
+    genesis.chain_id = compute_genesis_digest(&genesis);
+    Ok((genesis, dealing.share_secrets))
+}
+
+/// Writes `shares/share-INDEX.key` for each validator into `directory`, and then `genesis.json`, whose presence
+/// therefore marks a complete dealing. Returns the directory of the shares.
+pub fn write_dealing(directory: &Path, genesis: &Genesis, shares: Vec<ShareSecret>) -> Result<PathBuf> {
+    let (genesis_path, share_directory) = (directory.join(GENESIS_FILE), directory.join("shares"));
+    check_absent(&genesis_path)?;
+    check_absent(&share_directory)?;
+    for (share_secret, index) in shares.into_iter().zip(0..) {
+        let file = ShareFile { chain_id: genesis.chain_id, index, is_initialized: false, share_secret };
+        file.write(&share_directory.join(format!("share-{index}.key")))?;
+    }
+    create_file(&genesis_path, &encode_json(genesis), PUBLIC_MODE)?;
+    Ok(share_directory)
+}

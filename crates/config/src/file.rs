@@ -1,0 +1,101 @@
+//! Bounded reads of text files, and durable atomic writes.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Error, Result};
+
+/// A genesis with the most validators and the widest shares has about 55 MB.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub(crate) const SECRET_MODE: u32 = 0o600;
+
+/// Returns the content of a UTF-8 file, without a leading byte order mark.
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let read_bytes = || {
+        let file = File::open(path)?;
+        let mut bytes = Vec::with_capacity(file.metadata()?.len().min(MAX_FILE_BYTES) as usize + 1);
+        file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes).map(|_| bytes)
+    };
+    let bytes = read_bytes().map_err(|cause| Error::Read { path: path.to_owned(), cause })?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(Error::reject_file(
+            path,
+            format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes"),
+        ));
+    }
+    let mut text = String::from_utf8(bytes)
+        .map_err(|error| Error::reject_file(path, format!("{error}; save the file as UTF-8")))?;
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
+}
+
+/// Reads a TOML file. An error names the line and the key.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).map_err(|error| Error::reject_file(path, error.to_string().trim_end()))
+}
+
+/// Reads a JSON file. An error names the line and the key.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    serde_json::from_str(&text).map_err(|error| {
+        // Tracking the key doubles the parse time, so only a failed parse is repeated with it.
+        match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(&text)) {
+            Err(error_with_key) => Error::reject_file(path, error_with_key),
+            Ok(_) => Error::reject_file(path, error),
+        }
+    })
+}
+
+/// Writes `value` as JSON, atomically and durably, over any file at `path`.
+pub fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_file(path, &encode_json(value), PUBLIC_MODE)
+}
+
+pub(crate) fn encode_json(value: &impl Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("the value has only string keys and UTF-8 paths") + "\n"
+}
+
+pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    write_file(path, text, mode, |file| file.persist(path))
+}
+
+/// Creates `path` and its directory. Fails if the file exists, even when another process races to create it.
+pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    write_file(path, text, mode, |file| file.persist_noclobber(path))
+}
+
+/// Fails if `path` exists, so that a command refuses before it has written anything.
+pub(crate) fn check_absent(path: &Path) -> Result<()> {
+    if path.symlink_metadata().is_ok() { Err(Error::Exists { path: path.to_owned() }) } else { Ok(()) }
+}
+
+fn write_file(
+    path: &Path,
+    text: &str,
+    mode: u32,
+    persist: impl FnOnce(tempfile::NamedTempFile) -> std::result::Result<File, tempfile::PersistError>,
+) -> Result<()> {
+    let write = || {
+        let directory = std::path::absolute(path)?.with_file_name("");
+        fs::create_dir_all(&directory)?;
+        let mut file =
+            tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        persist(file)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|cause| match cause.kind() {
+        io::ErrorKind::AlreadyExists if path.exists() => Error::Exists { path: path.to_owned() },
+        _ => Error::Write { path: path.to_owned(), cause },
+    })
+}

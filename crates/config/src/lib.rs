@@ -1,0 +1,22 @@
+//! The files of an operator: keys, roster, genesis and validator configuration.
+//!
+//! The setup is [`generate_keys`] by each operator, [`create_genesis`] by the dealer, and [`initialize_validator`]
+//! by each operator. A validator then starts from [`load_validator`].
+
+mod ceremony;
+mod error;
+mod file;
+mod genesis;
+mod keys;
+mod node;
+mod setup;
+
+pub use ceremony::{ChainSettings, RosterEntry, create_genesis, read_roster, write_dealing};
+pub use error::{Error, Result};
+pub use file::{read_json, read_toml, replace_json};
+pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, compute_genesis_digest, read_genesis};
+pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
+pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
+pub use setup::{
+    InitOptions, Initialization, ValidatorSetup, initialize_validator, install_validator, load_validator,
+};

@@ -1,0 +1,166 @@
+//! A validator's configuration file.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+use tiercert_types::{
+    Genesis, Hash, Limits, ValidatorIndex,
+    development::{Faults, Shaping},
+};
+
+use crate::{
+    Error, GENESIS_FILE, Result,
+    genesis::{Check, check_range},
+    keys::{SHARE_KEY_FILE, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
+    read_toml,
+};
+
+pub const CONFIG_FILE: &str = "config.toml";
+/// The default `data_dir`.
+pub const DATA_DIRECTORY: &str = "data";
+const MAX_DELAY_MS: f64 = 600_000.0;
+
+/// The comment above each line of the file that starts with the given text.
+const COMMENTS: &[(&str, &str)] = &[
+    ("index =", "This validator's index in the genesis. Relative paths are relative to this file."),
+    ("genesis =", "The chain's genesis. Only its addresses and parameters may change after `tiercert init`."),
+    ("genesis_digest =", "Pins the genesis whose proofs of possession `tiercert init` verified."),
+    ("vote_key =", "The secrets. Back them up with this file, and never run two validators with them."),
+    (
+        "data_dir =",
+        "Votes, blocks and certificates. If it is lost, start the validator: it recovers from peers.",
+    ),
+    ("listen_address =", "The peer listener. Peers connect to this validator's address in the genesis."),
+    ("[api]", "The HTTP API, metrics and health checks. It has no authentication and no TLS."),
+    ("[api.limits]", "A request past a limit is refused. The values in comments are the defaults."),
+    ("[development.shaping]", "The emulated network. Only a development genesis allows it."),
+    ("[development.faults]", "The faults injected at each start. Only a development genesis allows them."),
+];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub index: ValidatorIndex,
+    pub genesis: PathBuf,
+    pub genesis_digest: Hash,
+    pub vote_key: PathBuf,
+    pub transport_key: PathBuf,
+    pub share_key: PathBuf,
+    pub data_dir: PathBuf,
+    pub listen_address: SocketAddr,
+    #[serde(default)]
+    pub api: ApiConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub development: DevelopmentConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub address: SocketAddr,
+    pub limits: Limits,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { address: ([127, 0, 0, 1], 8600).into(), limits: Limits::default() }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DevelopmentConfig {
+    #[serde(skip_serializing_if = "is_default")]
+    pub shaping: Shaping,
+    #[serde(skip_serializing_if = "is_default")]
+    pub faults: Faults,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl NodeConfig {
+    /// Returns the configuration of a validator whose files all have their default names in one directory.
+    pub fn new(index: ValidatorIndex, genesis_digest: Hash, listen_address: SocketAddr) -> Self {
+        Self {
+            index,
+            genesis: GENESIS_FILE.into(),
+            genesis_digest,
+            vote_key: VOTE_KEY_FILE.into(),
+            transport_key: TRANSPORT_KEY_FILE.into(),
+            share_key: SHARE_KEY_FILE.into(),
+            data_dir: DATA_DIRECTORY.into(),
+            listen_address,
+            api: ApiConfig::default(),
+            development: DevelopmentConfig::default(),
+        }
+    }
+
+    /// Reads the file at `path`, and resolves the relative paths in it.
+    pub fn read(path: &Path) -> Result<Self> {
+        Ok(read_toml::<Self>(path)?.resolve_paths(path.parent().unwrap_or(Path::new(""))))
+    }
+
+    pub(crate) fn resolve_paths(mut self, directory: &Path) -> Self {
+        let Self { genesis, vote_key, transport_key, share_key, data_dir, .. } = &mut self;
+        for path in [genesis, vote_key, transport_key, share_key, data_dir] {
+            *path = directory.join(&*path);
+        }
+        self
+    }
+
+    /// Returns the commented file. A limit at its default is commented out, so that it follows upgrades.
+    pub(crate) fn render_toml(&self) -> Result<String> {
+        let describe_error = |error| Error::Invalid(format!("cannot encode the configuration: {error}"));
+        let default_limits = toml::to_string(&Limits::default()).map_err(describe_error)?;
+        let mut text = String::new();
+        for line in toml::to_string(self).map_err(describe_error)?.lines().filter(|line| !line.is_empty()) {
+            if let Some((_, comment)) = COMMENTS.iter().find(|(start, _)| line.starts_with(start)) {
+                text += &format!("\n# {comment}\n");
+            }
+            let prefix = if default_limits.lines().any(|default| default == line) { "# " } else { "" };
+            text += &format!("{prefix}{line}\n");
+        }
+        Ok(text.trim_start().to_owned())
+    }
+
+    pub(crate) fn check(&self, genesis: &Genesis) -> Check {
+        let last_index = genesis.validators.len() as ValidatorIndex - 1;
+        check_range("index", self.index, 0..=last_index)?;
+        check_range("the port of listen_address", self.listen_address.port(), 1..=u16::MAX)?;
+        let (peer_ip, api_ip) = (self.listen_address.ip(), self.api.address.ip());
+        let is_same_ip = peer_ip == api_ip || peer_ip.is_unspecified() || api_ip.is_unspecified();
+        if is_same_ip && self.listen_address.port() == self.api.address.port() {
+            return Err(format!("listen_address and api.address both use port {}", self.api.address.port()));
+        }
+        let limits =
+            toml::Table::try_from(&self.api.limits).map_err(|error| format!("api.limits: {error}"))?;
+        for (name, value) in limits.iter().filter_map(|(name, value)| Some((name, value.as_integer()?))) {
+            check_range(&format!("api.limits.{name}"), value, 1..=i64::from(i32::MAX))?;
+        }
+        if !is_default(&self.development) && !genesis.development {
+            return Err("[development] settings require a genesis whose `development` is true".into());
+        }
+        let DevelopmentConfig { shaping, faults } = &self.development;
+        for (region, &delay_ms) in &shaping.region_delays_ms {
+            let name = format!("development.shaping.region_delays_ms.{region}");
+            if !genesis.validators.iter().any(|validator| validator.region == *region) {
+                return Err(format!("{name} names a region that is not in the genesis"));
+            }
+            check_range(&name, delay_ms, 0.0..=MAX_DELAY_MS)?;
+        }
+        check_range("development.shaping.jitter_ms", shaping.jitter_ms, 0.0..=MAX_DELAY_MS)?;
+        shaping.mbit_s.map_or(Ok(()), |rate| check_range("development.shaping.mbit_s", rate, 0.01..=1e6))?;
+        check_range("development.faults.delay_ms", faults.delay_ms as f64, 0.0..=MAX_DELAY_MS)?;
+        check_range("development.faults.forge_probability", faults.forge_probability, 0.0..=1.0)?;
+        check_range("development.faults.stale_probability", faults.stale_probability, 0.0..=1.0)?;
+        let mut peers = faults.blocked_peers.iter();
+        peers.try_for_each(|&peer| {
+            check_range("an item of development.faults.blocked_peers", peer, 0..=last_index)
+        })
+    }
+}

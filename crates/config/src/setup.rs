@@ -1,0 +1,180 @@
+//! Sets a validator up once, and loads it at every start.
+//!
+//! A first vote log tells a validator that it has never voted, so writing a second one could let it vote
+//! twice. The log is written before the share is marked as initialized and the configuration exists, so a
+//! validator that can start has had its first log, and a marked share never gets another.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tiercert_crypto::{BlsScheme, ShareSecret};
+use tiercert_types::{Genesis, Hash};
+
+use crate::{
+    CONFIG_FILE, Error, Keys, NodeConfig, Result, compute_genesis_digest,
+    file::{PUBLIC_MODE, create_file, encode_json},
+    genesis::{check_possession, parse_port},
+    keys::{SHARE_KEY_FILE, ShareFile},
+    read_genesis,
+};
+
+/// All that a validator needs to start, checked against the genesis.
+pub struct ValidatorSetup {
+    /// Its paths are resolved.
+    pub config: NodeConfig,
+    pub genesis: Arc<Genesis>,
+    pub scheme: BlsScheme,
+    pub transport_seed: [u8; 32],
+}
+
+#[derive(Clone, Debug)]
+pub struct InitOptions {
+    /// Holds the output of `generate_keys`, and receives the other files.
+    pub directory: PathBuf,
+    pub genesis: PathBuf,
+    pub share: PathBuf,
+    pub data_dir: Option<PathBuf>,
+    /// The default is the port of the validator's genesis address, on all interfaces unless that is a loopback one.
+    pub listen_address: Option<SocketAddr>,
+    pub api_address: Option<SocketAddr>,
+}
+
+#[derive(Debug)]
+pub struct Initialization {
+    /// Its paths are resolved.
+    pub config: NodeConfig,
+    pub chain_id: Hash,
+    /// False if the share was initialized before, so that only the lost configuration was written.
+    pub is_first_log_written: bool,
+}
+
+/// Reads a validator's configuration, genesis and secrets. `genesis_digest` stands in for a repeated check of
+/// the proofs of possession, and no other validator's key is decoded.
+pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
+    let config = NodeConfig::read(config_path)?;
+    let genesis = Arc::new(read_genesis(&config.genesis)?);
+    config.check(&genesis).map_err(|cause| Error::reject_file(config_path, cause))?;
+    if compute_genesis_digest(&genesis) != config.genesis_digest {
+        let cause = format!(
+            "genesis_digest does not match {}: that is another chain's genesis, or a field other than the \
+             addresses and parameters was changed",
+            config.genesis.display()
+        );
+        return Err(Error::reject_file(config_path, cause));
+    }
+    let share = ShareFile::read(&config.share_key)?;
+    load_secrets(config, genesis, share.share_secret)
+}
+
+/// Checks the genesis and the secrets, then writes the first vote log, the share, a copy of the genesis and the
+/// configuration.
+pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
+    let directory = &options.directory;
+    let config_path = directory.join(CONFIG_FILE);
+    if config_path.exists() {
+        let cause = "this validator is already initialized. A lost data directory needs no `init`: start the \
+                     validator, and it recovers from its peers";
+        return Err(Error::reject_file(&config_path, cause));
+    }
+    let genesis = Arc::new(read_genesis(&options.genesis)?);
+    let share = ShareFile::read(&options.share)?;
+    let entry = genesis.validators.get(share.index as usize).filter(|_| share.chain_id == genesis.chain_id);
+    let Some(entry) = entry else {
+        let cause = format!("the share is not of the chain of {}", options.genesis.display());
+        return Err(Error::reject_file(&options.share, cause));
+    };
+    let listen_address = options.listen_address.unwrap_or_else(|| derive_listen_address(&entry.address));
+    let mut config = NodeConfig::new(share.index, compute_genesis_digest(&genesis), listen_address);
+    config.api.address = options.api_address.unwrap_or(config.api.address);
+    if let Some(path) = &options.data_dir {
+        config.data_dir = std::path::absolute(path).map_err(|cause| Error::reject_file(path, cause))?;
+    }
+    config.check(&genesis).map_err(Error::Invalid)?;
+    let resolved = config.clone().resolve_paths(directory);
+    if std::path::absolute(directory).is_ok_and(|directory| directory.starts_with(&config.data_dir)) {
+        return Err(Error::reject_file(&config.data_dir, "the data directory must not contain the keys"));
+    }
+    let source_config =
+        NodeConfig { genesis: options.genesis.clone(), share_key: options.share.clone(), ..resolved.clone() };
+    load_secrets(source_config, genesis.clone(), share.share_secret.clone())?;
+    check_possession(&genesis).map_err(|cause| Error::reject_file(&options.genesis, cause))?;
+
+    let installed_share =
+        resolved.share_key.exists().then(|| ShareFile::read(&resolved.share_key)).transpose()?;
+    if installed_share
+        .as_ref()
+        .is_some_and(|other| (other.chain_id, other.index) != (share.chain_id, share.index))
+    {
+        return Err(Error::Exists { path: resolved.share_key });
+    }
+    if !resolved.genesis.exists() {
+        create_file(&resolved.genesis, &encode_json(&genesis), PUBLIC_MODE)?;
+    } else if read_genesis(&resolved.genesis)? != *genesis {
+        return Err(Error::Exists { path: resolved.genesis });
+    }
+    let is_first = !share.is_initialized && !installed_share.is_some_and(|other| other.is_initialized);
+    write_files(directory, &config, genesis.chain_id, share.share_secret, is_first)?;
+    Ok(Initialization { config: resolved, chain_id: genesis.chain_id, is_first_log_written: is_first })
+}
+
+/// Writes the first vote log, the share and the configuration of a validator of a genesis that the caller has
+/// just created.
+pub fn install_validator(
+    directory: &Path,
+    config: &NodeConfig,
+    genesis: &Genesis,
+    share: ShareSecret,
+) -> Result<()> {
+    config.check(genesis).map_err(Error::Invalid)?;
+    write_files(directory, config, genesis.chain_id, share, true)
+}
+
+fn write_files(
+    directory: &Path,
+    config: &NodeConfig,
+    chain_id: Hash,
+    share_secret: ShareSecret,
+    is_first: bool,
+) -> Result<()> {
+    let config_text = config.render_toml()?;
+    if is_first {
+        tiercert_storage::initialize(&directory.join(&config.data_dir), chain_id, config.index)?;
+    }
+    let share = ShareFile { chain_id, index: config.index, is_initialized: true, share_secret };
+    share.write(&directory.join(SHARE_KEY_FILE))?;
+    create_file(&directory.join(CONFIG_FILE), &config_text, PUBLIC_MODE)
+}
+
+fn load_secrets(
+    config: NodeConfig,
+    genesis: Arc<Genesis>,
+    share_secret: ShareSecret,
+) -> Result<ValidatorSetup> {
+    let Keys { vote_secret, transport_secret } = Keys::read(&config.vote_key, &config.transport_key)?;
+    let scheme = BlsScheme::new(genesis.clone(), config.index, vote_secret, share_secret, &transport_secret)
+        .map_err(|error| {
+            let path = match error {
+                tiercert_crypto::Error::SecretMismatch { field: "vote_key", .. } => &config.vote_key,
+                tiercert_crypto::Error::SecretMismatch { field: "transport_key", .. } => {
+                    &config.transport_key
+                }
+                tiercert_crypto::Error::SecretMismatch { .. } => &config.share_key,
+                _ => &config.genesis,
+            };
+            Error::reject_file(path, error)
+        })?;
+    Ok(ValidatorSetup { config, genesis, scheme, transport_seed: *transport_secret.as_bytes() })
+}
+
+fn derive_listen_address(address: &str) -> SocketAddr {
+    let ip: IpAddr = match address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address.ip(),
+        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if address.starts_with("localhost:") => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, parse_port(address).expect("read_genesis checks every address"))
+}

@@ -1,0 +1,236 @@
+//! The running processes of a cluster's local validators.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    fs::{self, OpenOptions},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rayon::prelude::*;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use tiercert_types::{Height, ValidatorIndex};
+
+use crate::{Error, Layout, Result, fetch_status, is_ready, spawn_child};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long `wait_until_saving` waits for the remaining validators after a block is saved.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time between SIGTERM and SIGKILL.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of validators that `fetch_saved_height` asks.
+const STATUS_SAMPLE_COUNT: usize = 3;
+
+/// The content of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub validators: Vec<ManifestEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestEntry {
+    pub index: ValidatorIndex,
+    pub region: String,
+    pub api_url: String,
+    /// `None` if the validator is not running.
+    pub pid: Option<u32>,
+    pub config: PathBuf,
+    pub data_dir: PathBuf,
+    pub log: PathBuf,
+}
+
+/// The end of a process that [`Cluster`] did not request.
+#[derive(Clone, Debug)]
+pub struct Exit {
+    pub index: ValidatorIndex,
+    pub status: ExitStatus,
+    pub log: PathBuf,
+    pub last_log_line: String,
+}
+
+impl fmt::Display for Exit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { index, status, log, last_log_line } = self;
+        write!(formatter, "validator {index} exited ({status}); {} ends with: {last_log_line}", log.display())
+    }
+}
+
+/// Dropping it kills and reaps every process. A method that signals a validator without one does nothing.
+pub struct Cluster {
+    executable: PathBuf,
+    layout: Layout,
+    /// A child stays here until it is reaped, so its pid cannot belong to another process.
+    children: BTreeMap<ValidatorIndex, Child>,
+}
+
+impl Cluster {
+    /// Returns a cluster with no process yet. `executable` is the `tiercert` binary.
+    pub fn new(executable: &Path, layout: Layout) -> Self {
+        Self { executable: executable.to_owned(), layout, children: BTreeMap::new() }
+    }
+
+    /// Spawns every local validator.
+    pub fn start(executable: &Path, layout: Layout) -> Result<Self> {
+        let indices: Vec<_> = layout.validators.keys().copied().collect();
+        let mut cluster = Self::new(executable, layout);
+        indices.into_iter().try_for_each(|index| cluster.spawn(index))?;
+        Ok(cluster)
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Starts or restarts validator `index`, unless it has a process. Its log file is appended to.
+    pub fn spawn(&mut self, index: ValidatorIndex) -> Result<()> {
+        if self.children.contains_key(&index) {
+            return Ok(());
+        }
+        let Some(validator) = self.layout.validators.get(&index) else {
+            return Err(Error::BadInput(format!("validator {index} is not prepared on this host")));
+        };
+        let log = OpenOptions::new().create(true).append(true).open(&validator.log);
+        let mut command = Command::new(&self.executable);
+        command.args(["node", "--config"]).arg(&validator.config).stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(log.map_err(Error::describe_io("open", &validator.log))?);
+        self.children
+            .insert(index, spawn_child(command).map_err(Error::describe_io("run", &self.executable))?);
+        Ok(())
+    }
+
+    /// Sends SIGKILL to all of `indices` at once, then reaps them, which releases their ports and files.
+    pub fn kill(&mut self, indices: &[ValidatorIndex]) {
+        self.send_signal(indices, Signal::KILL);
+        for mut child in indices.iter().filter_map(|index| self.children.remove(index)) {
+            // An error means that the child is already reaped.
+            let _ = child.wait();
+        }
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self, indices: &[ValidatorIndex]) {
+        self.send_signal(indices, Signal::STOP);
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self, indices: &[ValidatorIndex]) {
+        self.send_signal(indices, Signal::CONT);
+    }
+
+    pub fn get_pid(&self, index: ValidatorIndex) -> Option<u32> {
+        self.children.get(&index).map(Child::id)
+    }
+
+    /// Returns the validators that have a process, paused ones included.
+    pub fn get_running_indices(&self) -> Vec<ValidatorIndex> {
+        self.children.keys().copied().collect()
+    }
+
+    /// Reaps and returns one process that has ended by itself or by another's signal, if there is one.
+    pub fn poll_exit(&mut self) -> Option<Exit> {
+        let (index, status) =
+            self.children.iter_mut().find_map(|(&index, child)| Some((index, child.try_wait().ok()??)))?;
+        self.children.remove(&index);
+        let log = self.layout.validators[&index].log.clone();
+        let text = fs::read_to_string(&log).unwrap_or_default();
+        let last_log_line = text.trim_end().lines().next_back().unwrap_or("(nothing)").to_owned();
+        Some(Exit { index, status, log, last_log_line })
+    }
+
+    /// Waits until the saved height rises and every running validator has been ready.
+    ///
+    /// Returns the validators that were still not ready 20 s after the rise, normally none. Fails if no block
+    /// is saved within `timeout`, if a process exits, or once `is_interrupted` is set.
+    pub fn wait_until_saving(
+        &mut self,
+        timeout: Duration,
+        is_interrupted: &AtomicBool,
+    ) -> Result<Vec<ValidatorIndex>> {
+        let start_time = Instant::now();
+        let mut unready_indices = self.get_running_indices();
+        let mut first_height = None;
+        let mut saving_time = None;
+        loop {
+            if is_interrupted.load(Ordering::Relaxed) {
+                return Err(Error::Interrupted);
+            }
+            if let Some(exit) = self.poll_exit() {
+                return Err(Error::Exited(exit));
+            }
+            if let Some(saving_time) = saving_time {
+                let is_unready = |index: &_| !is_ready(&self.layout.validators[index].api_url);
+                unready_indices = unready_indices.into_par_iter().filter(is_unready).collect();
+                if unready_indices.is_empty() || Instant::now() > saving_time + READINESS_TIMEOUT {
+                    return Ok(unready_indices);
+                }
+            } else if self
+                .fetch_saved_height()
+                .is_some_and(|height| height > *first_height.get_or_insert(height))
+            {
+                saving_time = Some(Instant::now());
+                continue;
+            } else if start_time.elapsed() > timeout {
+                let log = unready_indices.first().map(|index| self.layout.validators[index].log.clone());
+                return Err(Error::Timeout { timeout, log: log.unwrap_or_default() });
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Writes `cluster.json` atomically, and returns its content.
+    pub fn write_manifest(&self) -> Result<Manifest> {
+        let entries = self.layout.validators.iter().map(|(&index, validator)| ManifestEntry {
+            index,
+            region: validator.region.clone(),
+            api_url: validator.api_url.clone(),
+            pid: self.get_pid(index),
+            config: validator.config.clone(),
+            data_dir: validator.data_dir.clone(),
+            log: validator.log.clone(),
+        });
+        let manifest = Manifest { validators: entries.collect() };
+        tiercert_config::replace_json(&self.layout.get_manifest_path(), &manifest)?;
+        Ok(manifest)
+    }
+
+    /// Stops every process with SIGTERM, and returns the validators that needed SIGKILL 5 s later.
+    pub fn shut_down(&mut self) -> Vec<ValidatorIndex> {
+        let indices = self.get_running_indices();
+        self.send_signal(&indices, Signal::TERM);
+        self.resume(&indices);
+        let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
+        while !self.children.is_empty() && Instant::now() < deadline {
+            thread::sleep(POLL_INTERVAL / 10);
+            self.children.retain(|_, child| matches!(child.try_wait(), Ok(None)));
+        }
+        let remaining_indices = self.get_running_indices();
+        self.kill(&remaining_indices);
+        remaining_indices
+    }
+
+    /// Returns the highest saved height of a few voting validators, spread over the indices.
+    fn fetch_saved_height(&self) -> Option<Height> {
+        let step = self.children.len().div_ceil(STATUS_SAMPLE_COUNT).max(1);
+        let sample = self.children.keys().step_by(step);
+        let statuses = sample.filter_map(|index| fetch_status(&self.layout.validators[index].api_url));
+        statuses.filter(|status| status.voting).map(|status| status.saved_height).max()
+    }
+
+    fn send_signal(&self, indices: &[ValidatorIndex], signal: Signal) {
+        for child in indices.iter().filter_map(|index| self.children.get(index)) {
+            // Signalling a child that is not yet reaped cannot fail.
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(&self.get_running_indices());
+    }
+}

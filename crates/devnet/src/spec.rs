@@ -1,0 +1,116 @@
+//! The description of a development cluster.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::SystemTime,
+};
+
+use serde::{Deserialize, Serialize};
+use tiercert_types::{
+    Limits, Parameters, ValidatorIndex,
+    development::{Faults, Shaping},
+};
+
+use crate::PortRange;
+
+/// With a `seed`, equal specs yield equal genesis files, so several hosts need no exchange of files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterSpec {
+    pub genesis_time_ms: u64,
+    pub block_interval_ms: u64,
+    pub share_width: usize,
+    pub parameters: Parameters,
+    pub network: NetworkSpec,
+    pub api_limits: Limits,
+    /// All keys and the dealing derive from it, so they are not secret. Without it they are random.
+    pub seed: Option<u64>,
+    /// In the order of their indices.
+    pub validators: Vec<ValidatorSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValidatorSpec {
+    pub region: String,
+    /// The `host:port` to which peers connect.
+    pub peer_address: String,
+    /// The address that the peer listener binds.
+    pub listen_address: SocketAddr,
+    /// The address that the HTTP API binds.
+    pub api_address: SocketAddr,
+    /// The faults at each start of the process.
+    pub faults: Faults,
+}
+
+/// The emulated wide-area network. The default adds nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NetworkSpec {
+    pub links: Vec<Link>,
+    /// The one-way delay within a region.
+    pub local_delay_ms: Option<f64>,
+    pub jitter_ms: f64,
+    /// A cap on what each validator sends.
+    pub validator_mbit_s: Option<f64>,
+}
+
+/// The one-way delay between two regions, in both directions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub between: [String; 2],
+    pub delay_ms: f64,
+}
+
+impl ClusterSpec {
+    /// Returns a loopback cluster with one correct validator for each item of `regions`: genesis time now,
+    /// 500 ms blocks, share width 1, no delays. Validator i of n gets the API port `base + i` and the peer
+    /// port `base + n + i`.
+    ///
+    /// # Panics
+    ///
+    /// If `ports` has fewer than two ports for each validator.
+    pub fn new_local(regions: Vec<String>, ports: &PortRange) -> Self {
+        let validator_count = regions.len();
+        let get_address = |offset| SocketAddr::from((Ipv4Addr::LOCALHOST, ports.get_port(offset)));
+        let validators = regions.into_iter().enumerate().map(|(index, region)| {
+            let listen_address = get_address(validator_count + index);
+            ValidatorSpec {
+                region,
+                peer_address: listen_address.to_string(),
+                listen_address,
+                api_address: get_address(index),
+                faults: Faults::default(),
+            }
+        });
+        Self {
+            genesis_time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            block_interval_ms: 500,
+            share_width: 1,
+            parameters: Parameters::default(),
+            network: NetworkSpec::default(),
+            api_limits: Limits::default(),
+            seed: None,
+            validators: validators.collect(),
+        }
+    }
+
+    /// Returns the indices of all validators.
+    pub fn get_indices(&self) -> Vec<ValidatorIndex> {
+        (0..self.validators.len() as ValidatorIndex).collect()
+    }
+}
+
+impl NetworkSpec {
+    /// Returns what a validator in `region` applies to the messages that it sends.
+    pub fn get_shaping(&self, region: &str) -> Shaping {
+        let remote_delays = self.links.iter().filter_map(|link| {
+            let own_end = link.between.iter().position(|end| end == region)?;
+            Some((link.between[1 - own_end].clone(), link.delay_ms))
+        });
+        let local_delay = self.local_delay_ms.map(|delay_ms| (region.to_owned(), delay_ms));
+        Shaping {
+            region_delays_ms: remote_delays.chain(local_delay).collect(),
+            jitter_ms: self.jitter_ms,
+            mbit_s: self.validator_mbit_s,
+        }
+    }
+}
