@@ -1,0 +1,197 @@
+//! Timeouts, eviction and removal of connections.
+//!
+//! A graceful close loses no message: each side stops writing at its `close_notify`, reads until the other's,
+//! and sends what is still queued on another connection.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use tiercert_types::ValidatorIndex;
+
+use super::{Connection, Engine, SocketId, Stage, Timer};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Long, because giving up on a peer that is only overloaded would add to its load.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least time between two sweeps, so that nearby timeouts share a wake-up.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Connection {
+    /// Whether it is open, and neither side has asked to keep it so.
+    fn is_on_demand(&self) -> bool {
+        self.stage == Stage::Open
+            && self.announced_keep_open != Some(true)
+            && self.session.as_ref().is_some_and(|session| !session.is_kept_by_peer)
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        let timeout = match self.stage {
+            Stage::Connecting => CONNECT_TIMEOUT,
+            Stage::Handshaking => HANDSHAKE_TIMEOUT,
+            Stage::Open => self.is_on_demand().then_some(IDLE_TIMEOUT)?,
+            Stage::Closing => CLOSE_TIMEOUT,
+        };
+        Some(self.active_at + timeout)
+    }
+}
+
+impl Engine {
+    /// Ensures that a sweep runs at the connection's deadline.
+    pub(super) fn schedule_timeout(&mut self, id: SocketId) {
+        if let Some(deadline) = self.connections[id].get_deadline() {
+            self.schedule_sweep(deadline);
+        }
+    }
+
+    fn schedule_sweep(&mut self, time: Instant) {
+        if self.sweep_at.is_none_or(|sweep_at| time + SWEEP_INTERVAL < sweep_at) {
+            if let Some(sweep_at) = self.sweep_at.replace(time) {
+                self.timers.remove(&(sweep_at, Timer::Sweep));
+            }
+            self.timers.insert((time, Timer::Sweep));
+        }
+    }
+
+    pub(super) fn sweep_connections(&mut self) {
+        // After this process was descheduled, what arrived in the meantime must prevent the timeout.
+        self.poll_sockets();
+        let now = Instant::now();
+        let is_expired =
+            |(_, connection): &(_, &Connection)| connection.get_deadline().is_some_and(|time| time <= now);
+        let expired: Vec<_> = self.connections.iter().filter(is_expired).map(|(id, _)| id).collect();
+        for id in expired {
+            match self.connections[id].stage {
+                _ if self.has_pending_work(id) => {}
+                Stage::Open => self.close_connection(id),
+                stage => {
+                    self.remove_connection(id, Some(io::Error::other(format!("timeout in stage {stage:?}"))))
+                }
+            }
+        }
+        self.sweep_at = None;
+        if let Some(deadline) =
+            self.connections.iter().filter_map(|(_, connection)| connection.get_deadline()).min()
+        {
+            self.schedule_sweep(deadline.max(now + SWEEP_INTERVAL));
+        }
+    }
+
+    fn has_pending_work(&self, id: SocketId) -> bool {
+        let connection = &self.connections[id];
+        let has_output = |peer| !self.queues.is_empty(peer) && self.find_primary(peer) == Some(id);
+        connection.is_in_ready_queue || connection.peer.is_some_and(has_output)
+    }
+
+    /// Starts a graceful close.
+    pub(super) fn close_connection(&mut self, id: SocketId) {
+        if let Connection {
+            stage: stage @ Stage::Open,
+            session: Some(session),
+            peer: Some(peer),
+            active_at,
+            ..
+        } = &mut self.connections[id]
+        {
+            session.tls.send_close_notify();
+            (*stage, *active_at) = (Stage::Closing, Instant::now());
+            let peer = *peer;
+            self.schedule_write(peer);
+        }
+    }
+
+    /// After a simultaneous dial, the lower index closes the connection that it dialled. No accepted connection
+    /// is closed in favour of another, so twins do not displace each other.
+    pub(super) fn close_duplicates(&mut self, peer: ValidatorIndex) {
+        let mut open = self.peers[peer as usize].connections.clone();
+        open.retain(|&id| self.connections[id].stage == Stage::Open);
+        if self.index < peer && open.iter().any(|&id| !self.connections[id].is_dialed) {
+            open.retain(|&id| self.connections[id].is_dialed);
+            open.into_iter().for_each(|id| self.close_connection(id));
+        }
+    }
+
+    fn find_longest_idle(&self) -> Option<SocketId> {
+        let idle = self
+            .connections
+            .iter()
+            .filter(|&(id, connection)| connection.is_on_demand() && !self.has_pending_work(id));
+        idle.min_by_key(|(_, connection)| connection.active_at).map(|(id, _)| id)
+    }
+
+    /// Closes the longest idle on-demand connection, if their number exceeds the limit.
+    pub(super) fn close_excess_connection(&mut self) {
+        let limit = self.limits.connection_count;
+        if self.connections.len() > limit
+            && self.connections.iter().filter(|(_, connection)| connection.is_on_demand()).count() > limit
+            && let Some(id) = self.find_longest_idle()
+        {
+            self.close_connection(id);
+        }
+    }
+
+    /// Reacts to descriptor exhaustion, and returns whether a descriptor is free at once.
+    pub(super) fn release_descriptor(&mut self) -> bool {
+        if let Some(id) = self.find_stalled_handshake() {
+            self.remove_connection(id, Some(io::Error::other("no descriptor is left")));
+            return true;
+        }
+        if let Some(id) = self.find_longest_idle() {
+            self.close_connection(id);
+        }
+        false
+    }
+
+    /// Completes a graceful close once both directions are finished.
+    pub(super) fn remove_if_closed(&mut self, id: SocketId) {
+        let connection = &self.connections[id];
+        if connection.stage == Stage::Closing
+            && !connection.is_in_ready_queue
+            && connection
+                .session
+                .as_ref()
+                .is_some_and(|session| session.is_closed_by_peer && !session.tls.wants_write())
+        {
+            self.remove_connection(id, None);
+        }
+    }
+
+    /// Closes the socket at once. `error` is `None` if that says nothing about the peer's reachability.
+    pub(super) fn remove_connection(&mut self, id: SocketId, error: Option<io::Error>) {
+        let mut connection = self.connections.remove(id);
+        if connection.is_in_ready_queue {
+            self.ready.retain(|&other| other != id);
+        }
+        if let Some(session) = &mut connection.session {
+            self.receive_buffer_bytes -= session.get_buffered_bytes();
+            if connection.stage == Stage::Handshaking && session.tls.is_handshaking() {
+                // A pending alert tells the peer the reason. The socket is closed whether or not it is written.
+                let _ = session.write_socket(&mut connection.stream);
+            }
+        }
+        if let Some(error) = &error {
+            tracing::trace!(peer = connection.peer, stage = ?connection.stage, %error, "connection failed");
+        }
+        let Some(peer) = connection.peer else {
+            return self.unauthenticated.retain(|&other| other != id);
+        };
+        let state = &mut self.peers[peer as usize];
+        if matches!(connection.stage, Stage::Connecting | Stage::Handshaking) {
+            state.attempts.retain(|&other| other != id);
+            if let Some(error) = &error {
+                self.handle_attempt_failure(peer, connection.active_at, error);
+            }
+        } else {
+            state.connections.retain(|&other| other != id);
+            self.statistics.connections -= 1;
+            let was_in_use = connection.stage == Stage::Open && connection.has_carried_message;
+            if error.is_some() && was_in_use && self.find_primary(peer).is_none() {
+                self.peers[peer as usize].needs_probe = true;
+            }
+        }
+        self.schedule_write(peer);
+    }
+}

@@ -1,0 +1,190 @@
+//! When and how peers are dialled, and whether they count as reachable.
+//!
+//! A dial connects to all addresses of the peer, and the first to answer wins. While no address answers, a
+//! further dial overlaps the last one, so that a SYN leaves at least every 500 ms during a partition.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use tiercert_types::ValidatorIndex;
+
+use super::{Engine, SocketId, Stage, Timer};
+use crate::{Event, session::Session, socket};
+
+/// The backoff is the least time between the starts of two dials.
+const MIN_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(750);
+/// The backoff starts anew after this long without a dial. Success alone does not reset it, or a peer that
+/// closes every connection would be redialled in a tight loop.
+const BACKOFF_RESET_TIME: Duration = Duration::from_secs(2);
+/// Without a message to send, the lower index waits this long, because the higher one may dial too.
+const DIAL_STAGGER: Duration = Duration::from_millis(50);
+
+impl Engine {
+    pub fn set_persistent_peers(&mut self, peers: &[ValidatorIndex]) {
+        let mut is_listed = vec![false; self.peers.len()];
+        for &peer in peers.iter().filter(|&&peer| self.is_peer(peer)) {
+            is_listed[peer as usize] = true;
+        }
+        for (peer, is_persistent) in (0..).zip(is_listed) {
+            if std::mem::replace(&mut self.peers[peer as usize].is_persistent, is_persistent) != is_persistent
+            {
+                self.schedule_write(peer);
+            }
+        }
+        self.flush();
+    }
+
+    pub(super) fn is_peer(&self, index: ValidatorIndex) -> bool {
+        index != self.index && (index as usize) < self.peers.len()
+    }
+
+    fn needs_dial(&self, peer: ValidatorIndex) -> bool {
+        let state = &self.peers[peer as usize];
+        (state.is_persistent || state.needs_probe || !self.queues.is_empty(peer))
+            && self.find_primary(peer).is_none()
+            && state.attempts.iter().all(|&id| self.connections[id].stage == Stage::Connecting)
+    }
+
+    /// Schedules a dial at the earliest permitted time, if one is needed.
+    pub(super) fn schedule_dial(&mut self, peer: ValidatorIndex) {
+        if !self.needs_dial(peer) {
+            return;
+        }
+        let state = &self.peers[peer as usize];
+        let mut time = Instant::now() + self.shaper.get_setup_delay(peer);
+        if self.index < peer && self.queues.is_empty(peer) {
+            time += DIAL_STAGGER;
+        }
+        if let Some(last_dial_at) = state.last_dial_at {
+            let is_in_progress =
+                !state.attempts.is_empty() || (state.is_resolving && state.addresses.is_empty());
+            time = time.max(last_dial_at + if is_in_progress { MAX_BACKOFF } else { state.backoff });
+        }
+        if state.next_dial_at.is_none_or(|next_dial_at| time < next_dial_at) {
+            self.cancel_dial_timer(peer);
+            self.peers[peer as usize].next_dial_at = Some(time);
+            self.timers.insert((time, Timer::Dial(peer)));
+        }
+    }
+
+    fn cancel_dial_timer(&mut self, peer: ValidatorIndex) {
+        if let Some(time) = self.peers[peer as usize].next_dial_at.take() {
+            self.timers.remove(&(time, Timer::Dial(peer)));
+        }
+    }
+
+    pub(super) fn dial_peer(&mut self, peer: ValidatorIndex) {
+        self.peers[peer as usize].next_dial_at = None;
+        if !self.needs_dial(peer) {
+            return;
+        }
+        let state = &mut self.peers[peer as usize];
+        let now = Instant::now();
+        let is_retry = state.last_dial_at.replace(now).is_some_and(|time| now - time < BACKOFF_RESET_TIME);
+        state.backoff = if is_retry { (state.backoff * 2).min(MAX_BACKOFF) } else { MIN_BACKOFF };
+        match self.genesis.validators[peer as usize].address.parse() {
+            Ok(address) => state.addresses = vec![address],
+            // The last known addresses are dialled while the name is resolved again.
+            Err(_) => self.resolve_peer(peer),
+        }
+        self.connect_to_addresses(peer);
+    }
+
+    fn resolve_peer(&mut self, peer: ValidatorIndex) {
+        if !self.peers[peer as usize].is_resolving {
+            match self.resolver.request_addresses(peer, &self.genesis.validators[peer as usize].address) {
+                Ok(()) => self.peers[peer as usize].is_resolving = true,
+                Err(error) => self.handle_dial_failure(peer, &error),
+            }
+        }
+    }
+
+    pub(super) fn handle_resolutions(&mut self) {
+        while let Some((peer, result)) = self.resolver.take_resolution() {
+            let is_awaited = self.peers[peer as usize].addresses.is_empty() && self.needs_dial(peer);
+            self.peers[peer as usize].is_resolving = false;
+            match result {
+                Ok(addresses) => self.peers[peer as usize].addresses = addresses,
+                Err(error) if is_awaited => self.handle_dial_failure(peer, &error),
+                Err(error) => tracing::debug!(peer, %error, "cannot resolve the peer's address"),
+            }
+            if is_awaited {
+                self.connect_to_addresses(peer);
+            }
+        }
+    }
+
+    fn connect_to_addresses(&mut self, peer: ValidatorIndex) {
+        let mut last_error = None;
+        let mut has_started = false;
+        for address in self.peers[peer as usize].addresses.clone() {
+            let stream = socket::start_connect(address).or_else(|error| {
+                let can_retry = socket::is_descriptor_exhaustion(&error) && self.release_descriptor();
+                if can_retry { socket::start_connect(address) } else { Err(error) }
+            });
+            match stream.and_then(|stream| self.add_connection(stream, Some(peer))) {
+                Ok(id) => {
+                    self.peers[peer as usize].attempts.push(id);
+                    has_started = true;
+                }
+                Err(error) => last_error = Some(error),
+            }
+        }
+        if let Some(error) = last_error.filter(|_| !has_started) {
+            self.handle_dial_failure(peer, &error);
+        }
+        self.schedule_dial(peer);
+    }
+
+    /// Starts the handshake of a socket whose `connect` has finished.
+    pub(super) fn finish_connect(&mut self, id: SocketId, peer: ValidatorIndex) -> io::Result<()> {
+        let connection = &mut self.connections[id];
+        if connection.has_hangup {
+            return Err(connection.stream.take_error()?.unwrap_or(io::ErrorKind::ConnectionReset.into()));
+        }
+        connection.session = Some(Box::new(Session::new(self.tls.create_client()?)));
+        connection.stage = Stage::Handshaking;
+        connection.active_at = Instant::now();
+        self.cancel_connects(peer);
+        Ok(())
+    }
+
+    /// Cancels the next dial, and the attempts that have not yet connected.
+    pub(super) fn cancel_connects(&mut self, peer: ValidatorIndex) {
+        self.cancel_dial_timer(peer);
+        for id in self.peers[peer as usize].attempts.clone() {
+            if self.connections[id].stage == Stage::Connecting {
+                self.remove_connection(id, None);
+            }
+        }
+    }
+
+    /// Handles the failure of one attempt, which started its last stage at `started_at`.
+    pub(super) fn handle_attempt_failure(
+        &mut self,
+        peer: ValidatorIndex,
+        started_at: Instant,
+        error: &io::Error,
+    ) {
+        let is_same_dial = |&id: &SocketId| self.connections[id].active_at < started_at + MAX_BACKOFF / 2;
+        if !self.peers[peer as usize].attempts.iter().any(is_same_dial) {
+            self.handle_dial_failure(peer, error);
+        }
+    }
+
+    fn handle_dial_failure(&mut self, peer: ValidatorIndex, error: &io::Error) {
+        if self.find_primary(peer).is_some() {
+            return;
+        }
+        self.drop_queue(peer);
+        let state = &mut self.peers[peer as usize];
+        state.needs_probe = false;
+        if !std::mem::replace(&mut state.is_unreachable, true) {
+            tracing::debug!(peer, %error, "peer is unreachable");
+            self.events.push_back(Event::Unreachable(peer));
+        }
+    }
+}

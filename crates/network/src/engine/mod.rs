@@ -1,0 +1,350 @@
+//! The event loop and its state.
+//!
+//! Sockets are edge-triggered. A readiness event only sets flags and appends the socket to `ready`, which is
+//! served round-robin, one message or one read at a time. A socket is read only on its turn and only when its
+//! buffer holds no complete message, so a flooding peer gets one share and TCP pushes back on the rest.
+
+mod accepting;
+mod closing;
+mod dialing;
+mod receiving;
+mod sending;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    net::SocketAddr,
+    os::fd::{AsRawFd, OwnedFd, RawFd},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mio::{
+    Events, Interest, Poll, Token, Waker,
+    net::{TcpListener, TcpStream},
+    unix::SourceFd,
+};
+use rustix::{
+    process::{Resource, getrlimit},
+    time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
+};
+use slab::Slab;
+use tiercert_types::{Genesis, ValidatorIndex};
+use zeroize::Zeroizing;
+
+use crate::{
+    Error, Event, NetworkConfig, NetworkStatistics,
+    resolver::Resolver,
+    send_queue::SendQueues,
+    session::{MAX_READ_BYTES, Session},
+    shaping::Shaper,
+    socket,
+    tls::TlsContext,
+};
+
+/// A key of `Engine::connections`, or one of the three constants below.
+type SocketId = usize;
+const LISTENER: SocketId = usize::MAX;
+const TIMER: SocketId = usize::MAX - 1;
+const RESOLVER: SocketId = usize::MAX - 2;
+
+/// While there is work, new readiness is collected at this interval.
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// `poll_event` returns after this much work without an event.
+const MAX_WORK_TIME: Duration = Duration::from_millis(1);
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Connecting,
+    Handshaking,
+    Open,
+    /// `close_notify` is sent or pending. The connection is read until the peer's arrives.
+    Closing,
+}
+
+struct Connection {
+    stream: TcpStream,
+    /// `None` only while connecting.
+    session: Option<Box<Session>>,
+    stage: Stage,
+    /// `None` until an accepted connection is authenticated.
+    peer: Option<ValidatorIndex>,
+    is_dialed: bool,
+    /// The last keep-open state sent to the peer, or `None` if it must be sent again.
+    announced_keep_open: Option<bool>,
+    has_carried_message: bool,
+    is_readable: bool,
+    has_hangup: bool,
+    is_in_ready_queue: bool,
+    /// The last read or write once open; before that, the start of the stage.
+    active_at: Instant,
+    /// When the receive buffer was last empty.
+    drained_at: Instant,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Authenticated connections, oldest first. The newest open one is the primary, which sends.
+    connections: Vec<SocketId>,
+    /// Dialled connections that are not yet authenticated.
+    attempts: Vec<SocketId>,
+    addresses: Vec<SocketAddr>,
+    next_dial_at: Option<Instant>,
+    last_dial_at: Option<Instant>,
+    backoff: Duration,
+    is_persistent: bool,
+    /// Whether a connection broke, and no dial has since shown if the peer is reachable.
+    needs_probe: bool,
+    is_unreachable: bool,
+    is_resolving: bool,
+    is_cross_region: bool,
+    needs_write: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Release(ValidatorIndex),
+    Dial(ValidatorIndex),
+    ResumeAccepting,
+    Sweep,
+}
+
+struct Limits {
+    message_bytes: usize,
+    /// For all send queues together, and again for all receive buffers.
+    total_bytes: usize,
+    /// For unauthenticated connections, and again for open ones that neither side keeps.
+    connection_count: usize,
+}
+
+pub struct Engine {
+    genesis: Arc<Genesis>,
+    index: ValidatorIndex,
+    limits: Limits,
+    tls: TlsContext,
+    pub shaper: Shaper,
+    resolver: Resolver,
+    poll: Poll,
+    readiness_events: Events,
+    polled_at: Instant,
+    listener: TcpListener,
+    is_listener_scheduled: bool,
+    /// Accepted connections that are not yet authenticated, oldest first.
+    unauthenticated: VecDeque<SocketId>,
+    connections: Slab<Connection>,
+    peers: Vec<Peer>,
+    queues: SendQueues,
+    /// The peers whose `needs_write` is set.
+    peers_to_write: VecDeque<ValidatorIndex>,
+    ready: VecDeque<SocketId>,
+    events: VecDeque<Event>,
+    timers: BTreeSet<(Instant, Timer)>,
+    timer_descriptor: OwnedFd,
+    timer_armed_for: Option<Instant>,
+    sweep_at: Option<Instant>,
+    read_scratch: Vec<u8>,
+    write_scratch: Vec<u8>,
+    receive_buffer_bytes: usize,
+    statistics: NetworkStatistics,
+}
+
+impl Engine {
+    pub fn new(config: NetworkConfig) -> Result<Self, Error> {
+        let NetworkConfig { genesis, index, transport_seed, listen_address, max_message_bytes, shaping } =
+            config;
+        if max_message_bytes > MAX_MESSAGE_BYTES {
+            return Err(Error::InvalidConfig(format!(
+                "max_message_bytes is {max_message_bytes}, expected at most {MAX_MESSAGE_BYTES}"
+            )));
+        }
+        let tls = TlsContext::new(&genesis, index, &Zeroizing::new(transport_seed))?;
+        let shaper = Shaper::new(&genesis, &shaping)?;
+        let mut listener = socket::bind_listener(listen_address)
+            .map_err(|source| Error::Listen { address: listen_address, source })?;
+        let timer_descriptor = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)
+            .map_err(io::Error::from)?;
+        let poll = Poll::new()?;
+        poll.registry().register(&mut listener, Token(LISTENER), Interest::READABLE)?;
+        poll.registry().register(
+            &mut SourceFd(&timer_descriptor.as_raw_fd()),
+            Token(TIMER),
+            Interest::READABLE,
+        )?;
+
+        let region = &genesis.validators[index as usize].region;
+        let peers = genesis
+            .validators
+            .iter()
+            .map(|validator| Peer { is_cross_region: validator.region != *region, ..Peer::default() });
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let lane_bytes = (2 * max_message_bytes).max(4 << 20);
+        Ok(Self {
+            index,
+            limits: Limits {
+                message_bytes: max_message_bytes,
+                total_bytes: 4 * lane_bytes,
+                connection_count: (descriptor_limit / 4).min(512) as usize,
+            },
+            tls,
+            shaper,
+            resolver: Resolver::new(Waker::new(poll.registry(), Token(RESOLVER))?),
+            poll,
+            readiness_events: Events::with_capacity(256),
+            polled_at: Instant::now(),
+            listener,
+            is_listener_scheduled: false,
+            unauthenticated: VecDeque::new(),
+            connections: Slab::new(),
+            peers: peers.collect(),
+            queues: SendQueues::new(genesis.validators.len(), lane_bytes),
+            peers_to_write: VecDeque::new(),
+            ready: VecDeque::new(),
+            events: VecDeque::new(),
+            timers: BTreeSet::new(),
+            timer_descriptor,
+            timer_armed_for: None,
+            sweep_at: None,
+            read_scratch: vec![0; MAX_READ_BYTES],
+            write_scratch: Vec::new(),
+            receive_buffer_bytes: 0,
+            statistics: NetworkStatistics::default(),
+            genesis,
+        })
+    }
+
+    /// Returns a descriptor that becomes readable when `poll_sockets` has something to collect.
+    pub fn get_descriptor(&self) -> RawFd {
+        self.poll.as_raw_fd()
+    }
+
+    pub fn get_statistics(&self) -> NetworkStatistics {
+        let buffered_bytes = (self.queues.get_byte_count() + self.receive_buffer_bytes) as u64;
+        NetworkStatistics { buffered_bytes, ..self.statistics }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let start = Instant::now();
+        let mut now = start;
+        loop {
+            if now.saturating_duration_since(self.polled_at) >= POLL_INTERVAL {
+                self.poll_sockets();
+            }
+            self.flush();
+            if !self.events.is_empty() || now - start >= MAX_WORK_TIME {
+                return self.events.pop_front();
+            }
+            match self.ready.pop_front()? {
+                LISTENER => self.accept_connection(),
+                RESOLVER => self.handle_resolutions(),
+                id => self.serve_connection(id),
+            }
+            now = Instant::now();
+        }
+    }
+
+    /// Moves all pending readiness from the kernel to `ready`.
+    pub fn poll_sockets(&mut self) {
+        self.polled_at = Instant::now();
+        loop {
+            match self.poll.poll(&mut self.readiness_events, Some(Duration::ZERO)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result.expect("epoll_wait on an open descriptor succeeds"),
+            }
+            for event in &self.readiness_events {
+                let id = event.token().0;
+                let was_scheduled = match id {
+                    TIMER => true,
+                    RESOLVER => false,
+                    LISTENER => std::mem::replace(&mut self.is_listener_scheduled, true),
+                    _ => {
+                        // A child process holds closed sockets, and their registrations, until its `exec`.
+                        let Some(connection) = self.connections.get_mut(id) else { continue };
+                        connection.has_hangup |= event.is_read_closed() || event.is_error();
+                        connection.is_readable |= event.is_readable() || connection.has_hangup;
+                        std::mem::replace(&mut connection.is_in_ready_queue, true)
+                    }
+                };
+                if !was_scheduled {
+                    self.ready.push_back(id);
+                }
+            }
+            if self.readiness_events.iter().count() < self.readiness_events.capacity() {
+                return;
+            }
+        }
+    }
+
+    /// Runs the expired timers, and writes to every peer that has something to write.
+    pub fn flush(&mut self) {
+        loop {
+            if let Some(peer) = self.peers_to_write.pop_front() {
+                self.peers[peer as usize].needs_write = false;
+                self.write_to_peer(peer);
+                continue;
+            }
+            let now = Instant::now();
+            if self.timers.first().is_none_or(|(time, _)| *time > now) {
+                return;
+            }
+            match self.timers.pop_first().expect("the first timer has expired").1 {
+                Timer::Release(peer) => self.schedule_write(peer),
+                Timer::Dial(peer) => self.dial_peer(peer),
+                Timer::ResumeAccepting => self.ready.push_back(LISTENER),
+                Timer::Sweep => self.sweep_connections(),
+            }
+        }
+    }
+
+    /// Arms the timer descriptor and returns true, unless there is work left.
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        if !self.ready.is_empty() {
+            return false;
+        }
+        if let Some(&(time, _)) = self.timers.first()
+            && self.timer_armed_for.replace(time) != Some(time)
+        {
+            // A zero timeout would disarm the timer.
+            let timeout = time.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+            let it_value = Timespec::try_from(timeout).expect("timeouts are far below i64::MAX seconds");
+            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+            rustix::time::timerfd_settime(&self.timer_descriptor, TimerfdTimerFlags::empty(), &setting)
+                .expect("timerfd_settime with a valid timeout succeeds");
+        }
+        true
+    }
+
+    /// Registers a dialled socket if `peer` is given, else an accepted one.
+    fn add_connection(
+        &mut self,
+        mut stream: TcpStream,
+        peer: Option<ValidatorIndex>,
+    ) -> io::Result<SocketId> {
+        let is_dialed = peer.is_some();
+        let session = if is_dialed { None } else { Some(Box::new(Session::new(self.tls.create_server()?))) };
+        let token = Token(self.connections.vacant_key());
+        self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        let now = Instant::now();
+        let id = self.connections.insert(Connection {
+            stream,
+            session,
+            stage: if is_dialed { Stage::Connecting } else { Stage::Handshaking },
+            peer,
+            is_dialed,
+            announced_keep_open: Some(false),
+            has_carried_message: false,
+            is_readable: !is_dialed,
+            has_hangup: false,
+            is_in_ready_queue: false,
+            active_at: now,
+            drained_at: now,
+        });
+        self.schedule_timeout(id);
+        Ok(id)
+    }
+
+    fn find_primary(&self, peer: ValidatorIndex) -> Option<SocketId> {
+        let connections = &self.peers[peer as usize].connections;
+        connections.iter().copied().rfind(|&id| self.connections[id].stage == Stage::Open)
+    }
+}

@@ -1,0 +1,128 @@
+//! The path of a message from `enqueue` to the socket.
+
+use std::{
+    io::{self, Write},
+    time::Instant,
+};
+
+use bytes::Bytes;
+use tiercert_types::ValidatorIndex;
+
+use super::{Engine, SocketId, Stage, Timer};
+use crate::Priority;
+
+impl Engine {
+    pub fn enqueue(&mut self, peer: ValidatorIndex, bytes: Bytes, priority: Priority) {
+        if !self.is_peer(peer) || bytes.len() > self.limits.message_bytes {
+            tracing::warn!(
+                peer,
+                length = bytes.len(),
+                "dropped a message with an invalid destination or length"
+            );
+            self.statistics.dropped_messages += 1;
+            return;
+        }
+        if self.shaper.is_blocked(peer) {
+            return;
+        }
+        if !self.queues.has_capacity(peer, priority, bytes.len()) {
+            self.statistics.dropped_messages += 1;
+            return;
+        }
+        let now = Instant::now();
+        let is_unreachable = self.peers[peer as usize].is_unreachable;
+        let departure =
+            if is_unreachable { now } else { self.shaper.reserve_uplink(bytes.len(), priority, now) };
+        let due = self.shaper.draw_due_time(peer, departure, now);
+        self.queues.push_message(peer, priority, due, bytes);
+        if due > now {
+            self.timers.insert((due, Timer::Release(peer)));
+            self.schedule_dial(peer);
+        } else {
+            self.schedule_write(peer);
+        }
+        while self.queues.get_byte_count() > self.limits.total_bytes {
+            self.drop_queue(self.queues.find_longest());
+        }
+    }
+
+    pub(super) fn drop_queue(&mut self, peer: ValidatorIndex) {
+        self.statistics.dropped_messages += self.queues.clear_peer(peer);
+        if let Some(id) = self.find_primary(peer) {
+            self.close_if_writing_frame(id);
+        }
+    }
+
+    /// Closes a connection whose incomplete frame it can no longer finish. The receiver discards that frame.
+    fn close_if_writing_frame(&mut self, id: SocketId) {
+        if self.connections[id].session.as_ref().is_some_and(|session| session.is_writing_frame()) {
+            self.close_connection(id);
+        }
+    }
+
+    pub(super) fn schedule_write(&mut self, peer: ValidatorIndex) {
+        if !std::mem::replace(&mut self.peers[peer as usize].needs_write, true) {
+            self.peers_to_write.push_back(peer);
+        }
+    }
+
+    /// Writes to all connections of `peer`, and dials it if none is open.
+    pub(super) fn write_to_peer(&mut self, peer: ValidatorIndex) {
+        let primary = self.find_primary(peer);
+        // In reverse, because a failure removes the connection from the list.
+        for index in (0..self.peers[peer as usize].connections.len()).rev() {
+            let id = self.peers[peer as usize].connections[index];
+            if primary != Some(id) {
+                self.close_if_writing_frame(id);
+            }
+            match self.write_frames(id, peer, primary == Some(id)) {
+                Ok(()) => {
+                    self.schedule_timeout(id);
+                    self.remove_if_closed(id);
+                }
+                Err(error) => self.remove_connection(id, Some(error)),
+            }
+        }
+        self.schedule_dial(peer);
+    }
+
+    fn write_frames(&mut self, id: SocketId, peer: ValidatorIndex, is_primary: bool) -> io::Result<()> {
+        let is_kept = is_primary && self.peers[peer as usize].is_persistent;
+        let now = Instant::now();
+        while self.write_records(id)? && self.connections[id].stage == Stage::Open {
+            let connection = &mut self.connections[id];
+            let session = connection.session.as_mut().expect("an open connection has a session");
+            let batch = &mut self.write_scratch;
+            batch.clear();
+            if !session.is_writing_frame() && connection.announced_keep_open.replace(is_kept) != Some(is_kept)
+            {
+                session.append_keep_open(batch, is_kept);
+            }
+            while is_primary
+                && let Some(message) = self.queues.select_message(peer, now)
+                && session.append_message(batch, message)
+            {
+                self.queues.finish_message(peer);
+                connection.has_carried_message = true;
+            }
+            if batch.is_empty() {
+                break;
+            }
+            session.tls.writer().write_all(batch)?;
+            connection.active_at = now;
+        }
+        Ok(())
+    }
+
+    /// Writes the connection's encrypted records, and returns whether the socket took all of them.
+    pub(super) fn write_records(&mut self, id: SocketId) -> io::Result<bool> {
+        let connection = &mut self.connections[id];
+        let session = connection.session.as_mut().expect("a connected socket has a session");
+        let byte_count = session.write_socket(&mut connection.stream)? as u64;
+        self.statistics.bytes_sent += byte_count;
+        if connection.peer.is_some_and(|peer| self.peers[peer as usize].is_cross_region) {
+            self.statistics.cross_region_bytes_sent += byte_count;
+        }
+        Ok(!session.tls.wants_write())
+    }
+}

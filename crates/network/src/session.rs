@@ -1,0 +1,166 @@
+//! Framing and encryption of one connection.
+//!
+//! A frame is a big-endian `u32` and that many bytes. The two highest values have no payload: they ask the
+//! other side to keep the connection open while it is idle, or withdraw that request. The receive buffer grows
+//! only with the bytes that arrive, and is freed when it is empty.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+
+use bytes::Bytes;
+
+const HEADER_BYTES: usize = 4;
+const KEEP_OPEN_HEADER: u32 = u32::MAX;
+const ALLOW_CLOSE_HEADER: u32 = u32::MAX - 1;
+/// The plaintext of one write, which is also the most that a blocked connection holds encrypted.
+const BATCH_BYTES: usize = 64 << 10;
+/// The size of a read, unless the current frame needs more.
+const MIN_READ_BYTES: usize = 16 << 10;
+pub const MAX_READ_BYTES: usize = 128 << 10;
+/// Either side of a handshake sends under 600 bytes.
+const MAX_HANDSHAKE_BYTES: usize = 2048;
+/// rustls enlarges its own buffer for input above this size.
+const TLS_BUFFER_BYTES: usize = 4096;
+
+pub struct Session {
+    pub tls: rustls::Connection,
+    /// Whether the peer asked to keep the connection open.
+    pub is_kept_by_peer: bool,
+    /// Whether the peer's `close_notify` has arrived.
+    pub is_closed_by_peer: bool,
+    handshake_bytes: usize,
+    received: Vec<u8>,
+    /// The bytes of `received` that were already returned as frames.
+    consumed_bytes: usize,
+    /// The payload bytes already encrypted, while a frame is incomplete.
+    written_bytes: Option<usize>,
+}
+
+impl Session {
+    pub fn new(mut tls: rustls::Connection) -> Self {
+        tls.set_buffer_limit(None);
+        Self {
+            tls,
+            is_kept_by_peer: false,
+            is_closed_by_peer: false,
+            handshake_bytes: 0,
+            received: Vec::new(),
+            consumed_bytes: 0,
+            written_bytes: None,
+        }
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.received.capacity()
+    }
+
+    pub fn is_writing_frame(&self) -> bool {
+        self.written_bytes.is_some()
+    }
+
+    /// Reads from `socket` once, and returns whether it may hold more bytes.
+    pub fn read_socket(&mut self, socket: &mut impl Read, scratch: &mut [u8]) -> io::Result<bool> {
+        self.received.drain(..std::mem::take(&mut self.consumed_bytes));
+        let frame_bytes = self.peek_header().map_or(0, |length| length as usize);
+        let read_bytes =
+            (frame_bytes.saturating_sub(self.received.len()) + MIN_READ_BYTES).min(scratch.len());
+        let byte_count = match socket.read(&mut scratch[..read_bytes]) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            result => result?,
+        };
+        self.received.reserve(if self.tls.is_handshaking() { 0 } else { byte_count });
+        let mut input = &scratch[..byte_count];
+        while !input.is_empty() && !self.is_closed_by_peer {
+            self.tls.read_tls(&mut input)?;
+            self.is_closed_by_peer =
+                self.tls.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
+            let mut reader = self.tls.reader();
+            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
+                let length = plaintext.len();
+                self.received.extend_from_slice(plaintext);
+                reader.consume(length);
+            }
+        }
+        if self.tls.is_handshaking() {
+            self.handshake_bytes += byte_count;
+            if self.handshake_bytes > MAX_HANDSHAKE_BYTES || self.is_closed_by_peer {
+                return Err(io::Error::other(format!("no handshake in {} bytes", self.handshake_bytes)));
+            }
+        } else if self.received.len() > TLS_BUFFER_BYTES {
+            // rustls shrinks its buffer only at the start of a read. The error is that of `EmptySocket`.
+            let _ = self.tls.read_tls(&mut EmptySocket);
+        }
+        Ok(byte_count == read_bytes)
+    }
+
+    fn peek_header(&self) -> Option<u32> {
+        self.received[self.consumed_bytes..].first_chunk().copied().map(u32::from_be_bytes)
+    }
+
+    /// Returns the next complete message.
+    pub fn take_message(&mut self, max_message_bytes: usize) -> io::Result<Option<Bytes>> {
+        let mut message = None;
+        while let (None, Some(header)) = (&message, self.peek_header()) {
+            let start = self.consumed_bytes + HEADER_BYTES;
+            if header >= ALLOW_CLOSE_HEADER {
+                self.is_kept_by_peer = header == KEEP_OPEN_HEADER;
+                self.consumed_bytes = start;
+                continue;
+            }
+            if header as usize > max_message_bytes {
+                return Err(io::Error::other(format!(
+                    "a frame of {header} bytes exceeds max_message_bytes ({max_message_bytes})"
+                )));
+            }
+            let Some(payload) = self.received.get(start..start + header as usize) else { break };
+            // A copy, so that a message that the caller retains does not retain the whole buffer.
+            message = Some(Bytes::copy_from_slice(payload));
+            self.consumed_bytes = start + payload.len();
+        }
+        if self.consumed_bytes == self.received.len() {
+            (self.received, self.consumed_bytes) = (Vec::new(), 0);
+        }
+        Ok(message)
+    }
+
+    /// Appends a keep-open request, or its withdrawal, to `batch`. No frame may be incomplete.
+    pub fn append_keep_open(&self, batch: &mut Vec<u8>, is_kept: bool) {
+        assert!(!self.is_writing_frame());
+        batch.extend(if is_kept { KEEP_OPEN_HEADER } else { ALLOW_CLOSE_HEADER }.to_be_bytes());
+    }
+
+    /// Appends the next part of `message` to `batch`, and returns whether its frame is complete.
+    pub fn append_message(&mut self, batch: &mut Vec<u8>, message: &[u8]) -> bool {
+        if batch.len() >= BATCH_BYTES {
+            return false;
+        }
+        let start = self.written_bytes.unwrap_or_else(|| {
+            batch.extend((message.len() as u32).to_be_bytes());
+            0
+        });
+        let end = message.len().min(start + BATCH_BYTES.saturating_sub(batch.len()));
+        batch.extend_from_slice(&message[start..end]);
+        self.written_bytes = (end < message.len()).then_some(end);
+        end == message.len()
+    }
+
+    /// Writes pending TLS records until none is left or `socket` is full, and returns the number of bytes.
+    pub fn write_socket(&mut self, socket: &mut impl Write) -> io::Result<usize> {
+        let mut byte_count = 0;
+        while self.tls.wants_write() {
+            match self.tls.write_tls(socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                result => byte_count += result?,
+            }
+        }
+        Ok(byte_count)
+    }
+}
+
+struct EmptySocket;
+
+impl Read for EmptySocket {
+    fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
+    }
+}

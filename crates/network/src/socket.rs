@@ -1,0 +1,60 @@
+//! Creation of non-blocking TCP sockets with the transport's options.
+
+use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
+
+use mio::net::{TcpListener, TcpStream};
+use socket2::{Domain, Socket, Type};
+
+/// The kernel closes a connection whose data stays unacknowledged for this long. It allows two
+/// retransmissions at a 300 ms round trip, and stops the exponential backoff before its gaps exceed about 1 s.
+const USER_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The most unsent bytes in the kernel, where a control message cannot overtake them.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The kernel holds back a new connection for this many seconds, until its first bytes arrive.
+const DEFER_ACCEPT_S: libc::c_int = 10;
+
+/// Accepted sockets inherit these options from the listener.
+fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    // On a dialling socket, this keeps its ephemeral port from blocking another validator's listener.
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    Ok(socket)
+}
+
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    let seconds = DEFER_ACCEPT_S;
+    // SAFETY: the descriptor is open, and the pointer and length describe `seconds`, which outlives the call.
+    let status = unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            (&raw const seconds).cast(),
+            size_of_val(&seconds) as libc::socklen_t,
+        )
+    };
+    if status != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    socket.bind(&address.into())?;
+    // The kernel lowers the backlog to `net.core.somaxconn`.
+    socket.listen(i32::from(u16::MAX))?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+/// The source port is left to `connect`, which reuses each port for every distinct destination.
+pub fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+pub fn is_descriptor_exhaustion(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}

@@ -1,0 +1,156 @@
+//! A genesis on reserved loopback ports, and networks that are driven together on one thread.
+
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use ring::signature::{Ed25519KeyPair, KeyPair};
+use socket2::{Domain, Socket, Type};
+use tiercert_network::{Event, Network, NetworkConfig, Priority};
+use tiercert_types::{ByteArray, Genesis, GenesisValidator, TransportKey, ValidatorIndex};
+
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn derive_seed(index: ValidatorIndex) -> [u8; 32] {
+    tiercert_types::Hash::compute(&[&index.to_be_bytes()]).0
+}
+
+pub fn derive_key(index: ValidatorIndex) -> TransportKey {
+    let pair = Ed25519KeyPair::from_seed_unchecked(&derive_seed(index)).unwrap();
+    ByteArray(pair.public_key().as_ref().try_into().unwrap())
+}
+
+/// Returns a bound socket that refuses connections, and lets a listener bind the same port.
+fn reserve_port() -> (Socket, SocketAddr) {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    socket.set_reuse_address(true).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    (socket, address)
+}
+
+pub struct Node {
+    pub network: Network,
+    pub messages: Vec<(ValidatorIndex, Bytes)>,
+    pub reachability: Vec<Event>,
+    /// A paused node is not driven, like a stopped process.
+    pub is_paused: bool,
+}
+
+pub struct Cluster {
+    pub genesis: Genesis,
+    /// In the order of their start.
+    pub nodes: Vec<Node>,
+    reservations: Vec<(Socket, SocketAddr)>,
+}
+
+impl Cluster {
+    /// Validators with an even index are in region `even`, the others in `odd`. None is started.
+    pub fn new(validator_count: u32) -> Self {
+        let reservations: Vec<_> = (0..validator_count).map(|_| reserve_port()).collect();
+        let validators = (0..).zip(&reservations).map(|(index, (_, address))| GenesisValidator {
+            index,
+            region: if index % 2 == 0 { "even" } else { "odd" }.into(),
+            address: address.to_string(),
+            vote_key: ByteArray::default(),
+            proof_of_possession: None,
+            transport_key: Some(derive_key(index)),
+            share_keys: Vec::new(),
+        });
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            chain_id: ByteArray([7; 32]),
+            genesis_time_ms: 0,
+            block_interval_ms: 500,
+            threshold: tiercert_types::get_threshold(reservations.len()),
+            share_width: 1,
+            group_key: ByteArray::default(),
+            development: true,
+            parameters: Default::default(),
+            validators: validators.collect(),
+        };
+        Self { genesis, nodes: Vec::new(), reservations }
+    }
+
+    pub fn start_all(validator_count: u32) -> Self {
+        let mut cluster = Self::new(validator_count);
+        (0..validator_count).for_each(|index| cluster.start_node(index));
+        cluster
+    }
+
+    pub fn get_address(&self, index: ValidatorIndex) -> SocketAddr {
+        self.reservations[index as usize].1
+    }
+
+    pub fn create_config(&self, index: ValidatorIndex) -> NetworkConfig {
+        NetworkConfig {
+            genesis: Arc::new(self.genesis.clone()),
+            index,
+            transport_seed: derive_seed(index),
+            listen_address: self.get_address(index),
+            max_message_bytes: MAX_MESSAGE_BYTES,
+            shaping: Default::default(),
+        }
+    }
+
+    pub fn start_node(&mut self, index: ValidatorIndex) {
+        self.start_node_with(index, |_| {});
+    }
+
+    pub fn start_node_with(&mut self, index: ValidatorIndex, modify: impl FnOnce(&mut NetworkConfig)) {
+        let mut config = self.create_config(index);
+        modify(&mut config);
+        let network = Network::start(config).unwrap();
+        self.nodes.push(Node { network, messages: Vec::new(), reachability: Vec::new(), is_paused: false });
+    }
+
+    pub fn send_control(&self, node_index: usize, to: ValidatorIndex, payload: impl Into<Bytes>) {
+        self.nodes[node_index].network.send(to, payload.into(), Priority::Control);
+    }
+
+    pub fn get_payloads(&self, node_index: usize) -> Vec<Bytes> {
+        self.nodes[node_index].messages.iter().map(|(_, bytes)| bytes.clone()).collect()
+    }
+
+    pub fn count_connections(&self) -> Vec<u64> {
+        self.nodes.iter().map(|node| node.network.get_statistics().connections).collect()
+    }
+
+    /// Drives all nodes until one has an event, or for 5 ms.
+    pub async fn run_step(&mut self) {
+        let running = self.nodes.iter_mut().filter(|node| !node.is_paused).map(|node| {
+            Box::pin(async {
+                let mut next = Some(node.network.next_event().await);
+                while let Some(event) = next {
+                    match event {
+                        Event::Message { from, bytes } => node.messages.push((from, bytes)),
+                        event => node.reachability.push(event),
+                    }
+                    next = node.network.try_next_event();
+                }
+            })
+        });
+        let _ = tokio::time::timeout(Duration::from_millis(5), futures::future::select_all(running)).await;
+    }
+
+    pub async fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let start = Instant::now();
+        while !condition(self) {
+            assert!(start.elapsed() < TEST_TIMEOUT, "the condition did not hold within {TEST_TIMEOUT:?}");
+            self.run_step().await;
+        }
+    }
+
+    pub async fn run_for(&mut self, duration_ms: u64) {
+        let end = Instant::now() + Duration::from_millis(duration_ms);
+        self.run_until(|_| Instant::now() >= end).await;
+    }
+
+    pub async fn wait_for_messages(&mut self, node_index: usize, message_count: usize) {
+        self.run_until(|cluster| cluster.nodes[node_index].messages.len() >= message_count).await;
+    }
+}
