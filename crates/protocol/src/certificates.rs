@@ -1,0 +1,182 @@
+//! Verifies the certificates that arrive, and passes new ones down the overlay.
+
+use std::sync::Arc;
+
+use tiercert_crypto::Claim;
+use tiercert_types::{Aggregate, Certificate, FullCertificate, Height, Statement, ValidatorIndex, View};
+
+use crate::{Message, Subject, Validator, context::Context, overlay::roles::Roles};
+
+/// Votes and proposals further ahead of the current view are dropped.
+pub const VIEW_WINDOW: View = 4;
+/// The most proofs kept while the anchor lags.
+const MAX_PROOF_COUNT: usize = 4096;
+
+impl Context {
+    /// Votes, shares and certificates further ahead of the tip are dropped.
+    pub fn get_height_window(&self) -> Height {
+        if self.is_serial_baseline() { 4096 } else { 32 }
+    }
+
+    fn has_quorum_size(&self, statement: &Statement, aggregate: &Aggregate) -> bool {
+        aggregate.signers.is_valid_for(self.topology.validator_count)
+            && aggregate.signers.count() >= self.get_quorum(statement)
+    }
+
+    /// Verifies all `certificates` and the `full` certificate together.
+    pub fn verify_certificates(
+        &self,
+        certificates: &[&Certificate],
+        full: Option<(Subject, &FullCertificate)>,
+    ) -> bool {
+        let statement = full.map(|(subject, _)| subject.to_statement());
+        let mut claims: Vec<_> = certificates
+            .iter()
+            .map(|certificate| Claim::Aggregate(&certificate.statement, &certificate.aggregate))
+            .collect();
+        claims.extend(
+            statement.iter().zip(full).map(|(statement, (_, full))| Claim::Group(statement, &full.signature)),
+        );
+        certificates
+            .iter()
+            .all(|certificate| self.has_quorum_size(&certificate.statement, &certificate.aggregate))
+            && full.is_none_or(|(_, full)| {
+                full.contributors.is_valid_for(self.topology.validator_count)
+                    && full.contributors.count() == self.genesis.threshold
+            })
+            && self.scheme.verify(&claims)
+    }
+}
+
+impl Validator {
+    pub(crate) fn is_in_height_window(&self, height: Height) -> bool {
+        height <= self.chain.get_tip_height() + self.context.get_height_window()
+    }
+
+    /// Whether votes on `statement` are collected.
+    pub(crate) fn is_open(&self, statement: &Statement) -> bool {
+        !self.chain.is_certified(statement)
+            && match *statement {
+                Statement::Prepare { view, .. } | Statement::Skip { view } => {
+                    view.abs_diff(self.chain.get_view()) <= VIEW_WINDOW
+                }
+                Statement::Commit { height, .. } => self.is_in_height_window(height),
+                Statement::Store { height } => {
+                    height.abs_diff(self.chain.get_tip_height()) <= self.context.get_height_window()
+                }
+            }
+    }
+
+    /// The roles of the view to which `statement` belongs.
+    pub(crate) fn get_roles(&self, statement: &Statement) -> Arc<Roles> {
+        let view = match statement {
+            Statement::Commit { block_hash, .. } => {
+                self.chain.get_link(block_hash).map(|link| link.header.view)
+            }
+            Statement::Store { height } => self.finality.get_view(*height),
+            _ => statement.get_view(),
+        };
+        self.context.roles.get(view.unwrap_or(self.chain.get_view()))
+    }
+
+    /// Whether a certificate for `statement` is worth verifying.
+    pub(crate) fn is_needed(&self, statement: &Statement) -> bool {
+        !self.chain.is_certified(statement)
+            && match *statement {
+                Statement::Prepare { view, .. } | Statement::Skip { view } => {
+                    view > self.chain.highest_view
+                        || self.chain.prepared.len() + self.chain.skipped.len() < MAX_PROOF_COUNT
+                }
+                Statement::Commit { height, .. } => {
+                    self.is_in_height_window(height) || height > self.chain.highest_preliminary
+                }
+                Statement::Store { .. } => true,
+            }
+    }
+
+    pub(crate) fn handle_certificate(&mut self, sender: ValidatorIndex, certificate: Certificate) {
+        if !self.is_needed(&certificate.statement) {
+            return;
+        }
+        if self.context.verify_certificates(&[&certificate], None) {
+            self.accept_certificate(certificate, sender);
+        } else {
+            self.context.blame_relay(sender);
+        }
+    }
+
+    /// Stores and forwards a verified certificate.
+    pub(crate) fn accept_certificate(&mut self, certificate: Certificate, sender: ValidatorIndex) {
+        let statement = certificate.statement;
+        let roles = self.get_roles(&statement);
+        let mut recipients = roles.get_downstream(self.context.index);
+        if sender == self.context.index {
+            recipients.extend(roles.iter_all_aggregators());
+        }
+        if roles.is_aggregator(self.context.index) && statement.get_view().is_some() {
+            recipients.splice(0..0, self.get_proposers(self.chain.get_view() + 1, 1));
+        }
+        recipients.extend(self.aggregation.close_tally(&statement));
+        recipients.retain(|&recipient| recipient != sender && recipient != self.context.index);
+        self.context.send(recipients, Message::Certificate(certificate.clone()));
+
+        let is_progress = match statement {
+            Statement::Commit { height, .. } => height > self.chain.highest_preliminary,
+            _ => statement.get_view() > Some(self.chain.highest_view),
+        };
+        if is_progress {
+            self.last_progress_us = Some(self.context.now.monotonic_us);
+        }
+        self.pull.source = Some(sender).filter(|&sender| sender != self.context.index).or(self.pull.source);
+        match statement {
+            Statement::Commit { height, .. } if !self.is_in_height_window(height) => {
+                self.chain.highest_preliminary = height
+            }
+            _ => self.chain.insert_certificate(certificate),
+        }
+        if let Statement::Prepare { block_hash, .. } = statement {
+            self.trace_block(&block_hash, |trace| &mut trace.prepared_us);
+        }
+    }
+
+    pub(crate) fn handle_full(
+        &mut self,
+        sender: ValidatorIndex,
+        subject: Subject,
+        certificate: FullCertificate,
+    ) {
+        let is_known =
+            subject.height <= self.chain.get_tip_height() || self.chain.full.contains_key(&subject.height);
+        if is_known || !(self.is_in_height_window(subject.height) || subject.height > self.chain.highest_full)
+        {
+            return;
+        }
+        if self.context.verify_certificates(&[], Some((subject, &certificate))) {
+            self.accept_full(subject, certificate, sender);
+        } else {
+            self.context.blame_relay(sender);
+        }
+    }
+
+    /// Stores and forwards a verified full certificate.
+    pub(crate) fn accept_full(
+        &mut self,
+        subject: Subject,
+        certificate: FullCertificate,
+        sender: ValidatorIndex,
+    ) {
+        let roles = self.get_roles(&subject.to_statement());
+        let mut recipients = roles.get_downstream(self.context.index);
+        if sender == self.context.index {
+            recipients.extend(roles.iter_all_aggregators());
+        }
+        recipients.extend(self.combine.get_waiters(subject));
+        recipients.retain(|&recipient| recipient != sender && recipient != self.context.index);
+        self.context.send(recipients, Message::Full { subject, certificate: certificate.clone() });
+
+        self.chain.highest_full = self.chain.highest_full.max(subject.height);
+        if self.is_in_height_window(subject.height) {
+            self.chain.full.insert(subject.height, (subject.block_hash, certificate));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Signs and sends this validator's threshold shares, and hedges until the full certificate exists.
+
+use std::collections::BTreeMap;
+
+use tiercert_crypto::Share;
+use tiercert_types::{Statement, ValidatorIndex, View};
+
+use super::{
+    is_outstanding, is_preliminary,
+    job::{Job, Task},
+    serial,
+};
+use crate::{
+    Message, Subject, SyncId, chain::Chain, context::Context, overlay::roles::MERGER_COUNT,
+    timeouts::DIRECT_ATTEMPT,
+};
+
+struct OwnShare {
+    view: View,
+    /// A share is part of the commit vote, so it waits for the same sync.
+    sync_id: SyncId,
+    is_signing: bool,
+    share: Option<Share>,
+    attempt: u32,
+    hedge_at_us: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct OwnShares {
+    shares: BTreeMap<Subject, OwnShare>,
+}
+
+impl OwnShares {
+    /// Returns whether the share is new.
+    pub fn insert(&mut self, subject: Subject, view: View, sync_id: SyncId) -> bool {
+        let is_new = !self.shares.contains_key(&subject);
+        let share = OwnShare { view, sync_id, is_signing: false, share: None, attempt: 0, hedge_at_us: None };
+        self.shares.entry(subject).or_insert(share);
+        is_new
+    }
+
+    pub(super) fn take_job(&mut self) -> Option<Job> {
+        let (&subject, own) = self.shares.iter_mut().find(|(_, own)| !own.is_signing)?;
+        own.is_signing = true;
+        Some(Job { subject, task: Task::Sign })
+    }
+
+    pub(super) fn handle_signed(&mut self, subject: Subject, share: Share) {
+        self.shares.entry(subject).and_modify(|own| own.share = Some(share));
+    }
+
+    pub fn handle_resend_request(&self, context: &mut Context, sender: ValidatorIndex, statement: Statement) {
+        let mut sent = self
+            .shares
+            .iter()
+            .filter(|(subject, own)| subject.to_statement() == statement && own.attempt > 0);
+        if let Some((&subject, OwnShare { share: Some(share), .. })) = sent.next() {
+            context.send(
+                [sender],
+                Message::Share { subject, share: share.clone(), attempt: 0, is_direct: false },
+            );
+        }
+    }
+
+    pub(super) fn advance(&mut self, context: &mut Context, chain: &Chain) {
+        self.shares.retain(|subject, _| is_outstanding(chain, subject));
+        for (&subject, own) in &mut self.shares {
+            let Some(share) = own.share.as_ref().filter(|_| own.sync_id <= context.completed_sync) else {
+                continue;
+            };
+            let attempt = own.attempt;
+            if attempt > 0 {
+                // Before the preliminary certificate exists, it is the votes that are late.
+                if !is_preliminary(chain, &subject) || context.is_serial_baseline() {
+                    continue;
+                }
+                let hedge_at_us =
+                    *own.hedge_at_us.get_or_insert(context.now.monotonic_us + context.timeouts.hedge_us);
+                if !context.is_due(hedge_at_us) {
+                    continue;
+                }
+                own.hedge_at_us = Some(context.start_timer(context.timeouts.hedge_us));
+                context.statistics.hedges += 1;
+            }
+            own.attempt += 1;
+            let roles = if attempt == 0 { context.roles.get(own.view) } else { context.roles.get_current() };
+            let checker = match context.is_serial_baseline() {
+                true => serial::get_combiner(&roles),
+                false => context.select(&roles.get_checkers(context.index), attempt as usize, 1),
+            };
+            context
+                .send(checker, Message::Share { subject, share: share.clone(), attempt, is_direct: false });
+            if attempt >= DIRECT_ATTEMPT {
+                let mergers = context.get_fallback_peers(MERGER_COUNT.min(context.topology.validator_count));
+                let merger = mergers[context.index as usize % mergers.len()];
+                context.send(
+                    [merger],
+                    Message::Share { subject, share: share.clone(), attempt, is_direct: true },
+                );
+            }
+        }
+    }
+}

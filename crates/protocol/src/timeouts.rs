@@ -1,0 +1,68 @@
+//! Every duration of the protocol, in microseconds. Comments give the values at the default parameters.
+
+use tiercert_types::Genesis;
+
+/// The tolerated lead of a block's slot over the voter's clock.
+pub const CLOCK_SKEW_US: u64 = 25_000;
+/// How long a combiner or checker waits for the rest of its group after the first vote or share.
+pub const BATCH_DELAY_US: u64 = 8_000;
+/// The least time between two messages that forward transactions.
+pub const FORWARD_INTERVAL_US: u64 = 5_000;
+/// How long one set of fallback collectors and mergers serves.
+pub const FALLBACK_TERM_US: u64 = 2_000_000;
+/// From this attempt on, votes and shares also bypass the overlay.
+pub const DIRECT_ATTEMPT: u32 = 3;
+const MAX_BACKOFF_LEVEL: u64 = 6;
+
+#[derive(Clone, Copy)]
+pub struct Timeouts {
+    /// The longest one-way delay: 150 ms. Also the interval between pulls.
+    pub delay_us: u64,
+    /// Between two attempts to send a vote or share: 400 ms.
+    pub hedge_us: u64,
+    /// From the start of a view until it is skipped, without any part of a proposal: 450 ms.
+    pub proposal_us: u64,
+    /// Likewise, with an incomplete proposal: 750 ms.
+    pub body_us: u64,
+    /// Likewise, with a complete proposal: 1,500 ms. It outlasts all hedges up to `DIRECT_ATTEMPT`.
+    pub view_us: u64,
+    /// Without any new certificate, until the validator reports that it has no quorum: 2,400 ms.
+    pub quorum_us: u64,
+}
+
+impl Timeouts {
+    pub fn new(genesis: &Genesis) -> Self {
+        let delay_us = genesis.parameters.max_delay_ms.max(50) * 1000;
+        Self {
+            delay_us,
+            hedge_us: 2 * delay_us + 100_000,
+            proposal_us: delay_us + 300_000,
+            body_us: 3 * delay_us + 300_000,
+            view_us: 8 * delay_us + 300_000,
+            quorum_us: (genesis.block_interval_ms * 1000 + 8 * delay_us).max(2_400_000),
+        }
+    }
+}
+
+/// Stretches the view timeouts after each timeout, and shrinks them with each final block.
+///
+/// Growth starts slowly, because a few crashed proposers in a row are no sign of a slow network.
+#[derive(Default)]
+pub struct Backoff {
+    level: u64,
+}
+
+impl Backoff {
+    pub fn grow(&mut self) {
+        self.level = (self.level + 1).min(MAX_BACKOFF_LEVEL);
+    }
+
+    pub fn shrink(&mut self) {
+        self.level /= 2;
+    }
+
+    /// Multiplies `timeout_us` by a factor from 1 to 7.75.
+    pub fn scale(&self, timeout_us: u64) -> u64 {
+        timeout_us + timeout_us * self.level.pow(3) / 32
+    }
+}
