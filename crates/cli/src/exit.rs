@@ -34,5 +34,16 @@ pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
     }
     // If standard error is closed too, the exit status is the only report.
     let _ = writeln!(io::stderr(), "error: {error:#}");
-    ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
+    ExitCode::from(if error.chain().any(is_bad_input) { 2 } else { 1 })
+}
+
+fn is_bad_input(cause: &(dyn std::error::Error + 'static)) -> bool {
+    use tiercert_storage::Error::{NewerFormat, WrongChain, WrongValidator};
+    cause.is::<BadInput>()
+        || cause.downcast_ref().is_some_and(tiercert_config::Error::is_bad_input)
+        || cause.downcast_ref().is_some_and(tiercert_devnet::Error::is_bad_input)
+        || matches!(
+            cause.downcast_ref(),
+            Some(WrongChain { .. } | WrongValidator { .. } | NewerFormat { .. })
+        )
 }

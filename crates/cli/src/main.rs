@@ -1,10 +1,10 @@
 //! The `tiercert` command. Each module holds one group of commands, and starts the runtime that it needs.
 
-// Temporary, until the first command uses each helper.
-#![allow(dead_code)]
-
+mod devnet;
 mod exit;
+mod node;
 mod output;
+mod setup;
 
 use std::process::ExitCode;
 
@@ -25,15 +25,26 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Print the version.
-    #[command(hide = true)]
-    Version,
+    /// Run a local cluster in the foreground, one process per validator.
+    Devnet(devnet::DevnetArguments),
+    /// Run one validator until SIGINT or SIGTERM.
+    Node(node::NodeArguments),
+    /// Generate one validator's keys and its public roster entry.
+    Keygen(setup::KeygenArguments),
+    /// As the trusted dealer, turn a roster into a genesis and the threshold shares.
+    Genesis(setup::GenesisArguments),
+    /// Write one validator's configuration and its first vote log, once.
+    Init(setup::InitArguments),
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     output::initialize_logging(arguments.log_level);
     exit::report_result(match arguments.command {
-        Command::Version => output::print_line(env!("CARGO_PKG_VERSION")),
+        Command::Devnet(arguments) => devnet::run_devnet(arguments),
+        Command::Node(arguments) => node::run_node(arguments),
+        Command::Keygen(arguments) => setup::run_keygen(arguments),
+        Command::Genesis(arguments) => setup::run_genesis(arguments),
+        Command::Init(arguments) => setup::run_init(arguments),
     })
 }

@@ -1,0 +1,253 @@
+//! `devnet`: a local cluster in the foreground.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, bail};
+use clap::Args;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tiercert_bench::scenario::Scenario;
+use tiercert_devnet::{
+    Cluster, ClusterSpec, DevnetDirectory, Error, Layout, Link, NetworkSpec, PortRange, check_resources,
+    fetch_status,
+};
+use tiercert_types::{State, Status};
+use tracing::{info, warn};
+
+use crate::{
+    exit::BadInput,
+    output::{print_json, print_line},
+};
+
+const DEFAULT_VALIDATOR_COUNT: usize = 10;
+const START_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Each change of a height is logged up to this time after the start, and later only some.
+const DETAILED_PROGRESS_DURATION: Duration = Duration::from_secs(3);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct DevnetArguments {
+    /// The number of validators, from 4 to 4000 [default: that of DIR, else of the scenario, else 10].
+    #[arg(long, value_name = "N")]
+    validators: Option<usize>,
+    /// The directory of the chain. If it holds one already, that chain resumes.
+    #[arg(long, default_value = "devnet")]
+    dir: PathBuf,
+    /// Take the regions, delays, block interval and combine settings from this scenario.
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+    /// Validator i of N gets the API port P+i and the peer port P+N+i [default: any free range].
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
+    /// Print the content of cluster.json as one line once blocks are being saved.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    let scenario = read_scenario(&arguments).map_err(BadInput::wrap)?;
+    let directory = DevnetDirectory::open(&arguments.dir)?;
+    let stored_spec = directory.read_spec()?;
+    if let Some(spec) = &stored_spec {
+        check_resumption(&arguments, &scenario, spec).map_err(BadInput::wrap)?;
+    }
+    let validator_count = stored_spec.as_ref().map_or(scenario.validators, |spec| spec.validators.len());
+    check_resources(&arguments.dir, validator_count, validator_count, 0)?;
+    let base_port = stored_spec.as_ref().map_or(arguments.base_port, get_base_port);
+    let ports = PortRange::reserve(2 * validator_count, base_port)?;
+    let layout = if let Some(spec) = &stored_spec {
+        info!("resuming the chain of {validator_count} validators in {}", arguments.dir.display());
+        Layout::read(&arguments.dir, spec, &spec.get_indices())?
+    } else {
+        let calibrate = || tiercert_crypto::calibrate(scenario.combine.share_cost_ms).share_width;
+        let share_width = scenario.combine.share_width.unwrap_or_else(calibrate);
+        info!(
+            "creating {validator_count} validators with share width {share_width} in {}",
+            arguments.dir.display()
+        );
+        directory.create_chain(&ClusterSpec {
+            block_interval_ms: scenario.block_interval_ms,
+            share_width,
+            parameters: scenario.parameters.clone(),
+            network: get_network(&scenario),
+            ..ClusterSpec::new_local(get_regions(&scenario), &ports)
+        })?
+    };
+    let mut cluster = Cluster::start(&std::env::current_exe()?, layout)?;
+    let result = supervise_cluster(&mut cluster, arguments.json, &is_interrupted);
+    info!("stopping the validators");
+    let killed_indices = cluster.shut_down();
+    if !killed_indices.is_empty() {
+        warn!("{} validators did not stop on SIGTERM in time, and were killed", killed_indices.len());
+    }
+    result
+}
+
+fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {
+    let allowed_counts = tiercert_config::VALIDATOR_COUNTS;
+    if let Some(count) = arguments.validators.filter(|count| !allowed_counts.contains(count)) {
+        bail!(
+            "--validators is {count}, but must be from {} to {}",
+            allowed_counts.start(),
+            allowed_counts.end()
+        );
+    }
+    let Some(path) = &arguments.scenario else {
+        let validators = arguments.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT);
+        return Ok(Scenario { validators, ..Scenario::default() });
+    };
+    let overrides = Vec::from_iter(arguments.validators.map(|count| format!("validators={count}")));
+    let scenario = Scenario::read(path, &overrides)?;
+    if !scenario.faults.is_empty() {
+        warn!("devnet applies neither the faults nor the load of a scenario; `bench run` does");
+    }
+    Ok(scenario)
+}
+
+fn get_regions(scenario: &Scenario) -> Vec<String> {
+    scenario.get_validator_regions().into_iter().map(|region| scenario.regions[region].name.clone()).collect()
+}
+
+fn get_network(scenario: &Scenario) -> NetworkSpec {
+    let network = &scenario.network;
+    if !network.inject {
+        return NetworkSpec { validator_mbit_s: network.validator_mbit_s, ..NetworkSpec::default() };
+    }
+    let links =
+        network.links.iter().map(|link| Link { between: link.between.clone(), delay_ms: link.delay_ms });
+    NetworkSpec {
+        links: links.collect(),
+        local_delay_ms: network.local_delay_ms,
+        jitter_ms: network.jitter_ms,
+        validator_mbit_s: network.validator_mbit_s,
+    }
+}
+
+fn get_base_port(spec: &ClusterSpec) -> Option<u16> {
+    spec.validators.first().map(|validator| validator.api_address.port())
+}
+
+/// Refuses a flag that contradicts the chain in the directory.
+fn check_resumption(
+    arguments: &DevnetArguments,
+    scenario: &Scenario,
+    spec: &ClusterSpec,
+) -> anyhow::Result<()> {
+    let validator_count = spec.validators.len();
+    let is_count_given = arguments.validators.is_some() || arguments.scenario.is_some();
+    let is_scenario_matching =
+        spec.validators.iter().map(|validator| &validator.region).eq(&get_regions(scenario))
+            && spec.network == get_network(scenario)
+            && spec.parameters == scenario.parameters
+            && spec.block_interval_ms == scenario.block_interval_ms
+            && scenario.combine.share_width.is_none_or(|width| width == spec.share_width);
+    let conflict = if is_count_given && scenario.validators != validator_count {
+        format!("{validator_count} validators, not {}", scenario.validators)
+    } else if let Some((requested, stored)) = arguments.base_port.zip(get_base_port(spec))
+        && requested != stored
+    {
+        format!("base port {stored}, not {requested}")
+    } else if arguments.scenario.is_some() && !is_scenario_matching {
+        "other regions, delays or protocol settings than the scenario".to_owned()
+    } else {
+        return Ok(());
+    };
+    bail!(
+        "the chain in {} has {conflict}: pass only --dir to resume it, or another --dir for a new chain",
+        arguments.dir.display()
+    )
+}
+
+/// Announces the cluster once it saves blocks, then logs its progress and every exit, until a signal.
+fn supervise_cluster(cluster: &mut Cluster, json: bool, is_interrupted: &AtomicBool) -> anyhow::Result<()> {
+    info!("waiting for a saved block");
+    loop {
+        match cluster.wait_until_saving(START_TIMEOUT, is_interrupted) {
+            Ok(unready_indices) if unready_indices.is_empty() => break,
+            Ok(unready_indices) => break warn!("validators {unready_indices:?} are not ready yet"),
+            Err(Error::Interrupted) => return Ok(()),
+            Err(Error::Exited(exit)) => {
+                if cluster.get_running_indices().len() < cluster.get_layout().genesis.threshold {
+                    return Err(anyhow!("{exit}")).context("too few validators are left to finalize");
+                }
+                warn!("{exit}");
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let manifest = cluster.write_manifest()?;
+    let mut api_urls = manifest.validators.iter().map(|validator| &validator.api_url).cycle().peekable();
+    match manifest.validators.iter().find(|validator| validator.pid.is_some()) {
+        Some(validator) if !json => print_instructions(cluster.get_layout(), &validator.api_url)?,
+        _ => print_json(&manifest)?,
+    }
+    let mut progress = Progress { start_time: Instant::now(), last_line: None };
+    while !is_interrupted.load(Ordering::Relaxed) {
+        while let Some(exit) = cluster.poll_exit() {
+            warn!("{exit}");
+        }
+        match api_urls.peek().and_then(|api_url| fetch_status(api_url)) {
+            Some(status) => progress.log_status(status),
+            None => drop(api_urls.next()),
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+fn print_instructions(layout: &Layout, api_url: &str) -> anyhow::Result<()> {
+    let quote = |path: &Path| shlex::try_quote(&path.to_string_lossy()).map(String::from);
+    let program = quote(&PathBuf::from(std::env::args_os().next().unwrap_or("tiercert".into())))?;
+    let genesis = quote(&layout.get_genesis_path())?;
+    print_line(format_args!(
+        r#"{} validators are saving blocks. Their URLs, pids and logs are listed in {}.
+Ctrl-C stops them. In another terminal, send a transaction and verify its proof:
+
+  curl -s '{api_url}/v1/transactions?wait=full' -H 'content-type: application/json' \
+    -d '{{"payload": "68656c6c6f", "expires_at_ms": '$(($(date +%s) + 60))'000}}' > proof.json
+  {program} verify --genesis {genesis} proof.json
+"#,
+        layout.validators.len(),
+        layout.get_manifest_path().display(),
+    ))
+}
+
+struct Progress {
+    start_time: Instant,
+    last_line: Option<(Status, Instant)>,
+}
+
+impl Progress {
+    fn log_status(&mut self, status: Status) {
+        let is_due = self.last_line.as_ref().is_none_or(|(last_status, time)| {
+            let is_frequent = self.start_time.elapsed() < DETAILED_PROGRESS_DURATION;
+            last_status.state != status.state
+                || *last_status != status && (is_frequent || time.elapsed() >= PROGRESS_INTERVAL)
+        });
+        if !is_due {
+            return;
+        }
+        let Status { index, preliminary_height, full_height, saved_height, .. } = status;
+        let state = match status.state {
+            State::Ready => "ready",
+            State::Syncing => "syncing",
+            State::NoQuorum => "no quorum",
+        };
+        info!(
+            "heights: preliminary {preliminary_height}, full {full_height}, saved {saved_height} (validator {index}, {state})"
+        );
+        self.last_line = Some((status, Instant::now()));
+    }
+}

@@ -1,0 +1,150 @@
+//! `keygen`, `genesis` and `init`: the setup of a network whose operators keep their own keys.
+
+use std::{net::SocketAddr, path::PathBuf, time::SystemTime};
+
+use clap::Args;
+use serde_json::json;
+use tiercert_config::{CONFIG_FILE, ChainSettings, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE};
+use tiercert_types::Parameters;
+
+use crate::output::{print_json, print_line};
+
+#[derive(Args)]
+pub struct KeygenArguments {
+    /// The validator's directory. It receives vote.key, transport.key and the public roster-entry.toml.
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// The name shared by validators that are close to each other.
+    #[arg(long)]
+    region: String,
+    /// The address at which the other validators reach this one.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// Print the roster entry as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct GenesisArguments {
+    /// Roster entries, one or more per file. Their order sets the validators' indices.
+    #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+    roster: Vec<PathBuf>,
+    /// The directory that receives genesis.json and the secret shares/share-INDEX.key.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The Unix time of slot 0 [default: now].
+    #[arg(long, value_name = "MS")]
+    genesis_time_ms: Option<u64>,
+    /// The time between slots.
+    #[arg(long, default_value_t = 500, value_name = "MS")]
+    block_interval_ms: u64,
+    /// The points in each threshold share. More points add cost, and no security; see `calibrate`.
+    #[arg(long, default_value_t = 1, value_name = "POINTS")]
+    share_width: usize,
+    /// The longest expected one-way delay between two validators. All timeouts derive from it.
+    #[arg(long, default_value_t = Parameters::default().max_delay_ms, value_name = "MS")]
+    max_delay_ms: u64,
+    /// Allow baseline modes, emulated delays and fault injection through the HTTP API.
+    #[arg(long)]
+    development: bool,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    /// The directory into which `keygen` wrote. It receives config.toml, genesis.json and share.key.
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// The dealer's genesis.json.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// This validator's share from the dealer.
+    #[arg(long, value_name = "FILE")]
+    share: PathBuf,
+    /// The directory for votes and blocks [default: DIR/data].
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The address that the peer listener binds [default: the port of the validator's genesis address].
+    #[arg(long, value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
+    /// The address that the HTTP API binds [default: 127.0.0.1:8600].
+    #[arg(long, value_name = "IP:PORT")]
+    api_address: Option<SocketAddr>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
+    let entry = tiercert_config::generate_keys(&arguments.dir, &arguments.region, &arguments.address)?;
+    if arguments.json {
+        return print_json(&entry);
+    }
+    let entry_path = arguments.dir.join(ROSTER_ENTRY_FILE);
+    print_line(format_args!("Send {} to the dealer. Keep the .key files secret.", entry_path.display()))
+}
+
+pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let settings = ChainSettings {
+        genesis_time_ms: arguments.genesis_time_ms.unwrap_or(now_ms),
+        block_interval_ms: arguments.block_interval_ms,
+        share_width: arguments.share_width,
+        development: arguments.development,
+        parameters: Parameters { max_delay_ms: arguments.max_delay_ms, ..Parameters::default() },
+    };
+    let roster = tiercert_config::read_roster(&arguments.roster)?;
+    let (genesis, shares) = tiercert_config::create_genesis(roster, settings, None)?;
+    let share_directory = tiercert_config::write_dealing(&arguments.out, &genesis, shares)?;
+    let (genesis_path, validator_count) = (arguments.out.join(GENESIS_FILE), genesis.validators.len());
+    if arguments.json {
+        return print_json(&json!({
+            "genesis": genesis_path.to_string_lossy(),
+            "shares": share_directory.to_string_lossy(),
+            "chain_id": genesis.chain_id,
+            "group_key": genesis.group_key,
+            "validators": validator_count,
+            "threshold": genesis.threshold,
+        }));
+    }
+    print_line(format_args!(
+        "Chain {}: {validator_count} validators, threshold {}.\nPublish {}.\n\
+         Send each file in {} to its validator's operator alone, then delete that directory.",
+        genesis.chain_id,
+        genesis.threshold,
+        genesis_path.display(),
+        share_directory.display()
+    ))
+}
+
+pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
+    let InitArguments { dir, genesis, share, data_dir, listen_address, api_address, json } = arguments;
+    let config_path = dir.join(CONFIG_FILE);
+    let options = InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address };
+    let result = tiercert_config::initialize_validator(&options)?;
+    if !result.is_first_log_written {
+        tracing::warn!(
+            "the share was initialized before, so no first vote log was written: without its data directory \
+             the validator recovers from its peers before it votes"
+        );
+    }
+    if json {
+        return print_json(&json!({
+            "index": result.config.index,
+            "chain_id": result.chain_id,
+            "config": config_path.to_string_lossy(),
+            "first_log_written": result.is_first_log_written,
+        }));
+    }
+    print_line(format_args!(
+        "Validator {} of chain {} is initialized.\nBack up {}, and delete every other copy of the share.\n\
+         Start it with: tiercert node --config {}",
+        result.config.index,
+        result.chain_id,
+        options.directory.display(),
+        config_path.display()
+    ))
+}
