@@ -14,6 +14,7 @@ use crate::{
 pub(crate) const ENTRY_HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Header {
     pub epoch: u64,
     pub height: Height,

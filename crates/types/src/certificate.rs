@@ -39,6 +39,7 @@ impl Statement {
 
 /// The sum of the vote-key signatures of `signers` on one statement.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Aggregate {
     pub signers: Bitmap,
     pub signature: Signature,
@@ -53,6 +54,7 @@ pub struct Certificate {
 
 /// The group key's signature on a commit statement.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FullCertificate {
     /// The validators whose shares were merged. The signature proves their number, not their identity.
     pub contributors: Bitmap,
@@ -61,6 +63,7 @@ pub struct FullCertificate {
 
 /// At least f+1 store votes. It covers every block up to `height`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SavedCertificate {
     pub height: Height,
     pub signers: Bitmap,
@@ -76,6 +79,7 @@ pub struct FinalBlock {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Level {
     Preliminary,
@@ -113,6 +117,7 @@ impl FromStr for Level {
 
 /// The finality object of the HTTP API, not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Finality {
     pub header: Header,
     pub block_hash: Hash,
@@ -125,6 +130,7 @@ pub struct Finality {
 
 /// A transaction's RFC 6962 audit path in a final block, not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TransactionProof {
     pub id: Hash,
     pub index: u32,

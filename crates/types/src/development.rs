@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Height, Slot, ValidatorIndex, View};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum CombineMode {
     /// Sharded, pipelined and batch-verified.
@@ -28,6 +29,7 @@ impl CombineMode {
 
 /// The faults that one validator exhibits. The default is a correct validator.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
     /// Peers to which every message is silently dropped. Set on one side only, the partition is one-way.
@@ -58,6 +60,7 @@ pub struct Shaping {
 
 /// The roles as one validator sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct RoleAssignment {
     pub view: View,
     /// The proposers of `view` and of the next views, if none is skipped.
@@ -69,6 +72,7 @@ pub struct RoleAssignment {
 
 /// Counters since the start of the process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct Statistics {
     pub view: View,
@@ -101,6 +105,7 @@ pub struct Statistics {
 
 /// When one validator reached each stage of one block, in microseconds after the block's slot time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BlockTrace {
     pub height: Height,
     pub slot: Slot,
@@ -117,6 +122,7 @@ pub struct BlockTrace {
 
 /// The response of `GET /v1/development/diagnostics`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Diagnostics {
     pub statistics: Statistics,
     pub roles: RoleAssignment,

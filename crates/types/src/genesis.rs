@@ -15,6 +15,7 @@ pub fn get_threshold(validator_count: usize) -> usize {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Genesis {
     pub version: u32,
     pub chain_id: Hash,
@@ -33,6 +34,7 @@ pub struct Genesis {
 
 /// Clients need only the first four fields. A validator needs all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct GenesisValidator {
     pub index: ValidatorIndex,
     pub region: String,
@@ -50,6 +52,7 @@ pub struct GenesisValidator {
 
 /// Protocol settings on which all validators agree. None of them affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
 pub struct Parameters {
     pub combine_mode: CombineMode,

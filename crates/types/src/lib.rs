@@ -10,6 +10,8 @@ pub mod development;
 mod genesis;
 mod limits;
 pub mod merkle;
+#[cfg(feature = "openapi")]
+mod openapi;
 mod record;
 mod status;
 mod transaction;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Height, ValidatorIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Ready,
@@ -14,6 +15,7 @@ pub enum State {
 
 /// The response of `GET /v1/status`. It is the only response that a client cannot verify.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Status {
     pub index: ValidatorIndex,
     pub version: String,

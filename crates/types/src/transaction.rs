@@ -13,8 +13,10 @@ pub const MAX_SUBMISSION_EXPIRY_MS: u64 = 120_000;
 pub const MAX_BLOCK_EXPIRY_MS: u64 = 125_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Transaction {
     #[serde(serialize_with = "const_hex::serde::no_prefix::serialize", deserialize_with = "decode_payload")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^(0x)?([0-9a-fA-F]{2})*$"))]
     pub payload: Bytes,
     pub expires_at_ms: u64,
 }

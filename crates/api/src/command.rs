@@ -1,0 +1,83 @@
+//! Requests from the HTTP thread to the protocol thread.
+
+use std::time::Duration;
+
+use tiercert_types::{
+    Hash, Refusal, Transaction,
+    development::{Diagnostics, Faults},
+};
+use tokio::{
+    sync::{
+        mpsc::{self, error::SendTimeoutError},
+        oneshot,
+    },
+    time::{Instant, timeout_at},
+};
+
+use crate::error::{ApiError, ErrorCode, Result};
+
+/// How long a full channel is treated as a burst rather than as overload.
+const SEND_TIMEOUT: Duration = Duration::from_millis(250);
+/// The least time that the protocol thread gets for a reply.
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub enum Command {
+    /// Adds a transaction, whose size and expiry have been checked, to the pool.
+    Submit {
+        id: Hash,
+        transaction: Transaction,
+        reply: oneshot::Sender<std::result::Result<(), Refusal>>,
+    },
+    /// Verifies and publishes the certificates that were deferred for lack of demand, then replies.
+    Refresh {
+        reply: oneshot::Sender<()>,
+    },
+    SetFaults(Faults),
+    GetDiagnostics {
+        reply: oneshot::Sender<Diagnostics>,
+    },
+}
+
+pub(crate) struct CommandSender(pub mpsc::Sender<Command>);
+
+fn build_stopped_error() -> ApiError {
+    ErrorCode::Syncing.with_message("the validator is shutting down")
+}
+
+impl CommandSender {
+    pub async fn send(&self, command: Command) -> Result<()> {
+        self.0.send_timeout(command, SEND_TIMEOUT).await.map_err(|error| match error {
+            SendTimeoutError::Timeout(_) => {
+                ErrorCode::Overloaded.with_message("the command queue of the protocol thread is full")
+            }
+            SendTimeoutError::Closed(_) => build_stopped_error(),
+        })
+    }
+
+    /// Sends a command and awaits its reply until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later.
+    pub async fn call<T>(
+        &self,
+        deadline: Instant,
+        build_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(build_command(sender)).await?;
+        match timeout_at(deadline.max(Instant::now() + MIN_REPLY_TIMEOUT), receiver).await {
+            Ok(reply) => reply.map_err(|_| build_stopped_error()),
+            Err(_) => Err(ErrorCode::Timeout
+                .with_message("the protocol thread did not reply in time; the outcome is unknown")),
+        }
+    }
+
+    /// Brings the ledger up to date. A failure is tolerated: what the ledger already holds stays valid.
+    pub async fn refresh_ledger(&self) {
+        if let Err(error) = self.call(Instant::now(), |reply| Command::Refresh { reply }).await {
+            tracing::debug!(?error, "the ledger was not refreshed");
+        }
+    }
+
+    pub async fn get_diagnostics(&self) -> Result<Diagnostics> {
+        self.call(Instant::now(), |reply| Command::GetDiagnostics { reply }).await
+    }
+}

@@ -1,0 +1,95 @@
+//! The JSON form of every error response.
+
+use axum::{
+    Json,
+    extract::rejection::{PathRejection, QueryRejection},
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use tiercert_types::Refusal;
+use utoipa::ToSchema;
+
+pub(crate) type Result<T> = std::result::Result<T, ApiError>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ErrorCode {
+    InvalidRequest,
+    Expired,
+    NotFound,
+    MethodNotAllowed,
+    TooLarge,
+    Overloaded,
+    NoQuorum,
+    Syncing,
+    Timeout,
+}
+
+impl ErrorCode {
+    /// Each code with its name and HTTP status, in the order of declaration.
+    pub const TABLE: [(&str, StatusCode); 9] = [
+        ("invalid_request", StatusCode::BAD_REQUEST),
+        ("expired", StatusCode::BAD_REQUEST),
+        ("not_found", StatusCode::NOT_FOUND),
+        ("method_not_allowed", StatusCode::METHOD_NOT_ALLOWED),
+        ("too_large", StatusCode::PAYLOAD_TOO_LARGE),
+        ("overloaded", StatusCode::TOO_MANY_REQUESTS),
+        ("no_quorum", StatusCode::SERVICE_UNAVAILABLE),
+        ("syncing", StatusCode::SERVICE_UNAVAILABLE),
+        ("timeout", StatusCode::GATEWAY_TIMEOUT),
+    ];
+
+    pub fn with_message(self, message: impl Into<String>) -> ApiError {
+        ApiError { error: ErrorDetail { code: self, message: message.into() } }
+    }
+}
+
+/// The body of every error response, and the data of a stream's `error` event.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Error)]
+pub(crate) struct ApiError {
+    error: ErrorDetail,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub(crate) struct ErrorDetail {
+    code: ErrorCode,
+    message: String,
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = self.error.code;
+        let mut response = (ErrorCode::TABLE[code as usize].1, Json(self)).into_response();
+        if matches!(code, ErrorCode::Overloaded | ErrorCode::NoQuorum | ErrorCode::Syncing) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        // The connection layer counts errors by this extension.
+        response.extensions_mut().insert(code);
+        response
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::Overloaded => ErrorCode::Overloaded,
+            Refusal::NoQuorum => ErrorCode::NoQuorum,
+            Refusal::Syncing => ErrorCode::Syncing,
+        };
+        code.with_message(refusal.to_string())
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        ErrorCode::InvalidRequest.with_message(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        ErrorCode::InvalidRequest.with_message(rejection.body_text())
+    }
+}

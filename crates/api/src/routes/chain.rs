@@ -1,0 +1,115 @@
+//! Reading blocks, finality objects and the genesis.
+
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderMap, header},
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use tiercert_types::{Finality, Genesis, Height, Level};
+use utoipa::IntoParams;
+
+use super::{Api, PathResult, QueryResult, build_json_response};
+use crate::{
+    error::{ErrorCode, Result},
+    history::{BlockDocument, DocumentKey},
+    stream::Subscriber,
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LevelQuery {
+    /// `full` by default.
+    level: Option<Level>,
+}
+
+impl LevelQuery {
+    pub fn get_level(&self) -> Level {
+        self.level.unwrap_or_default()
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StreamQuery {
+    /// `full` by default.
+    level: Option<Level>,
+    /// The first height to send. A future height waits. The default is the latest height.
+    from_height: Option<Height>,
+}
+
+/// Get a final block with its transactions.
+#[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain", params(("height" = u64, Path)),
+    responses((status = 200, description = "The block", body = BlockDocument)))]
+pub(super) async fn get_block(State(api): Api, path: PathResult<Height>) -> Result<Response> {
+    let height = path?.0;
+    api.ledger.get_progress().ensure_reached(height, Level::Preliminary)?;
+    api.history.get_document(DocumentKey::Block(height)).await.map(build_json_response)
+}
+
+/// Get the finality object of a height.
+#[utoipa::path(get, path = "/v1/finality/{height}", tag = "chain", params(("height" = u64, Path), LevelQuery),
+    responses((status = 200, description = "The finality object", body = Finality)))]
+pub(super) async fn get_finality(
+    State(api): Api,
+    path: PathResult<Height>,
+    query: QueryResult<LevelQuery>,
+) -> Result<Json<Finality>> {
+    let (height, level) = (path?.0, query?.get_level());
+    api.ledger.get_progress().ensure_reached(height, level)?;
+    api.history.get_finality(height, level).await.map(Json)
+}
+
+/// Get the finality object of the latest height at a level.
+#[utoipa::path(get, path = "/v1/finality/latest", tag = "chain", params(LevelQuery),
+    responses((status = 200, description = "The finality object", body = Finality)))]
+pub(super) async fn get_latest_finality(
+    State(api): Api,
+    query: QueryResult<LevelQuery>,
+) -> Result<Json<Finality>> {
+    let (level, progress) = (query?.get_level(), api.ledger.get_progress());
+    progress.ensure_ready()?;
+    match progress.get_height(level) {
+        0 => Err(ErrorCode::NotFound.with_message(format!("no block has reached level {level} yet"))),
+        height => api.history.get_finality(height, level).await.map(Json),
+    }
+}
+
+/// Follow finality at consecutive heights.
+#[utoipa::path(get, path = "/v1/finality/stream", tag = "chain",
+    params(StreamQuery,
+        ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this height. It overrides `from_height`.")),
+    responses((status = 200, content_type = "text/event-stream", body = String,
+        description = "Server-sent events: a `Finality` with its height as the id, a comment every second, \
+            and at the end an `error` event with an `Error`")))]
+pub(super) async fn stream_finality(
+    State(api): Api,
+    headers: HeaderMap,
+    query: QueryResult<StreamQuery>,
+) -> Result<Response> {
+    let query = query?.0;
+    let first_height = match headers.get("last-event-id").filter(|value| !value.is_empty()) {
+        None => query.from_height,
+        Some(value) => {
+            let height =
+                value.to_str().ok().and_then(|text| text.parse::<Height>().ok()).ok_or_else(|| {
+                    ErrorCode::InvalidRequest
+                        .with_message(format!("Last-Event-ID must be a height, not {value:?}"))
+                })?;
+            Some(height.saturating_add(1))
+        }
+    };
+    let subscriber = Subscriber::new(api, query.level.unwrap_or_default(), first_height)?;
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    Ok((headers, [("x-accel-buffering", "no")], subscriber.into_body()).into_response())
+}
+
+/// Get this validator's genesis. A client verifies against its own copy, never against this one.
+#[utoipa::path(get, path = "/v1/genesis", tag = "chain",
+    responses((status = 200, description = "The genesis", body = Genesis)))]
+pub(super) async fn get_genesis(State(api): Api) -> Result<Response> {
+    api.history.get_document(DocumentKey::Genesis).await.map(build_json_response)
+}

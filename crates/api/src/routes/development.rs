@@ -1,0 +1,42 @@
+//! Fault injection and diagnostics. These routes exist only on a development network.
+
+use axum::{Json, extract::State};
+use bytes::Bytes;
+use tiercert_types::development::{Diagnostics, Faults};
+
+use super::{Api, parse_json};
+use crate::{
+    Command,
+    error::{ErrorCode, Result},
+};
+
+/// Replace the faults that this validator exhibits.
+#[utoipa::path(put, path = "/v1/development/faults", tag = "development", request_body = Faults,
+    responses((status = 200, description = "The faults that now apply", body = Faults)))]
+pub(super) async fn set_faults(State(api): Api, body: Bytes) -> Result<Json<Faults>> {
+    let faults: Faults = parse_json(&body)?;
+    let validator_count = api.ledger.genesis.validators.len();
+    if let Some(peer) = faults.blocked_peers.iter().find(|&&peer| peer as usize >= validator_count) {
+        let message = format!("blocked_peers has index {peer}, but there are {validator_count} validators");
+        return Err(ErrorCode::InvalidRequest.with_message(message));
+    }
+    for (name, value) in
+        [("forge_probability", faults.forge_probability), ("stale_probability", faults.stale_probability)]
+    {
+        if !(0.0..=1.0).contains(&value) {
+            return Err(
+                ErrorCode::InvalidRequest.with_message(format!("{name} must be in 0..=1, not {value}"))
+            );
+        }
+    }
+    api.commands.send(Command::SetFaults(faults.clone())).await?;
+    api.ledger.set_clock_offset_us(faults.clock_offset_us);
+    Ok(Json(faults))
+}
+
+/// Get the counters, roles and block traces of the protocol.
+#[utoipa::path(get, path = "/v1/development/diagnostics", tag = "development",
+    responses((status = 200, description = "The diagnostics", body = Diagnostics)))]
+pub(super) async fn get_diagnostics(State(api): Api) -> Result<Json<Diagnostics>> {
+    api.commands.get_diagnostics().await.map(Json)
+}

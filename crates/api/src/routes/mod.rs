@@ -1,0 +1,120 @@
+//! The routes, and the OpenAPI document that is generated from them.
+
+mod chain;
+mod development;
+mod operations;
+mod transactions;
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    extract::{Request, State},
+    http::{Method, Uri, header},
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use utoipa::{
+    OpenApi,
+    openapi::{self, ContentBuilder, Ref, ResponseBuilder},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    error::{ApiError, ErrorCode, Result},
+    history::append_json,
+    state::ApiState,
+};
+
+type Api = State<Arc<ApiState>>;
+/// Extractors whose rejection the handler converts to an [`ApiError`].
+type PathResult<T> = std::result::Result<axum::extract::Path<T>, axum::extract::rejection::PathRejection>;
+type QueryResult<T> = std::result::Result<axum::extract::Query<T>, axum::extract::rejection::QueryRejection>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "tiercert", description = "Submit transactions, and read blocks with verifiable finality."),
+    components(schemas(ApiError, tiercert_types::Level))
+)]
+struct BaseDocument;
+
+#[derive(Clone)]
+struct OpenApiJson(Bytes);
+
+pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
+    let mut router = OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .routes(routes!(transactions::submit_transaction))
+        .routes(routes!(transactions::get_transaction))
+        .routes(routes!(transactions::get_block_transaction))
+        .routes(routes!(chain::get_block))
+        .routes(routes!(chain::get_finality))
+        .routes(routes!(chain::get_latest_finality))
+        .routes(routes!(chain::stream_finality))
+        .routes(routes!(chain::get_genesis))
+        .routes(routes!(operations::get_status))
+        .routes(routes!(get_openapi))
+        .route_layer(from_fn_with_state(api.clone(), register_demand))
+        .routes(routes!(operations::check_liveness))
+        .routes(routes!(operations::check_readiness))
+        .routes(routes!(operations::get_metrics));
+    if api.ledger.genesis.development {
+        router =
+            router.routes(routes!(development::set_faults)).routes(routes!(development::get_diagnostics));
+    }
+    let (router, mut document) = router.split_for_parts();
+    add_error_responses(&mut document);
+    let mut json = Vec::new();
+    append_json(&mut json, &document);
+    router
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(Extension(OpenApiJson(json.into())))
+        .with_state(api)
+}
+
+/// Any request can be refused, so every operation has the error form as its default response.
+fn add_error_responses(document: &mut openapi::OpenApi) {
+    let codes = ErrorCode::TABLE.map(|(name, status)| format!("{} `{name}`", status.as_u16()));
+    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("Error"))).build();
+    let response =
+        ResponseBuilder::new().description(codes.join(", ")).content("application/json", content).build();
+    for item in document.paths.paths.values_mut() {
+        for operation in [&mut item.get, &mut item.post, &mut item.put].into_iter().flatten() {
+            operation.responses.responses.insert("default".to_owned(), response.clone().into());
+        }
+    }
+}
+
+async fn register_demand(State(api): Api, request: Request, next: Next) -> Response {
+    api.register_demand().await;
+    next.run(request).await
+}
+
+async fn reject_path(uri: Uri) -> ApiError {
+    ErrorCode::NotFound.with_message(format!("there is no route {}; see /v1/openapi.json", uri.path()))
+}
+
+async fn reject_method(method: Method, uri: Uri) -> ApiError {
+    ErrorCode::MethodNotAllowed.with_message(format!("{} does not accept the method {method}", uri.path()))
+}
+
+/// This document.
+#[utoipa::path(get, path = "/v1/openapi.json", tag = "operations",
+    responses((status = 200, description = "The OpenAPI document", body = Object)))]
+async fn get_openapi(Extension(OpenApiJson(json)): Extension<OpenApiJson>) -> Response {
+    build_json_response(json)
+}
+
+fn build_json_response(json: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+/// Parses a request body, whatever its content type, and with or without a byte order mark.
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let parsed = axum::Json::from_bytes(json)
+        .map_err(|error| ErrorCode::InvalidRequest.with_message(error.body_text()));
+    Ok(parsed?.0)
+}

@@ -1,0 +1,182 @@
+//! The accept loop: the connection limit, eviction, timeouts and shutdown.
+
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+};
+use socket2::SockRef;
+use tiercert_types::{Level, Limits, State};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    task::{self, AbortHandle, JoinSet},
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    Command, Ledger,
+    connection::{Connection, handle_request},
+    routes::build_router,
+    state::ApiState,
+};
+
+const LISTEN_BACKLOG: i32 = 4096;
+/// Connections above the limit that are accepted in order to be refused with 429.
+const MAX_OVERFLOW_CONNECTIONS: usize = 32;
+/// The delay before the next attempt while no connection can be accepted.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// One search for idle connections closes up to this part of the limit, to amortize the search.
+const EVICTION_BATCH_DIVISOR: usize = 64;
+/// Bounds a request's header, and the response data that is buffered for a connection or an HTTP/2 stream.
+const BUFFER_BYTES: usize = 16 << 10;
+const MAX_HTTP2_STREAMS: u32 = 16_384;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Serves the API on `listener` until `shutdown` completes, then ends streams and waits with `syncing`.
+///
+/// Run it on a runtime other than the protocol's, with I/O and timers enabled. Fails only if `listener` is unusable.
+pub async fn serve(
+    listener: std::net::TcpListener,
+    ledger: Arc<Ledger>,
+    commands: mpsc::Sender<Command>,
+    limits: Limits,
+    shutdown: impl Future,
+) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    let listener = TcpListener::from_std(listener)?;
+    let api = Arc::new(ApiState::new(ledger, commands, limits));
+    let mut server = Server::new(api.clone());
+    let run = async {
+        tokio::select! {
+            () = server.accept_connections(listener) => {}
+            _ = shutdown => {}
+        }
+        api.ledger.set_state(State::Syncing, false);
+        let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
+        while api.requests.get_used() > 0 && Instant::now() < deadline {
+            sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all(Level::ALL.map(|level| api.waits.relay_publications(level))) => {}
+        () = run => {}
+    }
+    Ok(())
+}
+
+struct Server {
+    api: Arc<ApiState>,
+    router: axum::Router,
+    builder: Arc<auto::Builder<TokioExecutor>>,
+    /// One task for each open socket.
+    tasks: JoinSet<()>,
+    /// The connections that have not been told to close.
+    connections: HashMap<task::Id, (Arc<Connection>, AbortHandle)>,
+}
+
+impl Server {
+    fn new(api: Arc<ApiState>) -> Self {
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        // Vectored writes keep each chunk, and the guard attached to it, until the socket has taken it.
+        builder.http1().writev(true).max_buf_size(BUFFER_BYTES);
+        builder
+            .http2()
+            .max_concurrent_streams(MAX_HTTP2_STREAMS)
+            .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
+            .max_send_buf_size(BUFFER_BYTES);
+        let router = build_router(api.clone());
+        Self { api, router, builder: Arc::new(builder), tasks: JoinSet::new(), connections: HashMap::new() }
+    }
+
+    /// Never returns. Sets no timer while there is no connection.
+    async fn accept_connections(&mut self, listener: TcpListener) {
+        let limits = &self.api.limits;
+        let shortest_timeout_ms = limits.io_timeout_ms.min(limits.idle_timeout_ms);
+        let sweep_interval = Duration::from_millis((shortest_timeout_ms / 4).clamp(10, 2500));
+        let socket_limit = self.api.connections.get_capacity().saturating_add(MAX_OVERFLOW_CONNECTIONS);
+        let mut next_sweep = Instant::now();
+        loop {
+            let can_accept = self.tasks.len() < socket_limit;
+            tokio::select! {
+                accepted = listener.accept(), if can_accept => match accepted {
+                    Ok((socket, _)) => self.add_connection(socket),
+                    Err(error) => {
+                        tracing::debug!(%error, "accepting an API connection failed");
+                        self.evict_idle_connections();
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+                Some(result) = self.tasks.join_next_with_id() => {
+                    self.close_connection(result.map_or_else(|error| error.id(), |(id, ())| id));
+                }
+                () = sleep(ACCEPT_RETRY_DELAY), if !can_accept => self.evict_idle_connections(),
+                () = sleep_until(next_sweep), if !self.connections.is_empty() => {
+                    self.close_timed_out_connections();
+                    next_sweep = Instant::now() + sweep_interval;
+                }
+            }
+        }
+    }
+
+    fn add_connection(&mut self, socket: TcpStream) {
+        // Both options are optimizations, and a socket on which they fail is already closed.
+        let _ = socket.set_nodelay(true);
+        // Without it the kernel queues megabytes for a client that does not read.
+        #[cfg(target_os = "linux")]
+        let _ = SockRef::from(&socket).set_tcp_notsent_lowat(4 * BUFFER_BYTES as u32);
+        let connection = Arc::new(Connection::new(self.api.clone()));
+        if connection.reserve_slot().is_err() {
+            self.evict_idle_connections();
+        }
+        let (router, builder, shared) = (self.router.clone(), self.builder.clone(), connection.clone());
+        let handle = self.tasks.spawn(async move {
+            let service =
+                service_fn(|request| Box::pin(handle_request(shared.clone(), router.clone(), request)));
+            if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
+                tracing::trace!(%error, "an API connection failed");
+            }
+        });
+        self.connections.insert(handle.id(), (connection, handle));
+    }
+
+    fn close_connection(&mut self, id: task::Id) {
+        if let Some((connection, handle)) = self.connections.remove(&id) {
+            connection.release_slot();
+            handle.abort();
+        }
+    }
+
+    fn evict_connections(&mut self, ids: impl IntoIterator<Item = task::Id>) {
+        for id in ids {
+            self.api.eviction_count.inc();
+            self.close_connection(id);
+        }
+    }
+
+    /// Closes the longest idle connections. Those that have served a request are kept while there are others.
+    fn evict_idle_connections(&mut self) {
+        let now = Instant::now();
+        let connections = self.connections.iter();
+        let mut candidates: Vec<_> = connections
+            .filter_map(|(id, (connection, _))| Some((connection.get_idleness(now)?, *id)))
+            .collect();
+        candidates.sort_unstable_by_key(|(idleness, _)| *idleness);
+        let Some(&(first, _)) = candidates.first() else { return };
+        let batch_size = self.api.connections.get_capacity().div_ceil(EVICTION_BATCH_DIVISOR).max(1);
+        let batch =
+            candidates.into_iter().take_while(|(idleness, _)| idleness.has_served == first.has_served);
+        self.evict_connections(batch.take(batch_size).map(|(_, id)| id));
+    }
+
+    fn close_timed_out_connections(&mut self) {
+        let now = Instant::now();
+        let timed_out = self.connections.iter().filter(|(_, (connection, _))| connection.has_timed_out(now));
+        self.evict_connections(timed_out.map(|(id, _)| *id).collect::<Vec<_>>());
+    }
+}

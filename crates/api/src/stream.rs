@@ -1,0 +1,121 @@
+//! The server-sent events of one subscriber.
+//!
+//! A subscriber is a cursor over heights and has no queue: the next event is produced only when the connection
+//! takes it. It therefore never skips or repeats a height, and a slow reader falls back to storage.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use axum::body::Body;
+use bytes::Bytes;
+use tiercert_types::{Finality, Height, Level};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    budget::{Reservation, attach_guard},
+    demand::ListenerGuard,
+    error::{ApiError, Result},
+    history::append_json,
+    state::ApiState,
+};
+
+const HEARTBEAT: Bytes = Bytes::from_static(b": heartbeat\n\n");
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The heights per storage read of a replay, and the memory reserved for them.
+const REPLAY_BATCH_HEIGHTS: u64 = 32;
+const REPLAY_BATCH_BYTES: usize = 64 << 10;
+
+pub(crate) struct Subscriber {
+    api: Arc<ApiState>,
+    level: Level,
+    next_height: Height,
+    /// Set once the validator is not ready: the last height to send, and the error that follows it.
+    ending: Option<(Height, ApiError)>,
+    next_heartbeat: Instant,
+    changes: watch::Receiver<()>,
+    _guards: (Reservation, ListenerGuard),
+}
+
+fn encode_events(finalities: &[Finality]) -> Bytes {
+    let mut events = Vec::new();
+    for finality in finalities {
+        events.extend_from_slice(format!("id: {}\ndata: ", finality.header.height).as_bytes());
+        append_json(&mut events, finality);
+        events.extend_from_slice(b"\n\n");
+    }
+    events.into()
+}
+
+fn encode_error_event(error: &ApiError) -> Bytes {
+    let mut event = b"event: error\ndata: ".to_vec();
+    append_json(&mut event, error);
+    event.extend_from_slice(b"\n\n");
+    event.into()
+}
+
+impl Subscriber {
+    /// Starts at `first_height`, or else at the latest height. A validator that is not ready only replays.
+    pub fn new(api: Arc<ApiState>, level: Level, first_height: Option<Height>) -> Result<Self> {
+        let guards = (api.streams.reserve(1)?, api.ledger.demand.add_listener());
+        let (changes, progress) = (api.waits.subscribe(level), api.ledger.get_progress());
+        let latest_height = progress.get_height(level);
+        let next_height = first_height.unwrap_or(latest_height).max(1);
+        if first_height.is_none() || next_height > latest_height {
+            progress.ensure_ready()?;
+        }
+        let next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
+        Ok(Self { api, level, next_height, ending: None, next_heartbeat, changes, _guards: guards })
+    }
+
+    pub fn into_body(self) -> Body {
+        Body::from_stream(futures::stream::unfold(Some(self), |subscriber| async move {
+            let mut subscriber = subscriber?;
+            Some(match subscriber.produce_chunk().await {
+                Ok(chunk) => (Ok::<_, Infallible>(chunk), Some(subscriber)),
+                Err(error) => (Ok(encode_error_event(&error)), None),
+            })
+        }))
+    }
+
+    async fn produce_chunk(&mut self) -> Result<Bytes> {
+        loop {
+            if self.next_heartbeat <= Instant::now() {
+                self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
+                return Ok(HEARTBEAT);
+            }
+            self.changes.mark_unchanged();
+            let progress = self.api.ledger.get_progress();
+            let latest_height = progress.get_height(self.level);
+            if self.ending.is_none() {
+                self.ending = progress.ensure_ready().err().map(|error| (latest_height, error));
+            }
+            match &self.ending {
+                Some((last_height, error)) if self.next_height > *last_height => return Err(error.clone()),
+                _ if self.next_height <= latest_height => return self.load_events(latest_height).await,
+                _ => tokio::select! {
+                    _ = self.changes.changed() => {}
+                    () = sleep_until(self.next_heartbeat) => {}
+                },
+            }
+        }
+    }
+
+    /// Returns one or more events from `next_height` on, and advances it.
+    async fn load_events(&mut self, latest_height: Height) -> Result<Bytes> {
+        let (ledger, level) = (&self.api.ledger, self.level);
+        if let Some(recent) = ledger.get_recent_finality(self.next_height) {
+            let encode = || encode_events(&[ledger.convert_to_level(recent.get_finality(), level)]);
+            self.next_height += 1;
+            return Ok(recent.events[level as usize].get_or_init(encode).clone());
+        }
+        // Without memory for a batch, the replay continues one height at a time.
+        let reservation = self.api.response_bytes.reserve(REPLAY_BATCH_BYTES).ok();
+        let height_count = if reservation.is_some() { REPLAY_BATCH_HEIGHTS } else { 1 };
+        let heights = self.next_height..=latest_height.min(self.next_height + height_count - 1);
+        let finalities = self.api.history.read_finalities(heights, level).await?;
+        self.next_height += finalities.len() as Height;
+        Ok(attach_guard(encode_events(&finalities), reservation))
+    }
+}

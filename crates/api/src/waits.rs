@@ -1,0 +1,146 @@
+//! Waiting for a transaction's inclusion and for a level to reach a height.
+//!
+//! A waiter subscribes, then checks the ledger, then sleeps, so it misses no publication. It holds a
+//! [`crate::demand::ListenerGuard`] throughout, without which publications are not relayed. Each block costs one
+//! pass over its ids and one over the waiters, and wakes only the waiters whose outcome it decides.
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tiercert_types::{Hash, Height, Level};
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    Ledger,
+    error::{ApiError, ErrorCode, Result},
+};
+
+/// What all waiters for one id share.
+#[derive(Default)]
+struct Waiter {
+    expires_at_ms: Option<u64>,
+    decided: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct WaiterTable {
+    waiters: HashMap<Hash, Waiter>,
+    /// The last block that was matched against `waiters`.
+    scanned_height: Height,
+}
+
+pub(crate) struct Waits {
+    ledger: Arc<Ledger>,
+    changes: [watch::Sender<()>; 3],
+    table: Mutex<WaiterTable>,
+}
+
+/// Removes its id from the table when it is the last registration for that id.
+struct Registration<'a> {
+    table: &'a Mutex<WaiterTable>,
+    id: Hash,
+    decided: Arc<Notify>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let mut table = self.table.lock();
+        if Arc::strong_count(&self.decided) == 2 {
+            table.waiters.remove(&self.id);
+        }
+    }
+}
+
+pub(crate) fn build_expired_error(id: &Hash, expires_at_ms: u64) -> ApiError {
+    ErrorCode::Expired.with_message(format!(
+        "transaction {id} is past its expires_at_ms {expires_at_ms}, and is not among the recent final transactions"
+    ))
+}
+
+impl Waits {
+    pub fn new(ledger: Arc<Ledger>) -> Self {
+        Self { ledger, changes: Default::default(), table: Mutex::default() }
+    }
+
+    /// Passes each publication at `level` on to the streams and waiters. Never returns.
+    pub async fn relay_publications(&self, level: Level) {
+        loop {
+            self.ledger.published[level as usize].notified().await;
+            self.changes[level as usize].send_replace(());
+            if level == Level::Preliminary {
+                // Streams write their events before the waiters start to build proofs.
+                tokio::task::yield_now().await;
+                self.wake_decided_waiters();
+            }
+        }
+    }
+
+    fn wake_decided_waiters(&self) {
+        let (progress, mut table) = (self.ledger.get_progress(), self.table.lock());
+        let latest_height = progress.get_height(Level::Preliminary);
+        let mut must_wake_all = progress.ensure_ready().is_err();
+        if table.waiters.is_empty() {
+            return;
+        }
+        for height in table.scanned_height + 1..=latest_height {
+            let Some(block) = self.ledger.get_recent_block(height) else {
+                must_wake_all = true;
+                break;
+            };
+            let included = block.transaction_ids.iter().filter_map(|id| table.waiters.get(id));
+            included.for_each(|waiter| waiter.decided.notify_waiters());
+        }
+        table.scanned_height = latest_height;
+        for waiter in table.waiters.values() {
+            if must_wake_all || waiter.expires_at_ms.is_some_and(|expiry| expiry < progress.next_slot_time_ms)
+            {
+                waiter.decided.notify_waiters();
+            }
+        }
+    }
+
+    /// Returns a receiver that is marked whenever the height of `level` or the state changes.
+    pub fn subscribe(&self, level: Level) -> watch::Receiver<()> {
+        self.changes[level as usize].subscribe()
+    }
+
+    fn register_waiter(&self, id: Hash, expires_at_ms: Option<u64>) -> Registration<'_> {
+        let mut table = self.table.lock();
+        if table.waiters.is_empty() {
+            table.scanned_height = self.ledger.get_progress().get_height(Level::Preliminary);
+        }
+        let waiter = table.waiters.entry(id).or_default();
+        waiter.expires_at_ms = waiter.expires_at_ms.or(expires_at_ms);
+        Registration { table: &self.table, id, decided: waiter.decided.clone() }
+    }
+
+    /// Returns the height of the block that holds `id`, once there is one.
+    pub async fn wait_for_inclusion(&self, id: Hash, expires_at_ms: Option<u64>) -> Result<Height> {
+        let registration = self.register_waiter(id, expires_at_ms);
+        loop {
+            let decided = registration.decided.notified();
+            // Read first: the index then covers every block that `progress` reports.
+            let progress = self.ledger.get_progress();
+            if let Some(height) = self.ledger.find_transaction_height(&id, expires_at_ms) {
+                return Ok(height);
+            }
+            progress.ensure_ready()?;
+            if let Some(expiry) = expires_at_ms.filter(|&expiry| expiry < progress.next_slot_time_ms) {
+                return Err(build_expired_error(&id, expiry));
+            }
+            decided.await;
+        }
+    }
+
+    pub async fn wait_for_height(&self, height: Height, level: Level) -> Result<()> {
+        let mut changes = self.subscribe(level);
+        loop {
+            let progress = self.ledger.get_progress();
+            if progress.get_height(level) >= height {
+                return Ok(());
+            }
+            progress.ensure_ready()?;
+            changes.changed().await.expect("self owns the sender");
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Reading blocks and finality objects, and the error form.
+
+use std::{fs, os::unix::fs::FileExt, sync::Arc};
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tiercert_crypto::testing::TestChain;
+use tiercert_types::{FinalBlock, Finality, Genesis, Level, Record, State, Status, TransactionProof};
+
+use crate::{
+    client::{build_get, build_request, build_submission, wait_until},
+    validator::{Validator, build_transactions},
+};
+
+#[tokio::test]
+async fn a_height_is_served_at_exactly_the_levels_that_it_has_reached() {
+    let mut validator = Validator::start();
+    validator.get("/v1/finality/latest").await.assert_error(404, "not_found");
+    let block = validator.seal_block(None, &[]);
+    for reached in Level::ALL {
+        validator.publish_level(&block, reached);
+        for (level, segment) in Level::ALL.into_iter().flat_map(|level| [(level, "1"), (level, "latest")]) {
+            let reply = validator.get(&format!("/v1/finality/{segment}?level={level}")).await;
+            if level <= reached {
+                assert_eq!(validator.verifier.verify_finality(&reply.parse(200), level).unwrap(), level);
+            } else {
+                reply.assert_error(404, "not_found");
+            }
+        }
+    }
+    let finality: Finality = validator.get("/v1/finality/1").await.parse(200);
+    assert_eq!((finality.full, finality.saved), (Some(block.full), None));
+}
+
+#[tokio::test]
+async fn stored_heights_are_served_in_every_state_and_leave_memory() {
+    let mut validator = Validator::start();
+    let transactions = build_transactions(1500, 20);
+    let FinalBlock { block, .. } = validator.save_block(None, &transactions);
+    validator.save_empty_blocks(40);
+    assert_eq!(Arc::strong_count(&block), 1);
+    for state in [State::Ready, State::NoQuorum, State::Syncing] {
+        validator.ledger.set_state(state, true);
+        let expected =
+            json!({"header": block.header, "block_hash": block.hash, "transactions": transactions});
+        assert_eq!(validator.get("/v1/blocks/1").await.parse::<Value>(200), expected);
+        let path = format!("/v1/blocks/1/transactions/{}?level=saved", block.transaction_ids[777]);
+        let proof: TransactionProof = validator.get(&path).await.parse(200);
+        validator.verifier.verify_transaction(&proof, Level::Saved).unwrap();
+        assert_eq!((proof.index, proof.finality.saved.unwrap().height), (777, 41));
+    }
+    for path in ["/v1/finality/latest", "/v1/finality/42", "/v1/blocks/42", "/health/ready"] {
+        validator.get(path).await.assert_error(503, "syncing");
+    }
+}
+
+#[tokio::test]
+async fn heights_stay_in_memory_until_storage_has_them() {
+    let mut validator = Validator::start();
+    for _ in 0..40 {
+        let block = validator.seal_block(None, &[]);
+        validator.publish_level(&block, Level::Preliminary);
+        validator.publish_level(&block, Level::Full);
+    }
+    assert_eq!(validator.get("/v1/finality/1").await.parse::<Finality>(200).header.height, 1);
+    assert_eq!(validator.get("/v1/blocks/1").await.parse::<Value>(200)["header"]["height"], 1);
+}
+
+/// Flips a bit in every stored copy of `pattern`.
+fn damage_storage(validator: &Validator, pattern: &[u8]) {
+    let mut flip_count = 0;
+    for path in fs::read_dir(validator.directory.path()).unwrap().map(|entry| entry.unwrap().path()) {
+        let bytes = fs::read(&path).unwrap();
+        for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(pattern)) {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
+            flip_count += 1;
+        }
+    }
+    assert!(flip_count > 0, "the pattern is not in storage");
+}
+
+#[tokio::test]
+async fn a_damaged_height_is_refused_until_its_repair_and_never_skipped() {
+    let mut validator = Validator::start();
+    validator.save_empty_blocks(2);
+    let block = validator.save_block(None, &[]);
+    validator.save_empty_blocks(30);
+    damage_storage(&validator, &block.full.signature.0);
+    for path in ["/v1/finality/3", "/v1/blocks/3"] {
+        assert!(validator.get(path).await.assert_error(503, "syncing").contains("height 3"));
+    }
+    assert_eq!(validator.get_metric("tiercert_damaged_heights").await, Some(1.0));
+    let mut stream = validator.open_stream(build_get("/v1/finality/stream?from_height=1")).await;
+    stream.expect_height(1).await;
+    stream.expect_height(2).await;
+    stream.expect_error("syncing").await;
+    validator.writer.append(&[Record::Final(block.clone())]).unwrap();
+    assert_eq!(validator.get("/v1/finality/3").await.parse::<Finality>(200).block_hash, block.block.hash);
+}
+
+#[tokio::test]
+async fn every_bad_request_gets_the_json_error_form_with_its_cause() {
+    let mut validator = Validator::start();
+    validator.save_empty_blocks(1);
+    let absent_id_path = format!("/v1/blocks/1/transactions/{}", "ab".repeat(32));
+    for (method, path, body, status, code, cause) in [
+        ("GET", "/v2/status", "", 404, "not_found", "/v2/status"),
+        ("GET", "/v1/blocks/0", "", 404, "not_found", "height 0"),
+        ("GET", "/v1/blocks/18446744073709551615", "", 404, "not_found", "preliminary height 1"),
+        ("GET", &absent_id_path, "", 404, "not_found", "abab"),
+        ("DELETE", "/v1/status", "", 405, "method_not_allowed", "DELETE"),
+        ("GET", "/v1/transactions", "", 405, "method_not_allowed", "GET"),
+        ("GET", "/v1/blocks/-1", "", 400, "invalid_request", "-1"),
+        ("GET", "/v1/blocks/%ff", "", 400, "invalid_request", "height"),
+        ("GET", "/v1/transactions/abc", "", 400, "invalid_request", "64 hexadecimal digits"),
+        ("GET", "/v1/finality/1?level=final", "", 400, "invalid_request", "final"),
+        ("GET", "/v1/finality/1?levl=saved", "", 400, "invalid_request", "levl"),
+        ("GET", "/v1/finality/stream?from_height=x", "", 400, "invalid_request", "from_height"),
+        ("POST", "/v1/transactions?wait=true", "{}", 400, "invalid_request", "wait"),
+        ("POST", "/v1/transactions", "", 400, "invalid_request", "JSON"),
+        ("POST", "/v1/transactions", r#"{"payload": "00"}"#, 400, "invalid_request", "expires_at_ms"),
+        (
+            "POST",
+            "/v1/transactions",
+            r#"{"payload": "0g", "expires_at_ms": 1}"#,
+            400,
+            "invalid_request",
+            "payload",
+        ),
+        ("PUT", "/v1/development/faults", r#"{"delay": 1}"#, 400, "invalid_request", "delay"),
+        ("PUT", "/v1/development/faults", r#"{"blocked_peers": [4]}"#, 400, "invalid_request", "index 4"),
+        (
+            "PUT",
+            "/v1/development/faults",
+            r#"{"forge_probability": 2}"#,
+            400,
+            "invalid_request",
+            "forge_probability",
+        ),
+    ] {
+        let message = validator.send(build_request(method, path, body)).await.assert_error(status, code);
+        assert!(message.contains(cause), "{method} {path}: {message}");
+    }
+    assert_eq!(validator.send(build_request("DELETE", "/v1/status", "")).await.headers["allow"], "GET,HEAD");
+}
+
+#[tokio::test]
+async fn status_and_genesis_describe_the_validator() {
+    let mut validator = Validator::start();
+    validator.save_empty_blocks(2);
+    let block = validator.seal_block(None, &[]);
+    validator.publish_level(&block, Level::Preliminary);
+    let expected = json!({"index": 2, "version": env!("CARGO_PKG_VERSION"), "state": "ready", "voting": true,
+        "preliminary_height": 3, "full_height": 2, "saved_height": 2});
+    assert_eq!(validator.get("/v1/status").await.parse::<Value>(200), expected);
+    assert_eq!(validator.get("/v1/genesis").await.parse::<Genesis>(200), *validator.chain.genesis);
+    validator.ledger.set_state(State::Ready, false);
+    assert_eq!(validator.get("/health/live").await.parse::<Status>(200).state, State::Syncing);
+}
+
+#[tokio::test]
+async fn requests_without_prior_demand_share_one_refresh_and_see_its_result() {
+    let mut validator = Validator::start();
+    for path in ["/health/ready", "/v1/development/diagnostics", "/metrics"] {
+        assert_eq!(validator.get(path).await.status, 200);
+    }
+    assert!(!validator.ledger.has_demand());
+    assert_eq!(validator.protocol.lock().refresh_count, 1);
+    let (block, ledger) = (validator.seal_block(None, &[]), validator.ledger.clone());
+    validator.protocol.lock().on_refresh = Some(Box::new(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        ledger.publish_preliminary(block.block, block.preliminary);
+    }));
+    for reply in join_all((0..8).map(|_| validator.get("/v1/status"))).await {
+        assert_eq!(reply.parse::<Status>(200).preliminary_height, 1);
+    }
+    assert!(validator.ledger.has_demand());
+    assert_eq!(validator.protocol.lock().refresh_count, 2);
+}
+
+#[tokio::test]
+async fn faults_reach_the_protocol_and_shift_the_clock_only_on_a_development_network() {
+    let build_faults =
+        || build_request("PUT", "/v1/development/faults", r#"{"clock_offset_us": -3600000000}"#);
+    let validator = Validator::start();
+    assert_eq!(validator.send(build_faults()).await.status, 200);
+    wait_until("the faults", async || validator.protocol.lock().faults.is_some()).await;
+    let submission = build_submission("", &build_transactions(1, 8)[0]);
+    validator.send(submission).await.assert_error(400, "invalid_request");
+
+    let mut chain = TestChain::new(4, 1);
+    Arc::make_mut(&mut chain.genesis).development = false;
+    let validator = Validator::start_on_chain(chain, Default::default());
+    validator.send(build_faults()).await.assert_error(404, "not_found");
+    validator.get("/v1/development/diagnostics").await.assert_error(404, "not_found");
+    assert!(!validator.get("/v1/openapi.json").await.text.contains("/v1/development"));
+}

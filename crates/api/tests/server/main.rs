@@ -1,0 +1,9 @@
+//! Tests of a real server on a free port, with real storage and real certificates.
+
+mod chain;
+mod client;
+mod limits;
+mod openapi;
+mod streams;
+mod transactions;
+mod validator;

@@ -1,0 +1,91 @@
+//! The OpenAPI document against the server's real responses.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::{
+    client::build_request,
+    validator::{Validator, build_transactions},
+};
+
+/// Returns the errors of `instance` against `schema`, whose references point into `document`.
+fn validate_instance(document: &Value, schema: &Value, instance: &Value) -> Vec<String> {
+    assert!(schema.is_object(), "the schema for {instance} is missing");
+    let root = json!({"allOf": [schema], "components": document["components"]});
+    let validator = jsonschema::validator_for(&root).unwrap();
+    validator.iter_errors(instance).map(|error| error.to_string()).collect()
+}
+
+#[tokio::test]
+async fn every_documented_response_matches_a_real_one() {
+    let mut validator = Validator::start();
+    let transactions = build_transactions(3, 8);
+    let id = validator.save_block(None, &transactions).block.transaction_ids[1].to_string();
+    let document: Value = validator.get("/v1/openapi.json").await.parse(200);
+    let mut operation_count = 0;
+    for (template, item) in document["paths"].as_object().unwrap() {
+        for (method, operation) in item.as_object().unwrap() {
+            let path = template.replace("{height}", "1").replace("{id}", &id);
+            let mut queries = vec![String::new()];
+            for parameter in operation["parameters"].as_array().into_iter().flatten() {
+                assert!(parameter["schema"].is_object(), "{parameter}");
+                let value = match (parameter["in"].as_str().unwrap(), parameter["name"].as_str().unwrap()) {
+                    ("query", "wait") if method == "get" => json!(true),
+                    ("query", "wait" | "level") => json!("saved"),
+                    ("query", _) => json!(1),
+                    _ => continue,
+                };
+                assert_eq!(validate_instance(&document, &parameter["schema"], &value), [""; 0]);
+                queries.push(format!("?{}={value}", parameter["name"]).replace('"', ""));
+            }
+            let body = if method == "post" { json!(transactions[1]) } else { json!({"delay_ms": 1}) };
+            if let Some(schema) = operation.pointer("/requestBody/content/application~1json/schema") {
+                assert_eq!(validate_instance(&document, schema, &body), [""; 0]);
+            }
+            let mut statuses = BTreeSet::new();
+            for query in queries {
+                let request =
+                    build_request(&method.to_uppercase(), &format!("{path}{query}"), body.to_string());
+                if operation["responses"]["200"]["content"]["text/event-stream"].is_object() {
+                    validator.open_stream(request).await.expect_height(1).await;
+                    statuses.insert("200".to_owned());
+                    continue;
+                }
+                let reply = validator.send(request).await;
+                let content_type = reply.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
+                let schema =
+                    &operation["responses"][reply.status.to_string()]["content"][content_type]["schema"];
+                let instance = serde_json::from_str(&reply.text).unwrap_or(json!(reply.text));
+                assert_eq!(validate_instance(&document, schema, &instance), [""; 0], "{path}{query}");
+                statuses.insert(reply.status.to_string());
+            }
+            let oversized = build_request(&method.to_uppercase(), &path, vec![0; 200_000]);
+            let schema = &operation["responses"]["default"]["content"]["application/json"]["schema"];
+            assert_eq!(
+                validate_instance(&document, schema, &validator.send(oversized).await.parse(413)),
+                [""; 0]
+            );
+            statuses.insert("default".to_owned());
+            operation_count += 1;
+            assert_eq!(
+                statuses,
+                operation["responses"].as_object().unwrap().keys().cloned().collect(),
+                "{path}"
+            );
+        }
+    }
+    assert_eq!(operation_count, 15);
+}
+
+#[tokio::test]
+async fn the_schemas_reject_a_malformed_finality_object() {
+    let mut validator = Validator::start();
+    validator.save_empty_blocks(1);
+    let document: Value = validator.get("/v1/openapi.json").await.parse(200);
+    let mut finality: Value = validator.get("/v1/finality/1").await.parse(200);
+    finality["header"].as_object_mut().unwrap().remove("slot");
+    finality["preliminary"]["signature"] = finality["block_hash"].clone();
+    let schema = json!({"$ref": "#/components/schemas/Finality"});
+    assert_eq!(validate_instance(&document, &schema, &finality).len(), 2);
+}

@@ -1,0 +1,197 @@
+//! Submissions, retries and waits.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tiercert_api::Limits;
+use tiercert_types::{Level, MAX_PAYLOAD_BYTES, Refusal, State, Transaction, TransactionProof};
+
+use crate::{
+    client::{Reply, build_get, build_request, build_submission, connect_http2, wait_until},
+    validator::{Validator, build_transactions, get_time_ms},
+};
+
+const WAITS: &str = "tiercert_http_waits";
+
+#[tokio::test]
+async fn a_submission_accepts_upper_case_hex_a_prefix_and_a_byte_order_mark() {
+    let validator = Validator::start();
+    let transaction =
+        Transaction { payload: vec![0xab, 0xcd].into(), expires_at_ms: get_time_ms() + 100_000 };
+    let body = format!(
+        "\u{feff}{{\"payload\": \"0xABcd\",\r\n\"expires_at_ms\": {}}}\r\n",
+        transaction.expires_at_ms
+    );
+    let reply = validator.send(build_request("POST", "/v1/transactions", body)).await;
+    assert_eq!(reply.parse::<Value>(202), json!({"id": transaction.compute_id()}));
+    assert_eq!(validator.protocol.lock().submitted_ids, [transaction.compute_id()]);
+}
+
+#[tokio::test]
+async fn size_and_expiry_limits_are_checked_before_the_protocol_sees_a_transaction() {
+    let validator = Validator::start();
+    for payload_bytes in [MAX_PAYLOAD_BYTES + 1, 3 << 20] {
+        let submission = build_submission("", &build_transactions(1, payload_bytes)[0]);
+        validator.send(submission).await.assert_error(413, "too_large");
+    }
+    for expires_at_ms in [get_time_ms() + 200_000, u64::MAX] {
+        let submission = build_submission("", &json!({"payload": "", "expires_at_ms": expires_at_ms}));
+        validator.send(submission).await.assert_error(400, "invalid_request");
+    }
+    let submission = build_submission("?timeout_ms=10", &json!({"payload": "", "expires_at_ms": 0}));
+    validator.send(submission).await.assert_error(400, "expired");
+    assert_eq!(validator.protocol.lock().submitted_ids, []);
+    let largest = build_submission("", &build_transactions(1, MAX_PAYLOAD_BYTES)[0]);
+    assert_eq!(validator.send(largest).await.status, 202);
+}
+
+#[tokio::test]
+async fn refusals_of_the_protocol_reach_the_client() {
+    let validator = Validator::start();
+    for (refusal, status, code) in [
+        (Refusal::Overloaded, 429, "overloaded"),
+        (Refusal::NoQuorum, 503, "no_quorum"),
+        (Refusal::Syncing, 503, "syncing"),
+    ] {
+        validator.protocol.lock().refusal = Some(refusal);
+        let reply = validator.send(build_submission("?wait=full", &build_transactions(1, 8)[0])).await;
+        reply.assert_error(status, code);
+        assert_eq!(reply.headers["retry-after"], "1");
+    }
+}
+
+#[tokio::test]
+async fn each_wait_ends_at_its_own_level() {
+    let mut validator = Validator::start();
+    let transactions = build_transactions(5, 8);
+    let id = transactions[3].compute_id();
+    let requests = Level::ALL.map(|level| {
+        let submission = build_submission(&format!("?wait={level}&timeout_ms=60000"), &transactions[3]);
+        let lookup = build_get(&format!("/v1/transactions/{id}?level={level}&wait=true&timeout_ms=60000"));
+        [submission, lookup].map(|request| validator.spawn_request(request))
+    });
+    validator.wait_for_metric(WAITS, 6.0).await;
+    validator.save_empty_blocks(2);
+    let block = validator.seal_block(None, &transactions);
+    for (level, requests) in Level::ALL.into_iter().zip(requests) {
+        let path = format!("/v1/transactions/{id}?level={level}");
+        validator.get(&path).await.assert_error(404, "not_found");
+        assert!(!requests.iter().any(|request| request.is_finished()));
+        validator.publish_level(&block, level);
+        for request in requests {
+            let proof: TransactionProof = request.await.unwrap().parse(200);
+            assert_eq!(validator.verifier.verify_transaction(&proof, level).unwrap(), level);
+            assert_eq!(validator.get(&path).await.parse::<TransactionProof>(200), proof);
+            assert_eq!((proof.id, proof.index), (id, 3));
+        }
+    }
+}
+
+#[tokio::test]
+async fn waits_are_answered_when_blocks_are_published_faster_than_they_are_scanned() {
+    let mut validator = Validator::start();
+    let transactions = build_transactions(50, 8);
+    let spawn =
+        |transaction| validator.spawn_request(build_submission("?wait=full&timeout_ms=60000", transaction));
+    let requests: Vec<_> = transactions.iter().map(spawn).collect();
+    validator.wait_for_metric(WAITS, 50.0).await;
+    let blocks: Vec<_> = transactions.chunks(1).map(|chunk| validator.seal_block(None, chunk)).collect();
+    let records: Vec<_> = blocks.iter().cloned().map(tiercert_types::Record::Final).collect();
+    validator.writer.append(&records).unwrap();
+    for block in &blocks {
+        validator.publish_level(block, Level::Preliminary);
+        validator.publish_level(block, Level::Full);
+    }
+    for (height, request) in (1..).zip(requests) {
+        assert_eq!(request.await.unwrap().parse::<TransactionProof>(200).finality.header.height, height);
+    }
+}
+
+#[tokio::test]
+async fn one_http2_connection_carries_thousands_of_waits() {
+    let mut validator = Validator::start();
+    let (transactions, mut sender) =
+        (build_transactions(3000, 32), connect_http2(validator.address, 65_535).await);
+    let mut responses = Vec::new();
+    for batch in transactions.chunks(250) {
+        let submissions =
+            batch.iter().map(|transaction| build_submission("?wait=full&timeout_ms=60000", transaction));
+        responses.extend(submissions.map(|submission| sender.send_request(submission)));
+        wait_until("the submissions", async || {
+            validator.protocol.lock().submitted_ids.len() == responses.len()
+        })
+        .await;
+    }
+    let header = validator.save_block(None, &transactions).block.header.clone();
+    let replies =
+        join_all(responses.into_iter().map(async |response| Reply::read(response.await.unwrap()).await));
+    for (reply, transaction) in replies.await.iter().zip(&transactions) {
+        let TransactionProof { id, index, path, finality } = reply.parse(200);
+        assert_eq!((id, &finality.header), (transaction.compute_id(), &header));
+        assert!(tiercert_types::merkle::verify_path(&id, index, 3000, &path, &header.transactions_root));
+    }
+}
+
+#[tokio::test]
+async fn a_retry_of_a_final_transaction_succeeds_after_its_expiry_and_without_a_quorum() {
+    let mut validator = Validator::start();
+    let transaction = Transaction { payload: "retry".into(), expires_at_ms: get_time_ms() - 5000 };
+    validator.save_block(Some(transaction.expires_at_ms), std::slice::from_ref(&transaction));
+    validator.save_block(Some(transaction.expires_at_ms + 60_000), &[]);
+    for state in [State::Ready, State::NoQuorum] {
+        validator.ledger.set_state(state, true);
+        assert_eq!(validator.send(build_submission("", &transaction)).await.status, 202);
+        let reply = validator.send(build_submission("?wait=saved&timeout_ms=0", &transaction)).await;
+        validator.verifier.verify_transaction(&reply.parse(200), Level::Saved).unwrap();
+    }
+    assert_eq!(validator.protocol.lock().submitted_ids, []);
+}
+
+#[tokio::test]
+async fn a_retry_just_after_the_expiry_awaits_the_block_that_is_still_in_progress() {
+    let mut validator = Validator::start();
+    let transaction = Transaction { payload: "late".into(), expires_at_ms: get_time_ms() - 10 };
+    let request = validator.spawn_request(build_submission("?wait=full", &transaction));
+    validator.wait_for_metric(WAITS, 1.0).await;
+    validator.save_block(Some(transaction.expires_at_ms), &[transaction]);
+    validator.verifier.verify_transaction(&request.await.unwrap().parse(200), Level::Full).unwrap();
+}
+
+#[tokio::test]
+async fn a_wait_ends_with_expired_once_no_later_slot_can_include_the_transaction() {
+    let mut validator = Validator::start();
+    let transaction = &build_transactions(1, 8)[0];
+    let request = validator.spawn_request(build_submission("?wait=full&timeout_ms=60000", transaction));
+    validator.wait_for_metric(WAITS, 1.0).await;
+    validator.save_block(Some(transaction.expires_at_ms - 500), &[]);
+    assert_eq!(validator.get_metric(WAITS).await, Some(1.0));
+    validator.save_empty_blocks(1);
+    request.await.unwrap().assert_error(400, "expired");
+}
+
+#[tokio::test]
+async fn waits_end_and_submissions_are_refused_when_the_state_leaves_ready() {
+    let mut validator = Validator::start();
+    for (state, code) in [(State::NoQuorum, "no_quorum"), (State::Syncing, "syncing")] {
+        validator.ledger.set_state(State::Ready, true);
+        let transactions = build_transactions(2, code.len());
+        let block = validator.seal_block(None, &transactions[..1]);
+        validator.publish_level(&block, Level::Preliminary);
+        let requests = [0, 1].map(|index| {
+            validator.spawn_request(build_submission("?wait=full&timeout_ms=60000", &transactions[index]))
+        });
+        validator.wait_for_metric(WAITS, 2.0).await;
+        validator.ledger.set_state(state, true);
+        for request in requests {
+            request.await.unwrap().assert_error(503, code);
+        }
+        validator.send(build_submission("", &transactions[1])).await.assert_error(503, code);
+    }
+}
+
+#[tokio::test]
+async fn a_wait_times_out_at_the_capped_timeout() {
+    let validator = Validator::start_with_limits(Limits { max_wait_timeout_ms: 50, ..Limits::default() });
+    let query = format!("?wait=full&timeout_ms={}", u64::MAX);
+    let reply = validator.send(build_submission(&query, &build_transactions(1, 8)[0])).await;
+    assert!(reply.assert_error(504, "timeout").contains("50 ms"));
+}

@@ -1,0 +1,167 @@
+//! A server whose chain the test extends, in place of the protocol thread.
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use parking_lot::{Mutex, RwLock};
+use tempfile::TempDir;
+use tiercert_api::{Command, Ledger, Limits, serve};
+use tiercert_crypto::{Verifier, testing::TestChain};
+use tiercert_storage::Writer;
+use tiercert_types::{
+    FinalBlock, Hash, Height, Level, Record, Refusal, Slot, State, Transaction, TransactionIndex,
+    development::{BlockTrace, Diagnostics, Faults, Statistics},
+};
+use tokio::sync::{mpsc, oneshot};
+
+/// What the stand-in for the protocol thread has received, and how it answers.
+#[derive(Default)]
+pub struct Protocol {
+    pub submitted_ids: Vec<Hash>,
+    pub refresh_count: usize,
+    pub faults: Option<Faults>,
+    pub refusal: Option<Refusal>,
+    /// Runs at the next refresh, before its reply.
+    pub on_refresh: Option<Box<dyn FnOnce() + Send>>,
+}
+
+impl Protocol {
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Submit { id, transaction, reply } => {
+                assert_eq!(id, transaction.compute_id());
+                self.submitted_ids.push(id);
+                let _ = reply.send(self.refusal.map_or(Ok(()), Err));
+            }
+            Command::Refresh { reply } => {
+                self.refresh_count += 1;
+                self.on_refresh.take().into_iter().for_each(|callback| callback());
+                let _ = reply.send(());
+            }
+            Command::SetFaults(faults) => self.faults = Some(faults),
+            Command::GetDiagnostics { reply } => {
+                let statistics = Statistics { bad_shares_rejected: 7, ..Default::default() };
+                let traces = vec![BlockTrace { full_us: Some(5), ..Default::default() }];
+                let _ = reply.send(Diagnostics { statistics, traces, ..Default::default() });
+            }
+        }
+    }
+}
+
+pub struct Validator {
+    pub chain: TestChain,
+    pub verifier: Verifier,
+    pub ledger: Arc<Ledger>,
+    pub address: SocketAddr,
+    pub protocol: Arc<Mutex<Protocol>>,
+    pub writer: Writer,
+    /// The last sealed block.
+    pub tip: Option<FinalBlock>,
+    pub directory: TempDir,
+    index: Arc<RwLock<TransactionIndex>>,
+    server: Option<(oneshot::Sender<()>, [JoinHandle<()>; 2])>,
+}
+
+pub fn get_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
+}
+
+/// Returns `count` distinct transactions that expire in 100 s.
+pub fn build_transactions(count: usize, payload_bytes: usize) -> Vec<Transaction> {
+    let expires_at_ms = get_time_ms() + 100_000;
+    let build_payload = |index: usize| index.to_le_bytes().into_iter().cycle().take(payload_bytes).collect();
+    (0..count).map(|index| Transaction { payload: build_payload(index), expires_at_ms }).collect()
+}
+
+impl Validator {
+    pub fn start() -> Self {
+        Self::start_with_limits(Limits::default())
+    }
+
+    pub fn start_with_limits(limits: Limits) -> Self {
+        Self::start_on_chain(TestChain::new(4, 1), limits)
+    }
+
+    /// The genesis is an hour ago, so only a block in an explicit slot makes a transaction expire.
+    pub fn start_on_chain(mut chain: TestChain, limits: Limits) -> Self {
+        Arc::make_mut(&mut chain.genesis).genesis_time_ms = get_time_ms() - 3_600_000;
+        let directory = TempDir::new().unwrap();
+        tiercert_storage::initialize(directory.path(), chain.genesis.chain_id, 2).unwrap();
+        let (writer, reader, _) =
+            tiercert_storage::open(directory.path(), chain.genesis.chain_id, 2).unwrap();
+        let index = Arc::<RwLock<TransactionIndex>>::default();
+        let ledger = Ledger::new(chain.genesis.clone(), 2, reader, index.clone(), None);
+        ledger.set_state(State::Ready, true);
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let (command_sender, mut commands) = mpsc::channel(256);
+        let (shutdown_sender, shutdown) = oneshot::channel();
+        let server = serve(listener, ledger.clone(), command_sender, limits, shutdown);
+        let server_thread = thread::spawn(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(server).unwrap();
+        });
+        let protocol = Arc::<Mutex<Protocol>>::default();
+        let shared_protocol = protocol.clone();
+        let protocol_thread = thread::spawn(move || {
+            while let Some(command) = commands.blocking_recv() {
+                shared_protocol.lock().handle_command(command);
+            }
+        });
+        let server = Some((shutdown_sender, [server_thread, protocol_thread]));
+        let verifier = Verifier::new(&chain.genesis).unwrap();
+        Self { chain, verifier, ledger, address, protocol, writer, tip: None, directory, index, server }
+    }
+
+    /// Seals and indexes the next block, in the slot of `time_ms` or else in the next slot.
+    pub fn seal_block(&mut self, time_ms: Option<u64>, transactions: &[Transaction]) -> FinalBlock {
+        let next_slot: Slot = self.tip.as_ref().map_or(1, |tip| tip.block.header.slot + 1);
+        let slot = time_ms.map_or(next_slot, |time_ms| self.chain.genesis.get_slot_at(time_ms));
+        let block = self.chain.build_final_block(self.tip.as_ref(), slot, transactions);
+        self.index.write().insert_block(&block.block, self.chain.genesis.get_slot_time_ms(slot));
+        self.tip.insert(block).clone()
+    }
+
+    /// Raises `block` to `level` from the level below. Level saved also stores it.
+    pub fn publish_level(&mut self, block: &FinalBlock, level: Level) {
+        let height = block.block.header.height;
+        match level {
+            Level::Preliminary => {
+                self.ledger.publish_preliminary(block.block.clone(), block.preliminary.clone())
+            }
+            Level::Full => self.ledger.publish_full(height, block.full.clone()),
+            Level::Saved => {
+                self.writer.append(&[Record::Final(block.clone())]).unwrap();
+                self.ledger.publish_saved(self.chain.certify_saved(height));
+            }
+        }
+    }
+
+    pub fn save_block(&mut self, time_ms: Option<u64>, transactions: &[Transaction]) -> FinalBlock {
+        let block = self.seal_block(time_ms, transactions);
+        Level::ALL.into_iter().for_each(|level| self.publish_level(&block, level));
+        block
+    }
+
+    pub fn save_empty_blocks(&mut self, count: Height) {
+        (0..count).for_each(|_| drop(self.save_block(None, &[])));
+    }
+
+    pub fn stop(&mut self) {
+        if let Some((shutdown, threads)) = self.server.take() {
+            drop(shutdown);
+            threads.into_iter().for_each(|thread| thread.join().unwrap());
+        }
+    }
+}
+
+impl Drop for Validator {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
