@@ -74,6 +74,8 @@ impl Drop for DevnetDirectory {
     fn drop(&mut self) {
         // The listed pids may soon belong to other processes. After a failure, `open` tries again.
         let _ = remove_entry(&self.path.join(MANIFEST_FILE));
+        // Closing is not enough while a concurrent fork holds a copy of the descriptor.
+        let _ = self.lock.unlock();
     }
 }
 

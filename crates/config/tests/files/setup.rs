@@ -1,0 +1,168 @@
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
+
+use serde_json::json;
+use tiercert_config::{InitOptions, generate_keys, initialize_validator, load_validator, read_genesis};
+
+use crate::{Ceremony, assert_refused, edit_json, edit_text};
+
+/// Returns a ceremony in which validator 1 is initialized, and the path of its configuration.
+fn initialize_one() -> (Ceremony, PathBuf) {
+    let ceremony = Ceremony::new();
+    assert!(initialize_validator(&ceremony.get_init_options(1)).unwrap().is_first_log_written);
+    let config_path = ceremony.get_path("1/config.toml");
+    (ceremony, config_path)
+}
+
+fn is_log_lost(config_path: &std::path::Path) -> bool {
+    let setup = load_validator(config_path).unwrap();
+    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, setup.config.index)
+        .unwrap()
+        .2
+        .is_lost
+}
+
+#[test]
+fn an_initialized_directory_is_self_contained_and_has_safe_defaults() {
+    let (ceremony, _) = initialize_one();
+    fs::remove_dir_all(ceremony.get_path("dealer")).unwrap();
+    fs::rename(ceremony.get_path("1"), ceremony.get_path("moved")).unwrap();
+    let config_path = ceremony.get_path("moved/config.toml");
+    let config = load_validator(&config_path).unwrap().config;
+    assert_eq!((config.index, config.listen_address.to_string().as_str()), (1, "0.0.0.0:9000"));
+    assert!(config.api.address.ip().is_loopback());
+    assert!(!is_log_lost(&config_path));
+    assert!(fs::read_to_string(config_path).unwrap().contains("\n# max_connections = "));
+}
+
+#[test]
+fn secrets_have_mode_0600_and_are_never_overwritten() {
+    let (ceremony, _) = initialize_one();
+    for name in ["1/vote.key", "1/transport.key", "1/share.key", "dealer/shares/share-0.key"] {
+        assert_eq!(ceremony.get_path(name).metadata().unwrap().permissions().mode() & 0o777, 0o600, "{name}");
+    }
+    let transport_key = fs::read(ceremony.get_path("0/transport.key")).unwrap();
+    fs::remove_file(ceremony.get_path("0/vote.key")).unwrap();
+    assert_refused(generate_keys(&ceremony.get_path("0"), "a", "host:1"), "transport.key already exists");
+    assert!(!ceremony.get_path("0/vote.key").exists());
+    assert_eq!(fs::read(ceremony.get_path("0/transport.key")).unwrap(), transport_key);
+}
+
+#[test]
+fn a_second_init_never_writes_another_first_log() {
+    let (ceremony, config_path) = initialize_one();
+    let (options, data_directory) = (ceremony.get_init_options(1), ceremony.get_path("1/data"));
+    fs::remove_dir_all(&data_directory).unwrap();
+    assert_refused(initialize_validator(&options), "already initialized");
+    assert!(!data_directory.exists());
+
+    fs::remove_file(&config_path).unwrap();
+    assert!(!initialize_validator(&options).unwrap().is_first_log_written);
+    assert!(is_log_lost(&config_path));
+
+    // Only a backup of the three secrets is left.
+    let share = ceremony.get_path("backup.key");
+    fs::rename(ceremony.get_path("1/share.key"), &share).unwrap();
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::remove_file(&config_path).unwrap();
+    assert!(!initialize_validator(&InitOptions { share, ..options }).unwrap().is_first_log_written);
+    assert!(is_log_lost(&config_path));
+}
+
+#[test]
+fn init_accepts_files_that_are_already_at_their_destination() {
+    let ceremony = Ceremony::new();
+    let options = ceremony.get_init_options(1);
+    let (genesis, share) = (ceremony.get_path("1/genesis.json"), ceremony.get_path("1/share.key"));
+    fs::rename(&options.genesis, &genesis).unwrap();
+    fs::rename(&options.share, &share).unwrap();
+    let options = InitOptions { genesis, share, ..options };
+    assert!(initialize_validator(&options).unwrap().is_first_log_written);
+    fs::remove_file(ceremony.get_path("1/config.toml")).unwrap();
+    assert!(!initialize_validator(&options).unwrap().is_first_log_written);
+}
+
+#[test]
+fn init_refuses_mismatched_input_and_writes_nothing() {
+    let ceremony = Ceremony::new();
+    ceremony.deal("other");
+    let options = ceremony.get_init_options(1);
+    let initialize_with =
+        |share| initialize_validator(&InitOptions { share: ceremony.get_path(share), ..options.clone() });
+    assert_refused(
+        initialize_with("dealer/shares/share-2.key"),
+        "does not match the vote_key of validator 2",
+    );
+    assert_refused(initialize_with("other/shares/share-1.key"), "not of the chain");
+    assert_refused(initialize_with("1/vote.key"), "not a valid threshold share file");
+    let data_dir = Some(options.directory.clone());
+    assert_refused(
+        initialize_validator(&InitOptions { data_dir, ..options.clone() }),
+        "must not contain the keys",
+    );
+    let proof = read_genesis(&options.genesis).unwrap().validators[0].proof_of_possession;
+    edit_json(&options.genesis, "/validators/3/proof_of_possession", json!(proof));
+    assert_refused(initialize_validator(&options), "proof_of_possession of validator 3");
+    assert_eq!(fs::read_dir(&options.directory).unwrap().count(), 3);
+}
+
+#[test]
+fn refuses_each_invalid_setting_by_name() {
+    let (_ceremony, config_path) = initialize_one();
+    let original = fs::read_to_string(&config_path).unwrap();
+    for (old, new, expected) in [
+        ("data_dir =", "data_directory =", "unknown field `data_directory`"),
+        ("# max_streams", "max_stream", "unknown field `max_stream`"),
+        ("# max_streams =", "max_streams = 0 #", "api.limits.max_streams is 0"),
+        ("index = 1", "index = 4", "index is 4, but must be from 0 to 3"),
+        ("index = 1", "index = 2", "vote.key: the secret key does not match the vote_key of validator 2"),
+        ("\"transport.key", "\"../2/transport.key", "does not match the transport_key"),
+        ("\"share.key", "\"../dealer/shares/share-2.key", "does not match the share_keys"),
+        (":8600", ":9000", "both use port 9000"),
+        ("[api]", "[development.faults]\nwithhold = true\n[api]", "`development` is true"),
+        ("[api]", "[development.shaping]\njitter_ms = 1\n[api]", "`development` is true"),
+    ] {
+        fs::write(&config_path, original.replace(old, new)).unwrap();
+        assert_refused(load_validator(&config_path), expected);
+    }
+}
+
+#[test]
+fn only_addresses_and_parameters_of_the_genesis_may_change_after_init() {
+    let (ceremony, config_path) = initialize_one();
+    let (path, other) = (ceremony.get_path("1/genesis.json"), Ceremony::new());
+    edit_json(&path, "/validators/2/address", json!("[2001:db8::1]:9000"));
+    edit_json(&path, "/parameters/max_delay_ms", json!(300));
+    assert_eq!(load_validator(&config_path).unwrap().genesis.parameters.max_delay_ms, 300);
+    let other_genesis = json!(read_genesis(&other.get_path("dealer/genesis.json")).unwrap());
+    let mut edits = vec![("/development", json!(true)), ("/block_interval_ms", json!(400))];
+    for pointer in ["/chain_id", "/group_key", "/validators/2/vote_key", "/validators/2/share_keys/1"] {
+        edits.push((pointer, other_genesis.pointer(pointer).unwrap().clone()));
+    }
+    for (pointer, value) in edits {
+        fs::copy(ceremony.get_path("dealer/genesis.json"), &path).unwrap();
+        edit_json(&path, pointer, value);
+        assert_refused(load_validator(&config_path), "genesis_digest does not match");
+    }
+}
+
+#[test]
+fn files_saved_on_windows_load() {
+    let (ceremony, config_path) = initialize_one();
+    let expected = load_validator(&config_path).unwrap();
+    for name in ["config.toml", "genesis.json", "vote.key", "transport.key", "share.key"] {
+        edit_text(&ceremony.get_path("1").join(name), |text| {
+            format!("\u{feff}{}", text.replace('\n', "\r\n"))
+        });
+    }
+    let actual = load_validator(&config_path).unwrap();
+    assert_eq!((actual.config, actual.genesis), (expected.config, expected.genesis));
+}
+
+#[test]
+fn an_error_in_a_key_file_does_not_quote_the_secret() {
+    let (ceremony, config_path) = initialize_one();
+    let path = ceremony.get_path("1/vote.key");
+    let secret = fs::read_to_string(&path).unwrap().split('"').nth(3).unwrap().to_owned();
+    fs::write(&path, format!("{secret:?}")).unwrap();
+    assert!(!assert_refused(load_validator(&config_path), "not a valid vote key file").contains(&secret));
+}
