@@ -14,7 +14,7 @@
 
 use std::collections::BTreeSet;
 
-use tiercert_types::{Hash, Record, Statement, View, Vote, VoteKind};
+use tiercert_types::{Hash, Record, Statement, TransactionIndex, View, Vote, VoteKind};
 
 use crate::{
     Subject, SyncId, Validator,
@@ -90,6 +90,12 @@ impl Validator {
         {
             return;
         }
+        // A damaged recent block leaves the transaction index incomplete.
+        let first_indexed =
+            TransactionIndex::get_first_height(&self.context.genesis, self.chain.get_tip_height());
+        if self.pull.damaged_heights.last().is_some_and(|&height| height >= first_indexed) {
+            return;
+        }
         let candidates = self
             .chain
             .blocks
@@ -107,7 +113,7 @@ impl Validator {
                     return self.cast_vote(Vote { view, kind: VoteKind::Prepare(hash) });
                 }
                 Verdict::Invalid => {
-                    drop(self.chain.blocks.entry(hash).and_modify(|pending| pending.is_candidate = false))
+                    self.chain.blocks.entry(hash).and_modify(|pending| pending.is_candidate = false);
                 }
                 Verdict::Unknown(missing) => self.consensus.missing = Some(missing),
             }

@@ -27,7 +27,7 @@ pub struct Setup {
     pub index: ValidatorIndex,
     pub scheme: Arc<dyn Scheme>,
     pub durable_state: DurableState,
-    /// Holds the stored blocks within `TransactionIndex::HORIZON_MS` of the tip. The validator adds to it.
+    /// Holds the stored blocks from `TransactionIndex::get_first_height` on. The validator adds to it.
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
     /// Must differ at every start, because the nonce of the recovery request derives from it.
     pub seed: u64,

@@ -268,6 +268,11 @@ impl Validator {
         }
         if is_repair {
             self.pull.damaged_heights.remove(&subject.height);
+            let (block, genesis) = (&final_block.block, &self.context.genesis);
+            self.chain
+                .transaction_index
+                .write()
+                .insert_block(block, genesis.get_slot_time_ms(block.header.slot));
             return self.context.append(Record::Final(final_block));
         }
         self.chain.insert_block(&self.context.genesis, final_block.block);

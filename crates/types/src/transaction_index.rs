@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::{Block, Hash, Height, MAX_BLOCK_EXPIRY_MS};
+use crate::{Block, Genesis, Hash, Height, MAX_BLOCK_EXPIRY_MS};
 
 const BUCKET_MS: u64 = 1000;
 
@@ -25,8 +25,12 @@ fn get_prefix(id: &Hash) -> IdPrefix {
 
 impl TransactionIndex {
     pub const RETENTION_MS: u64 = 62_000;
-    /// A rebuild needs the blocks whose slot time is at most this far before the tip's.
-    pub const HORIZON_MS: u64 = MAX_BLOCK_EXPIRY_MS + Self::RETENTION_MS;
+
+    /// The lowest height that can hold a transaction which is still retained at `tip_height`.
+    pub fn get_first_height(genesis: &Genesis, tip_height: Height) -> Height {
+        let slot_count = (MAX_BLOCK_EXPIRY_MS + Self::RETENTION_MS).div_ceil(genesis.block_interval_ms);
+        tip_height.saturating_sub(slot_count).max(1)
+    }
 
     /// Adds the transactions of the final `block`, and evicts those that are past retention at its slot.
     pub fn insert_block(&mut self, block: &Block, slot_time_ms: u64) {

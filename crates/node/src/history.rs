@@ -1,0 +1,112 @@
+//! Reads stored blocks: for peers that catch up, for the transaction index, and to find damage.
+
+use std::{
+    sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use tiercert_protocol::{Input, Message};
+use tiercert_storage::{Error, Reader};
+use tiercert_types::{Genesis, Height, TransactionIndex, ValidatorIndex};
+use tokio::sync::mpsc;
+
+use crate::driver::Completion;
+
+/// Further requests are dropped, and their senders ask other peers.
+const QUEUE_LENGTH: usize = 8;
+/// An answer ends after this many bytes, so that it fits into the peer's send queue.
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
+const SCRUB_BYTES: u64 = 2 << 20;
+/// The pause between two passes over the history. The first pass begins at the start.
+const SCRUB_PAUSE: Duration = Duration::from_secs(24 * 3600);
+
+/// Indexes the blocks within the horizon of the tip. The protocol indexes a damaged one on its repair.
+pub fn rebuild_transaction_index(genesis: &Genesis, reader: &Reader) -> Result<TransactionIndex> {
+    let (mut index, tip_height) = (TransactionIndex::default(), reader.get_tip_height());
+    for height in TransactionIndex::get_first_height(genesis, tip_height)..=tip_height {
+        match reader.read_final(height) {
+            Ok(Some(stored)) => {
+                index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot))
+            }
+            Ok(None) | Err(Error::Damaged { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(index)
+}
+
+struct Request {
+    recipient: ValidatorIndex,
+    from_height: Height,
+    block_count: u32,
+}
+
+pub struct History {
+    requests: SyncSender<Request>,
+}
+
+impl History {
+    pub fn start(reader: Reader, completions: mpsc::Sender<Completion>) -> Result<Self> {
+        let (requests, receiver) = sync_channel(QUEUE_LENGTH);
+        crate::spawn_thread("history", move || serve_requests(&reader, &receiver, &completions))?;
+        Ok(Self { requests })
+    }
+
+    pub fn request_blocks(&self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
+        let _ = self.requests.try_send(Request { recipient, from_height, block_count });
+    }
+}
+
+/// Returns when the driver has stopped.
+fn serve_requests(
+    reader: &Reader,
+    requests: &Receiver<Request>,
+    completions: &mpsc::Sender<Completion>,
+) -> Option<()> {
+    let (mut scrub_height, mut scrub_at) = (1, Instant::now() + SCRUB_INTERVAL);
+    let mut had_damage = true;
+    loop {
+        match requests.recv_timeout(SCRUB_INTERVAL) {
+            Ok(request) => send_blocks(reader, &request, completions)?,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return None,
+        }
+        if Instant::now() >= scrub_at {
+            let next_height = reader.scrub(scrub_height, SCRUB_BYTES);
+            let next_height = next_height
+                .inspect_err(|error| tracing::warn!(%error, "the scrub failed"))
+                .unwrap_or(scrub_height);
+            let is_pass_complete = next_height > reader.get_tip_height();
+            scrub_height = if is_pass_complete { 1 } else { next_height };
+            scrub_at = Instant::now() + if is_pass_complete { SCRUB_PAUSE } else { SCRUB_INTERVAL };
+        }
+        let heights = reader.get_damaged_heights();
+        let has_damage = !heights.is_empty();
+        if has_damage {
+            tracing::warn!(
+                count = heights.len(),
+                first = heights[0],
+                "stored blocks are damaged: repairing them from peers"
+            );
+        }
+        if std::mem::replace(&mut had_damage, has_damage) || has_damage {
+            completions.blocking_send(Completion::Input(Input::DamagedHeights(heights))).ok()?;
+        }
+    }
+}
+
+fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Completion>) -> Option<()> {
+    let mut sent_bytes = 0;
+    for height in (request.from_height..).take(request.block_count as usize) {
+        let Ok(Some(encoded)) = reader.read_final_encoded(height) else { break };
+        let bytes = [&[Message::FINAL_TAG], &encoded[..]].concat().into();
+        completions.blocking_send(Completion::FinalBlock { recipient: request.recipient, bytes }).ok()?;
+        sent_bytes += encoded.len();
+        if sent_bytes >= MAX_ANSWER_BYTES {
+            break;
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,53 @@
+//! Runs the protocol's jobs on a thread of its own, and accounts for their CPU time.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+    mpsc::{SyncSender, sync_channel},
+};
+
+use anyhow::Result;
+use tiercert_crypto::{BlsScheme, get_thread_cpu_time};
+use tiercert_protocol::{Input, Job};
+use tiercert_types::Genesis;
+use tokio::sync::mpsc;
+
+use crate::driver::Completion;
+
+pub struct Worker {
+    jobs: SyncSender<Job>,
+    combine_cpu_us: Arc<AtomicU64>,
+}
+
+impl Worker {
+    pub fn start(
+        genesis: Arc<Genesis>,
+        scheme: Arc<BlsScheme>,
+        completions: mpsc::Sender<Completion>,
+    ) -> Result<Self> {
+        let (jobs, receiver) = sync_channel::<Job>(1);
+        let combine_cpu_us = Arc::new(AtomicU64::new(0));
+        let counter = combine_cpu_us.clone();
+        crate::spawn_thread("combine", move || {
+            for job in receiver {
+                let start = job.is_combining().then(get_thread_cpu_time);
+                let result = job.run(&genesis, &*scheme);
+                if let Some(start) = start {
+                    counter.fetch_add((get_thread_cpu_time() - start).as_micros() as u64, Relaxed);
+                }
+                if completions.blocking_send(Completion::Input(Input::JobFinished(result))).is_err() {
+                    return;
+                }
+            }
+        })?;
+        Ok(Self { jobs, combine_cpu_us })
+    }
+
+    pub fn submit(&self, job: Job) {
+        self.jobs.try_send(job).expect("the protocol has at most one job outstanding");
+    }
+
+    pub fn get_combine_cpu_us(&self) -> u64 {
+        self.combine_cpu_us.load(Relaxed)
+    }
+}
