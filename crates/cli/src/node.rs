@@ -13,7 +13,5 @@ pub struct NodeArguments {
 
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     tiercert_devnet::raise_descriptor_limit();
-    // TODO(lead): replace the next two lines by `tiercert_node::run(&arguments.config)`.
-    tiercert_config::load_validator(&arguments.config)?;
-    anyhow::bail!("the node crate is not linked into this build")
+    tiercert_node::run(&arguments.config)
 }
