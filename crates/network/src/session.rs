@@ -68,7 +68,9 @@ impl Session {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             result => result?,
         };
-        self.received.reserve(if self.tls.is_handshaking() { 0 } else { byte_count });
+        if !self.tls.is_handshaking() {
+            self.reserve_buffer(byte_count, frame_bytes);
+        }
         let mut input = &scratch[..byte_count];
         while !input.is_empty() && !self.is_closed_by_peer {
             self.tls.read_tls(&mut input)?;
@@ -91,6 +93,17 @@ impl Session {
             let _ = self.tls.read_tls(&mut EmptySocket);
         }
         Ok(byte_count == read_bytes)
+    }
+
+    /// Doubles the capacity as `Vec` would, but not far beyond the end of the current frame.
+    fn reserve_buffer(&mut self, byte_count: usize, frame_bytes: usize) {
+        let length = self.received.len();
+        // A record that the previous read left incomplete adds up to `MIN_READ_BYTES` of plaintext.
+        let required_bytes = byte_count + if length == 0 { 0 } else { MIN_READ_BYTES };
+        if self.received.capacity() - length < required_bytes {
+            let useful_bytes = frame_bytes.saturating_sub(length) + 2 * MIN_READ_BYTES;
+            self.received.reserve_exact(required_bytes.max(length.min(useful_bytes)));
+        }
     }
 
     fn peek_header(&self) -> Option<u32> {

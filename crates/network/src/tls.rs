@@ -22,7 +22,7 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tiercert_types::{Genesis, ValidatorIndex};
+use tiercert_types::{Hash, TransportKey, ValidatorIndex};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -40,12 +40,18 @@ pub struct TlsContext {
 }
 
 impl TlsContext {
-    pub fn new(genesis: &Genesis, index: ValidatorIndex, seed: &[u8; 32]) -> Result<Self, Error> {
+    /// `keys` holds the transport key of each validator in the genesis.
+    pub fn new(
+        chain_id: Hash,
+        keys: &[Option<TransportKey>],
+        index: ValidatorIndex,
+        seed: &[u8; 32],
+    ) -> Result<Self, Error> {
         let document = Zeroizing::new([SEED_PREFIX, seed].concat());
         let signing_key = provider::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&document[..]))?;
         let public_key = signing_key.public_key().expect("an Ed25519 key has a public key").to_vec();
 
-        let mut roster = Roster::new(genesis)?;
+        let mut roster = Roster::new(keys)?;
         if roster.indices.remove(&public_key[PUBLIC_KEY_PREFIX.len()..]) != Some(index) {
             return Err(Error::InvalidConfig(format!(
                 "transport_seed does not match the transport_key of validator {index} in the genesis"
@@ -53,7 +59,7 @@ impl TlsContext {
         }
         let roster = Arc::new(roster);
         let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-        let protocols = vec![format!("tiercert/{PROTOCOL_VERSION}/{}", genesis.chain_id).into_bytes()];
+        let protocols = vec![format!("tiercert/{PROTOCOL_VERSION}/{chain_id}").into_bytes()];
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and peers exchange no secrets")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -111,10 +117,10 @@ struct Roster {
 type Verdict<T> = Result<T, rustls::Error>;
 
 impl Roster {
-    fn new(genesis: &Genesis) -> Result<Self, Error> {
-        let mut indices = HashMap::with_capacity(genesis.validators.len());
-        for (index, validator) in (0..).zip(&genesis.validators) {
-            let key = validator.transport_key.ok_or_else(|| {
+    fn new(keys: &[Option<TransportKey>]) -> Result<Self, Error> {
+        let mut indices = HashMap::with_capacity(keys.len());
+        for (index, key) in (0..).zip(keys) {
+            let key = key.ok_or_else(|| {
                 Error::InvalidConfig(format!("validator {index} has no transport_key in the genesis"))
             })?;
             if let Some(other) = indices.insert(key.0, index) {
@@ -200,4 +206,66 @@ impl ClientCertVerifier for Roster {
     }
 
     implement_signature_checks!();
+}
+
+#[cfg(test)]
+mod tests {
+    use ring::signature::{Ed25519KeyPair, KeyPair};
+    use tiercert_types::ByteArray;
+
+    use super::*;
+
+    fn create_context(index: u8) -> TlsContext {
+        let keys = [0, 1, 2].map(|index| {
+            let pair = Ed25519KeyPair::from_seed_unchecked(&[index; 32]).unwrap();
+            Some(ByteArray(pair.public_key().as_ref().try_into().unwrap()))
+        });
+        TlsContext::new(Hash::default(), &keys, index.into(), &[index; 32]).unwrap()
+    }
+
+    /// Returns validator 2's signing key with validator 1's public key.
+    fn create_mismatched_key() -> Arc<CertifiedKey> {
+        let [owner, signer] = [1, 2].map(|index| {
+            create_context(index)
+                .client
+                .client_auth_cert_resolver
+                .resolve(&[], &[SignatureScheme::ED25519])
+                .unwrap()
+        });
+        Arc::new(CertifiedKey::new(owner.cert.clone(), signer.key.clone()))
+    }
+
+    /// Returns the validator that the server identifies.
+    fn run_handshake(client: &TlsContext, server: &TlsContext) -> Result<ValidatorIndex, String> {
+        let mut ends = [client.create_client().unwrap(), server.create_server().unwrap()];
+        for flight in 0..3 {
+            let mut bytes = Vec::new();
+            ends[flight % 2].write_tls(&mut bytes).unwrap();
+            let receiver = &mut ends[1 - flight % 2];
+            receiver.read_tls(&mut &bytes[..]).unwrap();
+            receiver.process_new_packets().map_err(|error| error.to_string())?;
+        }
+        assert!(ends.iter().all(|end| !end.is_handshaking()));
+        assert!(!ends[1].wants_write(), "the server sends no ticket");
+        server.identify_peer(&ends[1]).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_public_key_without_its_secret_is_rejected_on_both_sides() {
+        let (honest, mut other) = (create_context(0), create_context(2));
+        assert_eq!(run_handshake(&other, &honest), Ok(2));
+        Arc::make_mut(&mut other.client).client_auth_cert_resolver =
+            Arc::new(AlwaysResolvesClientRawPublicKeys::new(create_mismatched_key()));
+        Arc::make_mut(&mut other.server).cert_resolver =
+            Arc::new(AlwaysResolvesServerRawPublicKeys::new(create_mismatched_key()));
+        assert!(run_handshake(&other, &honest).unwrap_err().contains("BadSignature"));
+        assert!(run_handshake(&honest, &other).unwrap_err().contains("BadSignature"));
+    }
+
+    #[test]
+    fn a_client_without_alpn_is_rejected() {
+        let mut client = create_context(1);
+        Arc::make_mut(&mut client.client).alpn_protocols.clear();
+        assert!(run_handshake(&client, &create_context(0)).unwrap_err().contains("ALPN"));
+    }
 }

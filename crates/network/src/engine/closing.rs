@@ -122,10 +122,10 @@ impl Engine {
         idle.min_by_key(|(_, connection)| connection.active_at).map(|(id, _)| id)
     }
 
-    /// Closes the longest idle on-demand connection, if their number exceeds the limit.
-    pub(super) fn close_excess_connection(&mut self) {
+    /// Closes the longest idle on-demand connections, until their number is within the limit.
+    pub(super) fn close_excess_connections(&mut self) {
         let limit = self.limits.connection_count;
-        if self.connections.len() > limit
+        while self.connections.len() > limit
             && self.connections.iter().filter(|(_, connection)| connection.is_on_demand()).count() > limit
             && let Some(id) = self.find_longest_idle()
         {

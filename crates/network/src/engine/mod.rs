@@ -158,7 +158,8 @@ impl Engine {
                 "max_message_bytes is {max_message_bytes}, expected at most {MAX_MESSAGE_BYTES}"
             )));
         }
-        let tls = TlsContext::new(&genesis, index, &Zeroizing::new(transport_seed))?;
+        let keys: Vec<_> = genesis.validators.iter().map(|validator| validator.transport_key).collect();
+        let tls = TlsContext::new(genesis.chain_id, &keys, index, &Zeroizing::new(transport_seed))?;
         let shaper = Shaper::new(&genesis, &shaping)?;
         let mut listener = socket::bind_listener(listen_address)
             .map_err(|source| Error::Listen { address: listen_address, source })?;

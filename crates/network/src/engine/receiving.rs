@@ -70,7 +70,7 @@ impl Engine {
         self.statistics.handshakes += 1;
         self.cancel_connects(peer);
         self.close_duplicates(peer);
-        self.close_excess_connection();
+        self.close_excess_connections();
         self.schedule_write(peer);
     }
 

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use socket2::{Domain, Socket, Type};
-use tiercert_network::{Event, Network, NetworkConfig, Priority};
+use tiercert_network::{Event, Network, NetworkConfig, NetworkStatistics, Priority};
 use tiercert_types::{ByteArray, Genesis, GenesisValidator, TransportKey, ValidatorIndex};
 
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -39,6 +39,21 @@ pub struct Node {
     pub reachability: Vec<Event>,
     /// A paused node is not driven, like a stopped process.
     pub is_paused: bool,
+}
+
+impl Node {
+    fn record_event(&mut self, event: Event) {
+        match event {
+            Event::Message { from, bytes } => self.messages.push((from, bytes)),
+            event => self.reachability.push(event),
+        }
+    }
+
+    pub fn drain_events(&mut self) {
+        while let Some(event) = self.network.try_next_event() {
+            self.record_event(event);
+        }
+    }
 }
 
 pub struct Cluster {
@@ -97,6 +112,11 @@ impl Cluster {
         }
     }
 
+    /// Starts validator `index` on an address that no peer dials.
+    pub fn start_twin(&mut self, index: ValidatorIndex) {
+        self.start_node_with(index, |config| config.listen_address.set_port(0));
+    }
+
     pub fn start_node(&mut self, index: ValidatorIndex) {
         self.start_node_with(index, |_| {});
     }
@@ -116,6 +136,17 @@ impl Cluster {
         self.nodes[node_index].messages.iter().map(|(_, bytes)| bytes.clone()).collect()
     }
 
+    pub fn get_statistics(&self, node_index: usize) -> NetworkStatistics {
+        self.nodes[node_index].network.get_statistics()
+    }
+
+    /// Connects two nodes, and makes `to` persistent for `node_index`.
+    pub async fn connect_nodes(&mut self, node_index: usize, to: ValidatorIndex) {
+        let total = self.count_connections().iter().sum::<u64>();
+        self.nodes[node_index].network.set_persistent_peers(&[to]);
+        self.run_until(|cluster| cluster.count_connections().iter().sum::<u64>() >= total + 2).await;
+    }
+
     pub fn count_connections(&self) -> Vec<u64> {
         self.nodes.iter().map(|node| node.network.get_statistics().connections).collect()
     }
@@ -124,17 +155,12 @@ impl Cluster {
     pub async fn run_step(&mut self) {
         let running = self.nodes.iter_mut().filter(|node| !node.is_paused).map(|node| {
             Box::pin(async {
-                let mut next = Some(node.network.next_event().await);
-                while let Some(event) = next {
-                    match event {
-                        Event::Message { from, bytes } => node.messages.push((from, bytes)),
-                        event => node.reachability.push(event),
-                    }
-                    next = node.network.try_next_event();
-                }
+                let event = node.network.next_event().await;
+                node.record_event(event);
             })
         });
         let _ = tokio::time::timeout(Duration::from_millis(5), futures::future::select_all(running)).await;
+        self.nodes.iter_mut().filter(|node| !node.is_paused).for_each(Node::drain_events);
     }
 
     pub async fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {

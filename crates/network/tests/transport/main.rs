@@ -1,4 +1,8 @@
 //! Tests of the transport through its public interface, over loopback sockets.
 
+mod authentication;
 mod connections;
 mod fixture;
+mod limits;
+mod partition;
+mod shaping;

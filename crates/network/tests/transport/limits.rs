@@ -1,0 +1,188 @@
+//! Bounded memory, priorities and fairness.
+
+use std::{env, fs::File, process::Command};
+
+use bytes::Bytes;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tiercert_network::{Event, Priority};
+
+use crate::{
+    authentication::{is_closed, open_stream},
+    fixture::{Cluster, MAX_MESSAGE_BYTES},
+};
+
+const LANE_BYTES: u64 = 4 << 20;
+const TOTAL_BYTES: u64 = 16 << 20;
+
+async fn start_star(validator_count: u32) -> Cluster {
+    let mut cluster = Cluster::start_all(validator_count);
+    for index in 1..validator_count {
+        cluster.connect_nodes(index as usize, 0).await;
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn an_oversized_message_is_refused_by_sender_and_receiver() {
+    let mut cluster = Cluster::new(2);
+    cluster.start_node(0);
+    cluster.start_node_with(1, |config| config.max_message_bytes = 100);
+    cluster.send_control(1, 0, vec![0; 101]);
+    assert_eq!(cluster.get_statistics(1).dropped_messages, 1);
+    cluster.send_control(0, 1, vec![0; 100]);
+    cluster.send_control(0, 1, vec![0; 101]);
+    cluster.run_until(|cluster| cluster.get_statistics(1).handshakes == 2).await;
+    assert_eq!(cluster.get_payloads(1), [vec![0; 100]]);
+    assert_eq!(cluster.get_payloads(0).len(), 0);
+}
+
+#[tokio::test]
+async fn control_overtakes_a_full_bulk_queue() {
+    let mut cluster = start_star(2).await;
+    (0..200).for_each(|_| cluster.nodes[0].network.send(1, vec![0; 50_000].into(), Priority::Bulk));
+    let statistics = cluster.get_statistics(0);
+    assert!(statistics.dropped_messages > 0 && statistics.buffered_bytes <= LANE_BYTES, "{statistics:?}");
+    cluster.send_control(0, 1, "vote");
+    cluster.wait_for_messages(1, 201 - statistics.dropped_messages as usize).await;
+    let payloads = cluster.get_payloads(1);
+    let overtaken_count = payloads.iter().rev().position(|bytes| bytes == "vote").unwrap();
+    assert!(overtaken_count >= 80, "{overtaken_count}");
+}
+
+#[tokio::test]
+async fn peers_that_never_read_cost_bounded_memory_and_block_nobody() {
+    let mut cluster = start_star(10).await;
+    cluster.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
+    for round in 1..=40 {
+        for to in 1..10 {
+            cluster.nodes[0].network.send(to, vec![0; 200_000].into(), Priority::Bulk);
+            assert!(cluster.get_statistics(0).buffered_bytes <= TOTAL_BYTES);
+        }
+        cluster.wait_for_messages(1, round).await;
+    }
+    assert!(cluster.get_statistics(0).dropped_messages > 0);
+}
+
+#[tokio::test]
+async fn a_payload_that_is_fanned_out_is_charged_once() {
+    let mut cluster = start_star(13).await;
+    let block = Bytes::from(vec![1; MAX_MESSAGE_BYTES]);
+    (1..13).for_each(|to| cluster.nodes[0].network.enqueue(to, block.clone(), Priority::Bulk));
+    assert!(cluster.get_statistics(0).buffered_bytes < 2 * MAX_MESSAGE_BYTES as u64);
+    cluster.run_until(|cluster| cluster.nodes[1..].iter().all(|node| node.messages.len() == 1)).await;
+    assert_eq!(cluster.get_statistics(0).buffered_bytes, 0);
+}
+
+#[tokio::test]
+async fn a_flooding_peer_starves_nobody_and_gets_backpressure() {
+    let mut cluster = start_star(3).await;
+    (0..20_000).for_each(|_| cluster.nodes[1].network.enqueue(0, "flood".into(), Priority::Control));
+    cluster.nodes[1].network.flush();
+    cluster.send_control(2, 0, "vote");
+    // Both sockets are readable before the receiver runs.
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    let mut senders = Vec::new();
+    for _ in 0..4 {
+        let Event::Message { from, .. } = cluster.nodes[0].network.next_event().await else {
+            panic!("expected a message")
+        };
+        senders.push(from);
+    }
+    assert!(senders.contains(&2), "{senders:?}");
+    assert!(cluster.get_statistics(0).buffered_bytes <= 32 << 10);
+    cluster.wait_for_messages(0, 20_001 - senders.len()).await;
+}
+
+#[tokio::test]
+async fn incomplete_frames_cost_bounded_memory_and_block_nobody() {
+    let mut cluster = start_star(14).await;
+    for node_index in 2..14 {
+        let limit = cluster.get_statistics(node_index).bytes_sent + 1_500_000;
+        cluster.send_control(node_index, 0, vec![0; MAX_MESSAGE_BYTES]);
+        while cluster.get_statistics(node_index).bytes_sent < limit {
+            cluster.nodes[0].drain_events();
+            cluster.nodes[node_index].drain_events();
+        }
+        cluster.nodes[node_index].is_paused = true;
+        cluster.run_step().await;
+        assert!(cluster.get_statistics(0).buffered_bytes <= TOTAL_BYTES);
+    }
+    assert!(cluster.get_statistics(0).connections < 13, "the limit was reached");
+    cluster.send_control(1, 0, vec![1; MAX_MESSAGE_BYTES]);
+    cluster.run_until(|cluster| cluster.nodes[0].messages.iter().any(|(from, _)| *from == 1)).await;
+}
+
+/// Runs the calling test in a process of its own, and returns true in that process.
+fn enter_own_process() -> bool {
+    const MARKER: &str = "TIERCERT_TEST_IN_OWN_PROCESS";
+    if env::var_os(MARKER).is_some() {
+        return true;
+    }
+    let name = std::thread::current().name().unwrap().to_owned();
+    let output = Command::new(env::current_exe().unwrap()).args(["--exact", &name]).env(MARKER, "1").output();
+    let stdout = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(stdout.contains("1 passed"), "{stdout}");
+    false
+}
+
+/// Returns the previous limit.
+fn set_descriptor_limit(descriptor_count: u64) -> u64 {
+    let mut limit = getrlimit(Resource::Nofile);
+    let previous = limit.current.replace(descriptor_count).unwrap();
+    setrlimit(Resource::Nofile, limit).unwrap();
+    previous
+}
+
+/// Starts validator 0 with a limit of 16 connections of each kind, and the others with the default.
+fn start_with_low_limit(validator_count: u32) -> Cluster {
+    let mut cluster = Cluster::new(validator_count);
+    let previous = set_descriptor_limit(4 * 16);
+    cluster.start_node(0);
+    set_descriptor_limit(previous);
+    (1..validator_count).for_each(|index| cluster.start_node(index));
+    cluster
+}
+
+#[tokio::test]
+async fn unauthenticated_connections_are_capped_and_lock_nobody_out() {
+    if !enter_own_process() {
+        return;
+    }
+    let mut cluster = start_with_low_limit(2);
+    let streams: Vec<_> = (0..100).map(|_| open_stream(&cluster, b"\x16")).collect();
+    cluster.send_control(1, 0, "valid");
+    cluster.wait_for_messages(0, 1).await;
+    assert!(streams.iter().filter(|stream| !is_closed(stream)).count() <= 16);
+    assert_eq!(cluster.nodes[1].reachability, []);
+}
+
+#[tokio::test]
+async fn more_dialers_than_the_limit_all_deliver_and_idle_connections_are_evicted() {
+    if !enter_own_process() {
+        return;
+    }
+    let mut cluster = start_with_low_limit(31);
+    cluster.connect_nodes(0, 1).await;
+    (2..31).for_each(|node_index| cluster.send_control(node_index, 0, "request"));
+    cluster.wait_for_messages(0, 29).await;
+    cluster.run_for(500).await;
+    assert!(cluster.get_statistics(0).connections <= 1 + 16, "{:?}", cluster.get_statistics(0));
+    assert_eq!(cluster.get_statistics(1).handshakes, 1, "the persistent connection is not evicted");
+}
+
+#[tokio::test]
+async fn descriptor_exhaustion_is_survived() {
+    if !enter_own_process() {
+        return;
+    }
+    let mut cluster = Cluster::start_all(3);
+    set_descriptor_limit(128);
+    cluster.send_control(1, 0, "accepted later");
+    let files: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
+    cluster.nodes[2].network.set_persistent_peers(&[0]);
+    cluster.run_for(300).await;
+    assert_eq!(cluster.count_connections(), [0, 0, 0]);
+    drop(files);
+    cluster.wait_for_messages(0, 1).await;
+    cluster.run_until(|cluster| cluster.count_connections()[2] == 1).await;
+}

@@ -1,0 +1,61 @@
+//! Silent packet loss, produced by a socket filter on the test's own sockets.
+
+use std::{fs, net::SocketAddr, os::fd::BorrowedFd, time::Instant};
+
+use socket2::{SockFilter, SockRef};
+use tiercert_network::Event;
+
+use crate::fixture::Cluster;
+
+/// Drops or admits every packet for this process's sockets at `address`: a listener and what it accepted.
+fn set_packet_loss(address: SocketAddr, is_dropping: bool) {
+    const BPF_RETURN: u16 = 6;
+    let filter = [SockFilter::new(BPF_RETURN, 0, 0, if is_dropping { 0 } else { u32::MAX })];
+    for entry in fs::read_dir("/proc/self/fd").unwrap() {
+        let number = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+        // SAFETY: a descriptor that another test closes is only passed to getsockname, which then fails. Those
+        // at `address` belong to the calling test's thread.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+        let socket = SockRef::from(&descriptor);
+        if socket.local_addr().is_ok_and(|local| local.as_socket() == Some(address)) {
+            socket.attach_filter(&filter).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_silent_partition_is_reported_and_traffic_resumes_after_it() {
+    let mut cluster = Cluster::start_all(2);
+    cluster.connect_nodes(0, 1).await;
+    set_packet_loss(cluster.get_address(1), true);
+    let start = Instant::now();
+    cluster.send_control(0, 1, "lost");
+    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(1)]).await;
+    println!("detection: {:?}", start.elapsed());
+    cluster.run_for(rand::random_range(0..3000)).await;
+
+    set_packet_loss(cluster.get_address(1), false);
+    let start = Instant::now();
+    cluster.run_until(|cluster| cluster.nodes[0].reachability.len() == 2).await;
+    cluster.send_control(0, 1, "healed");
+    cluster.wait_for_messages(1, 1).await;
+    println!("recovery: {:?}", start.elapsed());
+    cluster.send_control(1, 0, "answer");
+    cluster.wait_for_messages(0, 1).await;
+    assert_eq!(cluster.get_payloads(1), ["healed"]);
+    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(1), Event::Reachable(1)]);
+    cluster.run_until(|cluster| cluster.count_connections() == [1, 1]).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_is_descheduled_keeps_its_connection() {
+    let mut cluster = Cluster::start_all(2);
+    cluster.connect_nodes(0, 1).await;
+    cluster.nodes[1].is_paused = true;
+    cluster.send_control(0, 1, "read late");
+    cluster.run_for(4000).await;
+    cluster.nodes[1].is_paused = false;
+    cluster.wait_for_messages(1, 1).await;
+    assert_eq!(cluster.get_statistics(0).handshakes, 1);
+    assert_eq!(cluster.nodes[0].reachability, []);
+}
