@@ -17,7 +17,7 @@ use crate::{
     secret::{SecretScalar, derive_generator},
 };
 
-pub const MAX_SHARE_WIDTH: usize = 64;
+pub const MAX_SHARE_WIDTH: usize = 256;
 
 /// The lists are indexed by validator.
 #[derive(Debug)]

@@ -1,0 +1,46 @@
+//! The behaviour of `BlsScheme` on valid and invalid input. Tests named `required_*` carry a safety promise.
+
+mod keys;
+mod merge;
+mod shares;
+mod votes;
+
+use blstrs::{G1Affine, G1Projective, Scalar};
+use group::Group;
+use tiercert_types::{ByteArray, Signature, Statement};
+
+const COMMIT: Statement = Statement::Commit { height: 5, block_hash: ByteArray([7; 32]) };
+const EARLIER_COMMIT: Statement = Statement::Commit { height: 4, block_hash: ByteArray([6; 32]) };
+
+fn decode_point(signature: &Signature) -> G1Projective {
+    G1Affine::from_compressed_unchecked(&signature.0).unwrap().into()
+}
+
+fn encode_point(point: G1Projective) -> Signature {
+    ByteArray(point.to_compressed())
+}
+
+fn add_error(signature: &mut Signature, error: G1Projective) {
+    *signature = encode_point(decode_point(signature) + error);
+}
+
+/// Returns `factor` times a fixed point of the subgroup, so that errors can be made to cancel.
+fn create_error(factor: i64) -> G1Projective {
+    let error = G1Projective::generator() * Scalar::from(factor.unsigned_abs());
+    if factor < 0 { -error } else { error }
+}
+
+/// Returns (0, 2), which has order 3.
+fn create_small_order_point() -> G1Projective {
+    let one = G1Projective::generator().z();
+    let point = G1Projective::from_raw_unchecked(one - one, one + one, one);
+    assert!(bool::from(point.is_on_curve() & (point.double() + point).is_identity()));
+    point
+}
+
+/// The identity, a missing compression flag, an abscissa above the modulus, and one with no point.
+fn create_malformed_signatures() -> [Signature; 4] {
+    let mut not_on_curve = ByteArray([0; 48]);
+    (not_on_curve.0[0], not_on_curve.0[47]) = (0x80, 1);
+    [encode_point(G1Projective::identity()), ByteArray([0; 48]), ByteArray([0x9f; 48]), not_on_curve]
+}
