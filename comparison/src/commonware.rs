@@ -36,7 +36,10 @@ impl Combiner {
     pub fn sign_points(&self, height: u64, forged: &ForgedPoints) -> Vec<Vec<u8>> {
         let sign_point = |(index, share)| {
             let signed_height = if forged.contains(&index) { rand::random() } else { height };
-            threshold::sign_message::<MinSig>(share, NAMESPACE, &signed_height.to_be_bytes()).value.encode().to_vec()
+            threshold::sign_message::<MinSig>(share, NAMESPACE, &signed_height.to_be_bytes())
+                .value
+                .encode()
+                .to_vec()
         };
         self.shares.iter().enumerate().map(sign_point).collect()
     }
@@ -46,9 +49,16 @@ impl Combiner {
         let points: Vec<G1> = points.iter().map(|bytes| G1::decode(Copying(bytes)).unwrap()).collect();
         let mut rejected = ForgedPoints::new();
         for start in (0..points.len()).step_by(batch_size) {
-            let entries = self.keys[start..].iter().copied().zip(points[start..].iter().copied()).take(batch_size);
+            let entries =
+                self.keys[start..].iter().copied().zip(points[start..].iter().copied()).take(batch_size);
             let entries = NonEmpty::try_new(entries).unwrap();
-            let invalid = batch::verify_same_message::<_, MinSig, _>(&mut generator, NAMESPACE, &message, entries, &Sequential);
+            let invalid = batch::verify_same_message::<_, MinSig, _>(
+                &mut generator,
+                NAMESPACE,
+                &message,
+                entries,
+                &Sequential,
+            );
             rejected.extend(invalid.into_iter().map(|offset| start + offset));
         }
         assert_eq!(&rejected, forged);

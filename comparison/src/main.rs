@@ -38,7 +38,8 @@ fn main() {
                 .into_iter()
                 .map(|validator| validator * share_width + rand::rng().random_range(0..share_width))
                 .collect();
-            let (shares, points) = (tiercert.sign_shares(height, &forged), commonware.sign_points(height, &forged));
+            let (shares, points) =
+                (tiercert.sign_shares(height, &forged), commonware.sign_points(height, &forged));
             let tiercert_ms = measure_ms(|| tiercert.combine_shares(height, &shares, &forged));
             let (commonware_ms, batch_size) = COMMONWARE_BATCH_SIZES
                 .map(|size| (measure_ms(|| commonware.combine_points(height, &points, size, &forged)), size))
@@ -47,7 +48,9 @@ fn main() {
                 .expect("COMMONWARE_BATCH_SIZES is not empty");
             let (batch_size, ratio) = (batch_size.min(points.len()), tiercert_ms / commonware_ms);
             if height > 0 {
-                println!("| {share_width} | {height} | {tiercert_ms:.0} | {commonware_ms:.0} | {batch_size} | {ratio:.2} |");
+                println!(
+                    "| {share_width} | {height} | {tiercert_ms:.0} | {commonware_ms:.0} | {batch_size} | {ratio:.2} |"
+                );
             }
         }
     }

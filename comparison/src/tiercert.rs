@@ -28,14 +28,17 @@ impl Combiner {
         let mut shares: Vec<_> = (0..VALIDATOR_COUNT as ValidatorIndex).map(sign_share).collect();
         let width = self.chain.genesis.share_width;
         for &point in forged {
-            shares[point / width].1.0[point % width] = self.chain.sign_as_group(&create_statement(rand::random()));
+            shares[point / width].1.0[point % width] =
+                self.chain.sign_as_group(&create_statement(rand::random()));
         }
         shares
     }
 
     pub fn combine_shares(&self, height: u64, shares: &[(ValidatorIndex, Share)], forged: &ForgedPoints) {
         let (scheme, genesis, statement) = (&self.scheme, &self.chain.genesis, create_statement(height));
-        let results = shares.chunks(GROUP_SIZE).flat_map(|group| scheme.check_shares(&statement, group, CheckMethod::Batch));
+        let results = shares
+            .chunks(GROUP_SIZE)
+            .flat_map(|group| scheme.check_shares(&statement, group, CheckMethod::Batch));
         let (mut valid, mut rejected) = (Vec::new(), Vec::new());
         for (index, result) in results.enumerate() {
             match result {

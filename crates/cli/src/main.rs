@@ -1,5 +1,6 @@
 //! The `tiercert` command. Each module holds one group of commands, and starts the runtime that it needs.
 
+mod calibrate;
 mod devnet;
 mod exit;
 mod node;
@@ -35,6 +36,8 @@ enum Command {
     Genesis(setup::GenesisArguments),
     /// Write one validator's configuration and its first vote log, once.
     Init(setup::InitArguments),
+    /// Measure the serial cost of a threshold share, and choose share_width.
+    Calibrate(calibrate::CalibrateArguments),
 }
 
 fn main() -> ExitCode {
@@ -46,5 +49,6 @@ fn main() -> ExitCode {
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
+        Command::Calibrate(arguments) => calibrate::run_calibrate(arguments),
     })
 }

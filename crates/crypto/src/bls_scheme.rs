@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock};
 
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
-use ff::PrimeField;
 use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use tiercert_types::{
     Aggregate, Bitmap, ByteArray, Genesis, Hash, ProposalSignature, Signature, Statement, ValidatorIndex,
@@ -14,10 +13,8 @@ use crate::{
     Aggregation, CheckMethod, CheckedShare, Claim, Error, MAX_SHARE_WIDTH, Scheme, SearchMethod, Share,
     ShareSecret, TransportSecret, Verifier, VoteSecret,
     aggregation::aggregate_parts,
-    curve::{
-        BulkPoint, Scalars, decode_signature, decode_uncompressed, decompress_point, encode_signature,
-        is_valid_signature,
-    },
+    bulk::{decode_signatures, decompress_points, keep_valid_signatures, multiply_points},
+    curve::{BulkPoint, Scalars, decode_signature, decode_uncompressed, decompress_point, encode_signature},
     lagrange::Interpolator,
     message::Domain,
     pairing::Residual,
@@ -35,8 +32,8 @@ pub struct BlsScheme {
 }
 
 /// The decoding of the serial cost: decompression and a subgroup check for each point.
-pub(crate) fn decode_each_point(share: &Share) -> Option<Vec<G1Affine>> {
-    share.0.iter().map(decode_signature).collect()
+pub(crate) fn decode_each_point(points: &[Signature]) -> Vec<Option<G1Affine>> {
+    points.iter().map(decode_signature).collect()
 }
 
 /// The merge of the serial cost: one scalar multiplication for each point.
@@ -106,7 +103,7 @@ impl BlsScheme {
         shares: &[(ValidatorIndex, Share)],
         method: Option<SearchMethod>,
     ) -> Vec<Option<CheckedShare>> {
-        let decoded = self.decode_shares(shares, |share| share.0.len(), decode_each_point);
+        let decoded = self.decode_shares(shares, |share| &share.0, decode_signatures);
         self.keep_valid(statement, decoded, |message, shares| {
             self.checker.check_batch(message, shares, method)
         })
@@ -130,17 +127,29 @@ impl BlsScheme {
         [&b"tiercert/v1/proposal"[..], &self.genesis.chain_id.0, &digest.0].concat()
     }
 
-    fn decode_shares<S>(
+    /// Decodes the points of all shares of the right width with one call of `decode_points`.
+    fn decode_shares<S, P: Clone>(
         &self,
         shares: &[(ValidatorIndex, S)],
-        get_width: impl Fn(&S) -> usize,
-        decode_points: impl Fn(&S) -> Option<Vec<G1Affine>>,
+        get_points: impl Fn(&S) -> &[P],
+        decode_points: impl FnOnce(&[P]) -> Vec<Option<G1Affine>>,
     ) -> Vec<Option<DecodedShare>> {
-        let decode_share = |(validator, share): &(ValidatorIndex, S)| {
-            self.checker.get_share_keys(*validator).filter(|keys| keys.len() == get_width(share))?;
-            Some(DecodedShare { validator: *validator, points: decode_points(share)? })
+        let width = self.genesis.share_width;
+        let is_well_formed = |(validator, share): &&(ValidatorIndex, S)| {
+            get_points(share).len() == width && self.checker.get_share_keys(*validator).is_some()
         };
-        shares.iter().map(decode_share).collect()
+        let encoded: Vec<P> =
+            shares.iter().filter(is_well_formed).flat_map(|(_, share)| get_points(share)).cloned().collect();
+        let points = decode_points(&encoded);
+        let mut rows = points.chunks(width);
+        let assemble_share = |share| {
+            let (validator, _) = Some(share).filter(is_well_formed)?;
+            Some(DecodedShare {
+                validator: *validator,
+                points: rows.next()?.iter().copied().collect::<Option<_>>()?,
+            })
+        };
+        shares.iter().map(assemble_share).collect()
     }
 
     /// Runs `check` on the shares that have decoded, and returns the checked form of those that pass.
@@ -174,10 +183,7 @@ impl BlsScheme {
 
     fn compute_partial_key(&self, contributors: &Bitmap, part: &Bitmap) -> Option<G2Affine> {
         let members: Vec<_> = part.is_subset(contributors).then(|| part.iter().collect())?;
-        let scalars = Scalars::from_field(
-            self.compute_coefficients(contributors, &members)?,
-            Scalar::NUM_BITS as usize,
-        );
+        let scalars = Scalars::from_field(self.compute_coefficients(contributors, &members)?);
         let keys: Option<Vec<_>> =
             members.iter().map(|&member| self.checker.get_share_keys(member)).collect();
         Some(G2Affine::multiply_all(keys?.into_iter().flatten(), &scalars).into())
@@ -221,7 +227,7 @@ impl Scheme for BlsScheme {
     }
 
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
-        let points: Option<Vec<_>> = signatures.iter().map(decompress_point).collect();
+        let points: Option<Vec<_>> = decompress_points(signatures).into_iter().collect();
         Some(encode_signature(G1Affine::add_all(&points?)))
     }
 
@@ -231,20 +237,27 @@ impl Scheme for BlsScheme {
         shares: &[(ValidatorIndex, Share)],
         method: CheckMethod,
     ) -> Vec<Option<CheckedShare>> {
-        let check = match method {
-            CheckMethod::Batch => return self.check_shares_with_search(statement, shares, None),
-            CheckMethod::Individual => ShareChecker::check_individually,
-            CheckMethod::NaiveRetry => ShareChecker::check_with_naive_retry,
-        };
-        let decoded = self.decode_shares(shares, |share| share.0.len(), decode_each_point);
-        self.keep_valid(statement, decoded, |message, shares| check(&self.checker, message, shares))
+        match method {
+            CheckMethod::Batch => self.check_shares_with_search(statement, shares, None),
+            CheckMethod::Individual => {
+                let decoded = self.decode_shares(shares, |share| &share.0, decode_each_point);
+                self.keep_valid(statement, decoded, |message, shares| {
+                    self.checker.check_individually(message, shares)
+                })
+            }
+            CheckMethod::NaiveRetry => {
+                let decoded = self.decode_shares(shares, |share| &share.0, decode_signatures);
+                self.keep_valid(statement, decoded, |message, shares| {
+                    self.checker.check_with_naive_retry(message, shares)
+                })
+            }
+        }
     }
 
     fn recheck_shares(&self, statement: &Statement, shares: &[(ValidatorIndex, CheckedShare)]) -> Vec<bool> {
-        let decode_points = |share: &CheckedShare| {
-            share.0.iter().map(|bytes| decode_uncompressed(bytes).filter(is_valid_signature)).collect()
-        };
-        let decoded = self.decode_shares(shares, |share| share.0.len(), decode_points);
+        let decode_points =
+            |points: &[_]| keep_valid_signatures(points.iter().map(decode_uncompressed).collect());
+        let decoded = self.decode_shares(shares, |share| &share.0, decode_points);
         let checked = self.keep_valid(statement, decoded, |message, shares| {
             self.checker.check_batch(message, shares, None)
         });
@@ -267,7 +280,7 @@ impl Scheme for BlsScheme {
             // These modes take no discount from batching, so a share costs what `calibrate` measures.
             CombineMode::Individual | CombineMode::Serial => multiply_each_point(&points, &coefficients),
             CombineMode::Batch | CombineMode::NaiveRetry => {
-                G1Affine::multiply_all(&points, &Scalars::from_field(coefficients, Scalar::NUM_BITS as usize))
+                multiply_points(&points, &Scalars::from_field(coefficients))
             }
         }))
     }
@@ -287,7 +300,7 @@ impl Scheme for BlsScheme {
     }
 
     fn decode_unchecked(&self, share: &Share) -> Option<CheckedShare> {
-        let points: Option<Vec<_>> = share.0.iter().map(decompress_point).collect();
+        let points: Option<Vec<_>> = decompress_points(&share.0).into_iter().collect();
         Some(encode_checked(&points?))
     }
 }

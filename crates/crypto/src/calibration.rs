@@ -10,16 +10,14 @@ use crate::{
     MAX_SHARE_WIDTH,
     bls_scheme::{decode_each_point, multiply_each_point},
     curve::decode_trusted_key,
-    deal,
     message::{Domain, hash_message},
+    secret::SecretScalar,
     share_check::verify_each_point,
 };
 
 /// The fraction of `share_cost_ms` that the serial cost must reach.
 const REQUIRED_COST_FRACTION: f64 = 0.9;
-/// Each measurement takes this many points in all, and at least `MIN_SAMPLE_COUNT` shares.
-const MEASURED_POINT_COUNT: usize = 128;
-const MIN_SAMPLE_COUNT: usize = 5;
+const SAMPLE_COUNT: usize = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
@@ -47,42 +45,39 @@ pub fn get_thread_cpu_time() -> Duration {
 }
 
 /// Returns the thread CPU time, in milliseconds, of the decoding, the subgroup check, the pairing check and the
-/// scalar multiplication of `share_width` points. Panics unless `share_width` is in `1..=MAX_SHARE_WIDTH`.
+/// scalar multiplication of `share_width` points. It takes about 0.3 s.
 ///
-/// The result is the fastest sample. Load on the machine only adds time, which would lead to a narrower share.
+/// The points of a share have no work in common, so a sample is one point, which is short enough to often run
+/// undisturbed. The fastest sample counts: load on the machine only adds time, and would lead to a narrower share.
 pub fn measure_share_cost(share_width: usize) -> f64 {
-    let dealing = deal(1, share_width);
-    let keys: Vec<_> = dealing.share_keys[0].iter().filter_map(decode_trusted_key).collect();
+    let mut generator = rand::rng();
+    let secret = SecretScalar::generate(&mut generator);
+    let keys = [decode_trusted_key(&secret.get_public_key()).expect("a generated key decodes")];
     let message = hash_message(Domain::Group, b"tiercert/v1/calibration");
-    let share = dealing.share_secrets[0].sign_point(&message);
-    let coefficients: Vec<_> = keys.iter().map(|_| Scalar::random(&mut rand::rng())).collect();
-    let measure_sample = |_| {
+    let (share, coefficients) = ([secret.sign_point(&message)], [Scalar::random(&mut generator)]);
+    let measure_point = |_| {
         let start = get_thread_cpu_time();
-        let points = decode_each_point(black_box(&share)).expect("a signed share decodes");
-        assert!(verify_each_point(&points, &message, &keys), "a signed share verifies");
+        let points = [decode_each_point(black_box(&share))[0].expect("a signed point decodes")];
+        assert!(verify_each_point(&points, &message, &keys), "a signed point verifies");
         black_box(multiply_each_point(&points, &coefficients));
         (get_thread_cpu_time() - start).as_secs_f64() * 1e3
     };
-    let sample_count = MIN_SAMPLE_COUNT.max(MEASURED_POINT_COUNT / share_width);
-    (0..sample_count).map(measure_sample).fold(f64::INFINITY, f64::min)
+    share_width as f64 * (0..SAMPLE_COUNT).map(measure_point).fold(f64::INFINITY, f64::min)
 }
 
 /// Returns the smallest width whose serial cost is at least 90% of `share_cost_ms`, up to `MAX_SHARE_WIDTH`.
 pub fn calibrate(share_cost_ms: f64) -> Calibration {
-    select_width(share_cost_ms, measure_share_cost)
+    select_width(share_cost_ms, measure_share_cost(1))
 }
 
-fn select_width(share_cost_ms: f64, mut measure_cost: impl FnMut(usize) -> f64) -> Calibration {
-    let estimate = (REQUIRED_COST_FRACTION * share_cost_ms / measure_cost(1)) as usize;
-    let mut share_width = estimate.clamp(1, MAX_SHARE_WIDTH);
-    loop {
-        let calibration =
-            Calibration { share_cost_ms, share_width, serial_share_cost_ms: measure_cost(share_width) };
-        if calibration.is_target_met() || share_width == MAX_SHARE_WIDTH {
-            return calibration;
-        }
-        share_width += 1;
-    }
+fn select_width(share_cost_ms: f64, point_cost_ms: f64) -> Calibration {
+    let create_calibration = |share_width| Calibration {
+        share_cost_ms,
+        share_width,
+        serial_share_cost_ms: share_width as f64 * point_cost_ms,
+    };
+    let smallest = (1..MAX_SHARE_WIDTH).map(create_calibration).find(Calibration::is_target_met);
+    smallest.unwrap_or_else(|| create_calibration(MAX_SHARE_WIDTH))
 }
 
 #[cfg(test)]
@@ -91,7 +86,7 @@ mod tests {
 
     #[test]
     fn selects_the_smallest_width_that_reaches_ninety_percent_of_the_target() {
-        let select = |target_ms| select_width(target_ms, |width| 1.25 * width as f64);
+        let select = |target_ms| select_width(target_ms, 1.25);
         let widths = [0.0, 1.0, 4.1, 4.2, 5.0, 5.6].map(|target_ms| select(target_ms).share_width);
         assert_eq!(widths, [1, 1, 3, 4, 4, 5]);
         assert_eq!(select(5.0).serial_share_cost_ms, 5.0);

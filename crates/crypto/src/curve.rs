@@ -2,8 +2,10 @@
 
 use blst::{MultiPoint, blst_p1_affine, blst_p2_affine};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
+use ff::PrimeField;
 use group::{CurveAffine, Group};
 use tiercert_types::{ByteArray, PublicKey, Signature};
+use zeroize::Zeroizing;
 
 /// Decodes a point of the curve, which may be the identity or outside the subgroup.
 pub fn decompress_point(signature: &Signature) -> Option<G1Affine> {
@@ -45,19 +47,46 @@ pub fn compute_public_key(secret: &Scalar) -> PublicKey {
 
 /// Little-endian scalars of a common bit length.
 pub struct Scalars {
-    bytes: Vec<u8>,
-    bit_count: usize,
+    bytes: Zeroizing<Vec<u8>>,
+    pub bit_count: usize,
 }
 
 impl Scalars {
-    pub fn from_coefficients(coefficients: impl IntoIterator<Item = u128>) -> Self {
-        Self { bytes: coefficients.into_iter().flat_map(u128::to_le_bytes).collect(), bit_count: 128 }
+    fn new<const N: usize>(scalars: impl Iterator<Item = [u8; N]>, bit_count: usize) -> Self {
+        Self { bytes: Zeroizing::new(scalars.flatten().collect()), bit_count }
     }
 
-    /// The scalars must be below `2^bit_count`.
-    pub fn from_field(scalars: impl IntoIterator<Item = Scalar>, bit_count: usize) -> Self {
-        let truncate = |scalar: Scalar| scalar.to_bytes_le().into_iter().take(bit_count.div_ceil(8));
-        Self { bytes: scalars.into_iter().flat_map(truncate).collect(), bit_count }
+    pub fn from_coefficients(coefficients: impl IntoIterator<Item = u128>) -> Self {
+        Self::new(coefficients.into_iter().map(u128::to_le_bytes), 128)
+    }
+
+    pub fn from_field(scalars: impl IntoIterator<Item = Scalar>) -> Self {
+        Self::new(scalars.into_iter().map(|scalar| scalar.to_bytes_le()), Scalar::NUM_BITS as usize)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes.chunks(self.bit_count.div_ceil(8))
+    }
+
+    /// Multiplies `point` by the first scalar in constant time. Unlike a sum of one product, it uses the endomorphism.
+    pub fn multiply_single(&self, point: &G1Affine) -> G1Projective {
+        let (scalar, mut product) =
+            (self.iter().next().expect("there is a scalar"), G1Projective::identity());
+        // SAFETY: the pointers are valid, and `scalar` has at least `bit_count` bits.
+        unsafe {
+            blst::blst_p1_mult(
+                product.as_mut(),
+                G1Projective::from(point).as_ref(),
+                scalar.as_ptr(),
+                self.bit_count,
+            )
+        };
+        product
+    }
+
+    pub fn split_rows(&self, row_length: usize) -> impl Iterator<Item = Self> {
+        let rows = self.bytes.chunks(row_length * self.bit_count.div_ceil(8));
+        rows.map(|row| Self { bytes: Zeroizing::new(row.to_vec()), bit_count: self.bit_count })
     }
 }
 
@@ -95,7 +124,7 @@ macro_rules! implement_bulk_point {
                 scalars: &Scalars,
             ) -> $projective {
                 let points: Vec<$raw> = points.into_iter().map(|point| *point.as_ref()).collect();
-                assert_eq!(scalars.bytes.len(), points.len() * scalars.bit_count.div_ceil(8));
+                assert_eq!(scalars.iter().count(), points.len());
                 let mut sum = <$projective>::identity();
                 if !points.is_empty() {
                     *sum.as_mut() = points.mult(&scalars.bytes, scalars.bit_count);

@@ -5,10 +5,13 @@
 
 mod aggregation;
 mod bls_scheme;
+mod bulk;
 mod calibration;
 mod curve;
 mod dealer;
 mod error;
+#[cfg_attr(not(target_arch = "x86_64"), path = "ifma/unsupported.rs")]
+mod ifma;
 mod lagrange;
 mod message;
 mod pairing;

@@ -44,50 +44,45 @@ impl Weights {
         }
         if self == Self::Ascending { ascending_sum } else { sum }
     }
+}
 
-    pub fn compute_residual(
-        self,
-        signatures: &[G1Projective],
-        message: &G1Affine,
-        keys: &[G2Projective],
-    ) -> Residual {
-        Residual::compute(&self.add_points(signatures).into(), message, &self.add_points(keys).into())
+/// Signatures on one message, with their keys.
+pub struct Batch {
+    pub message: G1Affine,
+    pub signatures: Vec<G1Projective>,
+    pub keys: Vec<G2Projective>,
+    /// Without secret coefficients, the errors may have been chosen to imitate a single error at another index, so
+    /// an item that the weighted check locates must be confirmed by a check of its own.
+    pub has_secret_coefficients: bool,
+}
+
+impl Batch {
+    pub fn compute_residual(&self, range: Range<usize>, weights: Weights) -> Residual {
+        let signature = weights.add_points(&self.signatures[range.clone()]);
+        Residual::compute(&signature.into(), &self.message, &weights.add_points(&self.keys[range]).into())
+    }
+
+    /// Returns the indices of the invalid items, in ascending order.
+    pub fn find_invalid(&self, method: SearchMethod) -> Vec<usize> {
+        let all = 0..self.signatures.len();
+        if method == SearchMethod::OneByOne || all.is_empty() {
+            return all
+                .filter(|&index| !self.compute_residual(index..index + 1, Weights::Equal).is_one())
+                .collect();
+        }
+        let mut search = Search { batch: self, method, invalid: Vec::new() };
+        search.search_range(all.clone(), self.compute_residual(all, Weights::Equal), None);
+        search.invalid
     }
 }
 
-pub trait Batch {
-    /// Whether the items carry secret coefficients. Otherwise their errors may have been chosen to imitate a
-    /// single error at another index, and a located item must be confirmed by a check of its own.
-    const HAS_SECRET_COEFFICIENTS: bool;
-
-    fn get_item_count(&self) -> usize;
-
-    fn compute_residual(&self, range: Range<usize>, weights: Weights) -> Residual;
-}
-
-/// Returns the indices of the invalid items of `batch`, in ascending order.
-pub fn find_invalid<B: Batch>(batch: &B, method: SearchMethod) -> Vec<usize> {
-    let all = 0..batch.get_item_count();
-    if method == SearchMethod::OneByOne || all.len() <= 1 {
-        return all
-            .filter(|&index| !batch.compute_residual(index..index + 1, Weights::Equal).is_one())
-            .collect();
-    }
-    let mut search = Search { batch, method, invalid: Vec::new() };
-    search.search_range(all.clone(), batch.compute_residual(all, Weights::Equal), None);
-    search.invalid
-}
-
-struct Search<'a, B> {
-    batch: &'a B,
+struct Search<'a> {
+    batch: &'a Batch,
     method: SearchMethod,
     invalid: Vec<usize>,
 }
 
-impl<B: Batch> Search<'_, B> {
-    /// In a shorter range, halving needs no more checks than the weighted check and its confirmation.
-    const MIN_EXPONENT_LENGTH: usize = if B::HAS_SECRET_COEFFICIENTS { 4 } else { 8 };
-
+impl Search<'_> {
     /// Searches `range`, given its `residual` and possibly its `weighted` residual. Returns the latter if it
     /// is known afterwards, so that the caller can derive the sibling's by division.
     fn search_range(
@@ -103,7 +98,9 @@ impl<B: Batch> Search<'_, B> {
             self.invalid.push(range.start);
             return Some(residual);
         }
-        if self.method == SearchMethod::Exponent && range.len() >= Self::MIN_EXPONENT_LENGTH {
+        // In a shorter range, halving needs no more checks than the weighted check and its confirmation.
+        let min_length = if self.batch.has_secret_coefficients { 4 } else { 8 };
+        if self.method == SearchMethod::Exponent && range.len() >= min_length {
             weighted.get_or_insert_with(|| self.batch.compute_residual(range.clone(), Weights::Ascending));
         }
         if let Some(index) = weighted.and_then(|weighted| self.locate_single(&range, residual, weighted)) {
@@ -131,15 +128,8 @@ impl<B: Batch> Search<'_, B> {
     /// If only the k-th item of `range` is invalid, then `weighted` is `residual` to the power k.
     fn locate_single(&self, range: &Range<usize>, residual: Residual, weighted: Residual) -> Option<usize> {
         let (index, _) = range.clone().zip(residual.iter_powers()).find(|(_, power)| *power == weighted)?;
-        let is_confirmed = B::HAS_SECRET_COEFFICIENTS
+        let is_confirmed = self.batch.has_secret_coefficients
             || self.batch.compute_residual(index..index + 1, Weights::Equal) == residual;
         is_confirmed.then_some(index)
-    }
-}
-
-/// Removes the elements at the ascending `indices` from `items`.
-pub fn remove_indices<T>(items: &mut Vec<T>, indices: &[usize]) {
-    for &index in indices.iter().rev() {
-        items.remove(index);
     }
 }

@@ -13,7 +13,8 @@ use zeroize::Zeroize;
 
 use crate::{
     Error, Share,
-    curve::{compute_public_key, encode_signature},
+    bulk::multiply_rows,
+    curve::{Scalars, compute_public_key, encode_signature},
     message::{Domain, hash_message},
 };
 
@@ -151,6 +152,8 @@ impl ShareSecret {
     }
 
     pub(crate) fn sign_point(&self, message: &G1Affine) -> Share {
-        Share(self.0.iter().map(|secret| secret.sign_point(message)).collect())
+        let secrets = Scalars::from_field(self.0.iter().map(SecretScalar::to_scalar));
+        let points = multiply_rows(&vec![*message; self.0.len()], &secrets, 1);
+        Share(points.into_iter().map(encode_signature).collect())
     }
 }

@@ -4,22 +4,18 @@
 //! nor across shares. A sender learns only whether its share passed, so the coefficients are kept for the life
 //! of the process, and with them each validator's folded key: the sum of its share keys times the coefficients.
 
-use std::{
-    cell::OnceCell,
-    ops::Range,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
-use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
-use ff::PrimeField;
+use blstrs::{G1Affine, G2Affine, G2Projective};
 use parking_lot::Mutex;
 use tiercert_types::{Bitmap, Genesis, ValidatorIndex};
 
 use crate::{
     SearchMethod,
+    bulk::multiply_rows,
     curve::{BulkPoint, Scalars, decode_trusted_key},
-    pairing::Residual,
-    search::{Batch, Weights, find_invalid},
+    pairing::verify_with_reference_pairing,
+    search::{Batch, Weights},
 };
 
 /// The number of recent shares over which the invalid fraction is averaged.
@@ -36,8 +32,9 @@ pub struct DecodedShare {
 
 /// The pairing checks of the serial cost: one for each point.
 pub fn verify_each_point(points: &[G1Affine], message: &G1Affine, keys: &[G2Affine]) -> bool {
-    let checks = points.iter().zip(keys).map(|(point, key)| Residual::compute(point, message, key));
-    checks.filter(Residual::is_one).count() == points.len()
+    let checks =
+        points.iter().zip(keys).filter(|(point, key)| verify_with_reference_pairing(point, message, key));
+    checks.count() == points.len()
 }
 
 struct FoldedKey {
@@ -71,23 +68,25 @@ impl ShareChecker {
         self.keys[validator as usize].decoded.get_or_init(decode_keys).as_deref()
     }
 
+    fn get_decoded_keys(&self, validator: ValidatorIndex) -> &[G2Affine] {
+        self.get_share_keys(validator).expect("the validator of a decoded share has share keys")
+    }
+
     fn get_folded_key(&self, validator: ValidatorIndex) -> &FoldedKey {
         self.keys[validator as usize].folded.get_or_init(|| {
-            let keys = self.get_share_keys(validator).expect("a decoded share has share keys");
+            let keys = self.get_decoded_keys(validator);
             let coefficients: Vec<u128> = keys.iter().map(|_| rand::random()).collect();
             let key = G2Affine::multiply_all(keys, &Scalars::from_coefficients(coefficients.iter().copied()));
             Box::new(FoldedKey { coefficients, key })
         })
     }
 
-    fn is_valid_point_by_point(&self, message: &G1Affine, share: &DecodedShare) -> bool {
-        self.get_share_keys(share.validator)
-            .is_some_and(|keys| verify_each_point(&share.points, message, keys))
-    }
-
     /// Each `check` method returns whether each of `shares` is valid.
     pub fn check_individually(&self, message: &G1Affine, shares: &[&DecodedShare]) -> Vec<bool> {
-        shares.iter().map(|share| self.is_valid_point_by_point(message, share)).collect()
+        shares
+            .iter()
+            .map(|share| verify_each_point(&share.points, message, self.get_decoded_keys(share.validator)))
+            .collect()
     }
 
     /// Without a `method`, the search follows the fraction of invalid shares in the recent batches.
@@ -102,13 +101,18 @@ impl ShareChecker {
             MIN_FRACTION_FOR_DIVISION.. => SearchMethod::Division,
             _ => SearchMethod::Exponent,
         });
-        // Folding gains nothing for a single point.
-        let is_single_point =
-            self.genesis.share_width == 1 && (method == SearchMethod::OneByOne || shares.len() == 1);
-        let verdicts = if is_single_point || self.has_repeated_validator(shares) {
+        let verdicts = if self.has_repeated_validator(shares) {
             self.check_individually(message, shares)
         } else {
-            let invalid = find_invalid(&ShareBatch::new(self, message, shares), method);
+            // A share of one point that is checked alone needs no coefficient.
+            let is_unfolded =
+                self.genesis.share_width == 1 && (method == SearchMethod::OneByOne || shares.len() == 1);
+            let batch = if is_unfolded {
+                self.copy_shares(message, shares)
+            } else {
+                self.fold_shares(message, shares)
+            };
+            let invalid = batch.find_invalid(method);
             (0..shares.len()).map(|index| invalid.binary_search(&index).is_err()).collect()
         };
         let mut fraction = self.invalid_fraction.lock();
@@ -123,8 +127,9 @@ impl ShareChecker {
         let is_valid_without = |omitted: Option<usize>| {
             let mut remaining = shares.to_vec();
             omitted.map(|index| remaining.remove(index));
-            let batch = ShareBatch::new(self, message, &remaining);
-            batch.compute_residual(0..remaining.len(), Weights::Equal).is_one()
+            self.fold_shares(message, &remaining)
+                .compute_residual(0..remaining.len(), Weights::Equal)
+                .is_one()
         };
         let mut attempts = [None].into_iter().chain((0..shares.len()).map(Some));
         if !self.has_repeated_validator(shares)
@@ -140,56 +145,26 @@ impl ShareChecker {
         Bitmap::from_indices(self.keys.len(), shares.iter().map(|share| share.validator)).count()
             < shares.len()
     }
-}
 
-struct ShareBatch<'a> {
-    message: &'a G1Affine,
-    shares: &'a [&'a DecodedShare],
-    coefficients: Vec<&'a [u128]>,
-    keys: Vec<G2Projective>,
-    /// Each share's own fold, needed only when the batch is split.
-    folded_shares: OnceCell<Vec<G1Projective>>,
-}
-
-impl<'a> ShareBatch<'a> {
-    fn new(checker: &'a ShareChecker, message: &'a G1Affine, shares: &'a [&'a DecodedShare]) -> Self {
-        let folded_keys = shares.iter().map(|share| checker.get_folded_key(share.validator));
-        let (coefficients, keys) = folded_keys.map(|folded| (&folded.coefficients[..], folded.key)).unzip();
-        Self { message, shares, coefficients, keys, folded_shares: OnceCell::new() }
+    fn fold_shares(&self, message: &G1Affine, shares: &[&DecodedShare]) -> Batch {
+        let keys: Vec<_> = shares.iter().map(|share| self.get_folded_key(share.validator)).collect();
+        let points: Vec<_> = shares.iter().flat_map(|share| &share.points).copied().collect();
+        let coefficients = Scalars::from_coefficients(keys.iter().flat_map(|key| &key.coefficients).copied());
+        Batch {
+            message: *message,
+            signatures: multiply_rows(&points, &coefficients, self.genesis.share_width),
+            keys: keys.iter().map(|folded| folded.key).collect(),
+            has_secret_coefficients: true,
+        }
     }
 
-    /// Folds the shares of `range` with one multi-scalar multiplication.
-    fn fold_range(&self, range: Range<usize>, weights: Weights) -> G1Projective {
-        let coefficients = &self.coefficients[range.clone()];
-        let scalars = match weights {
-            Weights::Equal => Scalars::from_coefficients(coefficients.concat()),
-            Weights::Ascending => {
-                let products = coefficients.iter().zip(1u64..).flat_map(|(coefficients, weight)| {
-                    coefficients.iter().map(move |&value| Scalar::from_u128(value) * Scalar::from(weight))
-                });
-                Scalars::from_field(products, 129 + range.len().ilog2() as usize)
-            }
-        };
-        G1Affine::multiply_all(self.shares[range].iter().flat_map(|share| &share.points), &scalars)
-    }
-}
-
-impl Batch for ShareBatch<'_> {
-    const HAS_SECRET_COEFFICIENTS: bool = true;
-
-    fn get_item_count(&self) -> usize {
-        self.shares.len()
-    }
-
-    fn compute_residual(&self, range: Range<usize>, weights: Weights) -> Residual {
-        let signature = if range.len() == self.shares.len() {
-            self.fold_range(range.clone(), weights)
-        } else {
-            let fold_share = |index| self.fold_range(index..index + 1, Weights::Equal);
-            let folded_shares =
-                self.folded_shares.get_or_init(|| (0..self.shares.len()).map(fold_share).collect());
-            weights.add_points(&folded_shares[range.clone()])
-        };
-        Residual::compute(&signature.into(), self.message, &weights.add_points(&self.keys[range]).into())
+    /// For shares of width 1.
+    fn copy_shares(&self, message: &G1Affine, shares: &[&DecodedShare]) -> Batch {
+        Batch {
+            message: *message,
+            signatures: shares.iter().map(|share| share.points[0].into()).collect(),
+            keys: shares.iter().map(|share| self.get_decoded_keys(share.validator)[0].into()).collect(),
+            has_secret_coefficients: false,
+        }
     }
 }

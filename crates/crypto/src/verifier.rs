@@ -2,13 +2,15 @@
 
 use std::{borrow::Cow, slice};
 
+use blstrs::G1Affine;
 use tiercert_types::{
-    Aggregate, Bitmap, EPOCH, Finality, Genesis, Hash, Level, PublicKey, Signature, Statement,
-    TransactionProof, get_fault_bound, get_threshold, merkle,
+    Aggregate, Bitmap, EPOCH, Finality, Genesis, Hash, Level, PublicKey, Statement, TransactionProof,
+    get_fault_bound, get_threshold, merkle,
 };
 
 use crate::{
     Claim, Error, VerifyError,
+    bulk::decode_signatures,
     curve::{decode_key, decode_signature},
     message::{Domain, StatementHasher},
     pairing::{Equation, KeyLines, verify_equations},
@@ -52,12 +54,9 @@ impl GroupVerifier {
         Ok(Self { hasher: StatementHasher::new(chain_id), group_key })
     }
 
-    fn build_equation(&self, statement: &Statement, signature: &Signature) -> Option<Equation<'_>> {
-        Some(Equation {
-            signature: decode_signature(signature)?,
-            message: self.hasher.hash_statement(Domain::Group, statement),
-            key: Cow::Borrowed(&self.group_key),
-        })
+    fn build_equation(&self, statement: &Statement, signature: G1Affine) -> Equation<'_> {
+        let message = self.hasher.hash_statement(Domain::Group, statement);
+        Equation { signature, message, key: Cow::Borrowed(&self.group_key) }
     }
 
     /// Verifies the header and `full.signature`, and ignores the other parts. The result is always level full.
@@ -69,8 +68,10 @@ impl GroupVerifier {
         let Some(full) = &finality.full else {
             return Err(VerifyError::InsufficientLevel { actual: Level::Preliminary, least: Level::Full });
         };
-        match self.build_equation(&statement, &full.signature) {
-            Some(equation) if verify_equations(slice::from_ref(&equation)) => Ok(Level::Full),
+        match decode_signature(&full.signature) {
+            Some(signature) if verify_equations(&[self.build_equation(&statement, signature)]) => {
+                Ok(Level::Full)
+            }
             _ => Err(VerifyError::InvalidSignature(Level::Full)),
         }
     }
@@ -121,20 +122,29 @@ impl Verifier {
         })
     }
 
-    fn build_equation(&self, claim: &Claim<'_>) -> Option<Equation<'_>> {
-        match claim {
-            Claim::Group(statement, signature) => self.group.build_equation(statement, signature),
-            Claim::Aggregate(statement, aggregate) => Some(Equation {
-                signature: decode_signature(&aggregate.signature)?,
+    fn build_equation(&self, claim: &Claim<'_>, signature: G1Affine) -> Option<Equation<'_>> {
+        Some(match claim {
+            Claim::Group(statement, _) => self.group.build_equation(statement, signature),
+            Claim::Aggregate(statement, aggregate) => Equation {
+                signature,
                 key: Cow::Owned(KeyLines::new(&self.vote_keys.add_keys(&aggregate.signers)?.into())),
                 message: self.group.hasher.hash_statement(Domain::Vote, statement),
-            }),
-        }
+            },
+        })
     }
 
     /// Whether all `claims` hold, by one Miller loop and one final exponentiation.
     pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
-        let equations: Option<Vec<_>> = claims.iter().map(|claim| self.build_equation(claim)).collect();
+        let get_signature = |claim: &Claim<'_>| match claim {
+            Claim::Group(_, signature) => **signature,
+            Claim::Aggregate(_, aggregate) => aggregate.signature,
+        };
+        let signatures = decode_signatures(&claims.iter().map(get_signature).collect::<Vec<_>>());
+        let equations: Option<Vec<_>> = claims
+            .iter()
+            .zip(signatures)
+            .map(|(claim, signature)| self.build_equation(claim, signature?))
+            .collect();
         equations.is_some_and(|equations| verify_equations(&equations))
     }
 

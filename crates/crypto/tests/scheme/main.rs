@@ -33,7 +33,7 @@ fn create_error(factor: i64) -> G1Projective {
 /// Returns (0, 2), which has order 3.
 fn create_small_order_point() -> G1Projective {
     let one = G1Projective::generator().z();
-    let point = G1Projective::from_raw_unchecked(one - one, one + one, one);
+    let point = G1Projective::from_raw_unchecked(G1Projective::identity().z(), one + one, one);
     assert!(bool::from(point.is_on_curve() & (point.double() + point).is_identity()));
     point
 }
@@ -43,4 +43,12 @@ fn create_malformed_signatures() -> [Signature; 4] {
     let mut not_on_curve = ByteArray([0; 48]);
     (not_on_curve.0[0], not_on_curve.0[47]) = (0x80, 1);
     [encode_point(G1Projective::identity()), ByteArray([0; 48]), ByteArray([0x9f; 48]), not_on_curve]
+}
+
+#[test]
+fn all_tests_also_pass_without_vector_instructions() {
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    let output =
+        command.env("TIERCERT_DISABLE_IFMA", "1").args(["--skip", "without_vector"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }

@@ -2,7 +2,10 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_crypto::{BlsScheme, CheckMethod, Scheme, SearchMethod, Share, testing::TestChain};
+use tiercert_crypto::{
+    BlsScheme, CheckMethod, Scheme, SearchMethod, Share, get_thread_cpu_time, measure_share_cost,
+    testing::TestChain,
+};
 use tiercert_types::ValidatorIndex;
 
 use crate::*;
@@ -123,4 +126,15 @@ fn malformed_stale_and_mislabelled_shares_are_rejected() {
     shares[7].1.0.extend_from_within(..1);
     (shares[8].0, shares[9].0, shares[10].0) = (12, u32::MAX, 9);
     assert_invalid_shares(&scheme, &shares, &Vec::from_iter(0..11));
+}
+
+#[test]
+fn required_an_individual_check_takes_no_discount_from_batching() {
+    let (scheme, shares) = create_shares(16, 4);
+    let (cost_before_ms, start) = (measure_share_cost(4), get_thread_cpu_time());
+    assert!(scheme.check_shares(&COMMIT, &shares, CheckMethod::Individual).iter().all(Option::is_some));
+    let actual_ms = (get_thread_cpu_time() - start).as_secs_f64() * 1e3 / 16.0;
+    // This is a lower bound on CPU time, which load only raises. The margin covers changes of core speed.
+    let calibrated_ms = cost_before_ms.min(measure_share_cost(4));
+    assert!(actual_ms > 0.4 * calibrated_ms, "{actual_ms} ms per share, calibrated {calibrated_ms} ms");
 }

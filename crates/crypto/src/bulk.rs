@@ -1,0 +1,58 @@
+//! Operations on many G1 points, in vector lanes where the processor has them and with `blst` otherwise.
+
+use blstrs::{G1Affine, G1Projective};
+use group::CurveAffine;
+use tiercert_types::Signature;
+
+use crate::{
+    curve::{BulkPoint, Scalars, decompress_point, is_valid_signature},
+    ifma::{Ifma, LANE_COUNT},
+};
+
+/// All lanes together take about as long as `blst` takes for one or two points.
+fn select_ifma(point_count: usize) -> Option<Ifma> {
+    Ifma::detect().filter(|_| point_count >= 2)
+}
+
+/// The results are on the curve, but may be the identity or outside the subgroup.
+pub fn decompress_points(signatures: &[Signature]) -> Vec<Option<G1Affine>> {
+    match select_ifma(signatures.len()) {
+        Some(ifma) => ifma.decompress_points(signatures),
+        None => signatures.iter().map(decompress_point).collect(),
+    }
+}
+
+/// Replaces the identity and every point outside the subgroup by `None`.
+pub fn keep_valid_signatures(points: Vec<Option<G1Affine>>) -> Vec<Option<G1Affine>> {
+    let points: Vec<_> = points.into_iter().map(|point| point.unwrap_or(G1Affine::identity())).collect();
+    let verdicts = match select_ifma(points.len()) {
+        Some(ifma) => ifma.check_subgroup(&points),
+        None => points.iter().map(is_valid_signature).collect(),
+    };
+    points.into_iter().zip(verdicts).map(|(point, is_valid)| is_valid.then_some(point)).collect()
+}
+
+pub fn decode_signatures(signatures: &[Signature]) -> Vec<Option<G1Affine>> {
+    keep_valid_signatures(decompress_points(signatures))
+}
+
+/// Returns the sum of the products of `points` and `scalars` for each row of `row_length` terms. No point may be the
+/// identity. With a `row_length` of 1, the running time does not depend on the scalars.
+pub fn multiply_rows(points: &[G1Affine], scalars: &Scalars, row_length: usize) -> Vec<G1Projective> {
+    if let Some(ifma) = select_ifma(points.len()) {
+        return ifma.multiply_rows(points, scalars, row_length);
+    }
+    let multiply_row = |(points, scalars): (&[G1Affine], Scalars)| match points {
+        [point] => scalars.multiply_single(point),
+        _ => G1Affine::multiply_all(points, &scalars),
+    };
+    points.chunks(row_length).zip(scalars.split_rows(row_length)).map(multiply_row).collect()
+}
+
+/// Returns the sum of all products.
+pub fn multiply_points(points: &[G1Affine], scalars: &Scalars) -> G1Projective {
+    match select_ifma(points.len()) {
+        Some(ifma) => ifma.multiply_rows(points, scalars, points.len().div_ceil(LANE_COUNT)).iter().sum(),
+        None => G1Affine::multiply_all(points, scalars),
+    }
+}

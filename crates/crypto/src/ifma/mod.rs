@@ -1,0 +1,69 @@
+//! Arithmetic on eight field elements at once, with the 52-bit multiply-add instructions of AVX-512 IFMA.
+//!
+//! Each operation has a counterpart in `blst` with the same result, which runs on all other processors and against
+//! which the tests compare it. `journal/vector-arithmetic.md` has the gain of each.
+
+mod field;
+mod pairing;
+mod point;
+#[cfg(test)]
+mod tests;
+
+use std::sync::LazyLock;
+
+use blst::{blst_fp6, blst_fp12};
+use blstrs::{G1Affine, G1Projective};
+use tiercert_types::Signature;
+
+use crate::curve::Scalars;
+
+pub use field::LANE_COUNT;
+
+/// Proof that the processor has the instructions.
+#[derive(Clone, Copy)]
+pub struct Ifma(());
+
+impl Ifma {
+    /// Returns `None` if the instructions are missing, or if `TIERCERT_DISABLE_IFMA` is set. That variable is unset
+    /// by default, as it only costs time. Set it to run on `blst` alone, or to predict an older processor's cost.
+    pub fn detect() -> Option<Self> {
+        static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| {
+            is_x86_feature_detected!("avx512f")
+                && is_x86_feature_detected!("avx512ifma")
+                && std::env::var_os("TIERCERT_DISABLE_IFMA").is_none()
+        });
+        IS_ENABLED.then_some(Self(()))
+    }
+
+    pub fn decompress_points(self, signatures: &[Signature]) -> Vec<Option<G1Affine>> {
+        // SAFETY: `self` proves that the processor has the target features.
+        signatures.chunks(LANE_COUNT).flat_map(|chunk| unsafe { point::decompress_points(chunk) }).collect()
+    }
+
+    /// Returns whether each of `points` is in the subgroup and is not the identity.
+    pub fn check_subgroup(self, points: &[G1Affine]) -> Vec<bool> {
+        // SAFETY: as above.
+        points.chunks(LANE_COUNT).flat_map(|chunk| unsafe { point::check_subgroup(chunk) }).collect()
+    }
+
+    /// See [`crate::bulk::multiply_rows`].
+    pub fn multiply_rows(
+        self,
+        points: &[G1Affine],
+        scalars: &Scalars,
+        row_length: usize,
+    ) -> Vec<G1Projective> {
+        let terms: Vec<_> = points.iter().zip(scalars.iter()).collect();
+        let rows: Vec<_> = terms.chunks(row_length).collect();
+        // SAFETY: as above.
+        rows.chunks(LANE_COUNT)
+            .flat_map(|rows| unsafe { point::multiply_rows(rows, scalars.bit_count) })
+            .collect()
+    }
+
+    /// Returns the Miller loop of all `pairs` of a point and lines, raised to the final exponent.
+    pub fn multiply_pairings(self, pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+        // SAFETY: as above.
+        unsafe { pairing::exponentiate_finally(pairing::run_miller_loop(pairs)) }
+    }
+}

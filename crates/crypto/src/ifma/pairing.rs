@@ -1,0 +1,210 @@
+//! One pairing product, with the six coefficients of an Fp12 value in six lanes.
+//!
+//! Fp12 is Fp2[w] / (w^6 - xi), with xi = 1 + i. Lane k holds the coefficient of w^k, and lanes 6 and 7 are unused.
+//! A product is a sum of lane-wise Fp2 products of permuted factors, with a single reduction at the end.
+
+use blst::{blst_fp, blst_fp6, blst_fp12};
+use blstrs::G1Affine;
+
+use super::field::{Element, LANE_COUNT, Operand, Product, create_vector};
+use crate::pairing::{CURVE_PARAMETER, conjugate};
+
+const DEGREE: usize = 6;
+const EVEN_LANES: u8 = 0b0101_0101;
+/// A cyclotomic squaring doubles the bound of its input, so the value is reduced after this many.
+const MAX_UNREDUCED_SQUARINGS: u32 = 6;
+
+type Indices = [u64; LANE_COUNT];
+
+/// Fp2 values in lanes.
+#[derive(Clone, Copy)]
+struct Complex {
+    real: Element,
+    imaginary: Element,
+}
+
+/// The real part, the imaginary part and their sum: the operands of a Karatsuba multiplication.
+type Factor = [Operand; 3];
+
+/// The lane indices that multiply by w^power. Indices from 8 on select from the factor times xi.
+const fn get_rotation(power: usize) -> Indices {
+    let (mut indices, mut lane) = ([0; LANE_COUNT], 0);
+    while lane < DEGREE {
+        indices[lane] = if lane >= power { lane - power } else { LANE_COUNT + DEGREE + lane - power } as u64;
+        lane += 1;
+    }
+    indices
+}
+
+impl Complex {
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn load(value: &blst_fp12) -> Self {
+        let get_parts =
+            |part: usize| (0..DEGREE).map(move |power| value.fp6[power % 2].fp2[power / 2].fp[part]);
+        Self { real: Element::load(get_parts(0)), imaginary: Element::load(get_parts(1)) }
+    }
+
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn store(&self) -> blst_fp12 {
+        let (real, imaginary, mut value) = (self.real.store(), self.imaginary.store(), blst_fp12::default());
+        for power in 0..DEGREE {
+            value.fp6[power % 2].fp2[power / 2].fp = [real[power], imaginary[power]];
+        }
+        value
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn to_factor(self) -> Factor {
+        [self.real.carry(), self.imaginary.carry(), self.real.add(&self.imaginary).carry()]
+    }
+
+    /// Adds the lane-wise products of `terms`. Each is a left factor with the indices that permute it, and the
+    /// indices that select the right factor from `self` and `self` times xi.
+    #[inline(never)]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn add_products(&self, terms: &[(Option<&Factor>, Indices, Indices)]) -> Self {
+        let factor = self.to_factor();
+        let (difference, doubled) =
+            (self.real.subtract(&self.imaginary).carry(), self.real.shift_left::<1>().carry());
+        let factor_times_xi = [&difference, &factor[2], &doubled];
+        let mut products = [Product::ZERO; 3];
+        for (part, output) in products.iter_mut().enumerate() {
+            let mut product = Product::ZERO;
+            for (left, left_indices, right_indices) in terms {
+                let left = &left.unwrap_or(&factor)[part];
+                let right = factor[part].permute(factor_times_xi[part], create_vector(*right_indices));
+                product.accumulate(&left.permute(left, create_vector(*left_indices)), &right);
+            }
+            *output = product;
+        }
+        let [reals, imaginaries, sums] = &products;
+        Self {
+            real: reals.subtract(imaginaries).reduce(),
+            imaginary: sums.subtract(reals).subtract(imaginaries).reduce(),
+        }
+    }
+
+    /// Multiplies by `other`, or by `self` if there is none.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn multiply(&self, other: Option<&Factor>) -> Self {
+        let terms: [_; DEGREE] = std::array::from_fn(|power| (other, [power as u64; _], get_rotation(power)));
+        self.add_products(&terms)
+    }
+
+    /// Multiplies by the line in `lane` of `coefficients`, which are those of 1, w^2 and w^3.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn multiply_by_line(&self, coefficients: &[Factor; 3], lane: usize) -> Self {
+        let [constant, quadratic, cubic] = coefficients.each_ref().map(Some);
+        let lane = [lane as u64; _];
+        self.add_products(&[
+            (constant, lane, get_rotation(0)),
+            (quadratic, lane, get_rotation(2)),
+            (cubic, lane, get_rotation(3)),
+        ])
+    }
+
+    /// The squaring of Granger and Scott, for values in the cyclotomic subgroup:
+    ///
+    /// ```text
+    /// c0 = 3 (a0 a0 + xi a3 a3) - 2 a0    c1 = 3 (2 xi a2 a5) + 2 a1    c2 = 3 (a1 a1 + xi a4 a4) - 2 a2
+    /// c3 = 3 (2 a0 a3) + 2 a3             c4 = 3 (a2 a2 + xi a5 a5) - 2 a4    c5 = 3 (2 a1 a4) + 2 a5
+    /// ```
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn square_cyclotomic(&self) -> Self {
+        const XI: u64 = LANE_COUNT as u64;
+        let quadratic = self.add_products(&[
+            (None, [0, 2, 1, 0, 2, 1, 0, 0], [0, XI + 5, 1, 3, 2, 4, 0, 0]),
+            (None, [3, 2, 4, 0, 5, 1, 0, 0], [XI + 3, XI + 5, XI + 4, 3, XI + 5, 4, 0, 0]),
+        ]);
+        let combine = |quadratic: &Element, linear: &Element| {
+            quadratic.triple().add(&linear.shift_left::<1>().negate(EVEN_LANES))
+        };
+        Self {
+            real: combine(&quadratic.real, &self.real),
+            imaginary: combine(&quadratic.imaginary, &self.imaginary),
+        }
+    }
+}
+
+/// Evaluates up to eight `lines`, one per lane, at the point (-2x, 2y) that `blst` expects. The loading scales each
+/// line by a constant of Fp, which the final exponentiation removes.
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn evaluate_lines(lines: &[blst_fp6], x: &Operand, y: &Operand) -> [Factor; 3] {
+    [(0, None), (1, Some(x)), (2, Some(y))].map(|(index, coordinate)| {
+        let [real, imaginary] = [0, 1].map(|part| {
+            let values =
+                Element::load_scaled(lines.iter().take(LANE_COUNT).map(|line| line.fp2[index].fp[part]));
+            coordinate.map_or(values, |coordinate| values.carry().multiply(coordinate))
+        });
+        Complex { real, imaginary }.to_factor()
+    })
+}
+
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub fn run_miller_loop(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+    let load_doubled = |coordinate: blst_fp| Element::load([coordinate; LANE_COUNT]).shift_left::<1>();
+    let prepare_point = |point: &G1Affine| {
+        (load_doubled(point.as_ref().x).negate(u8::MAX).carry(), load_doubled(point.as_ref().y).carry())
+    };
+    let points: Vec<_> = pairs.iter().map(|(point, _)| prepare_point(point)).collect();
+    let mut evaluated = vec![[[Operand::ZERO; 3]; 3]; pairs.len()];
+    let (mut product, mut line_index) = (Complex::load(&blst_fp12::default()), 0);
+    for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
+        product = product.multiply(None);
+        for _ in 0..=CURVE_PARAMETER >> bit & 1 {
+            for (((_, lines), (x, y)), evaluated) in pairs.iter().zip(&points).zip(&mut evaluated) {
+                if line_index % LANE_COUNT == 0 {
+                    *evaluated = evaluate_lines(&lines[line_index..], x, y);
+                }
+                product = product.multiply_by_line(evaluated, line_index % LANE_COUNT);
+            }
+            line_index += 1;
+        }
+    }
+    product.store()
+}
+
+/// Raises a value of the cyclotomic subgroup to the power z, which is negative.
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn raise_to_curve_parameter(value: &blst_fp12) -> blst_fp12 {
+    let mut power = Complex::load(value);
+    let (base, mut unreduced_count) = (power.to_factor(), 0);
+    for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
+        (power, unreduced_count) = (power.square_cyclotomic(), unreduced_count + 1);
+        if CURVE_PARAMETER >> bit & 1 == 1 {
+            (power, unreduced_count) = (power.multiply(Some(&base)), 0);
+        } else if unreduced_count == MAX_UNREDUCED_SQUARINGS {
+            (power, unreduced_count) =
+                (Complex { real: power.real.reduce(), imaginary: power.imaginary.reduce() }, 0);
+        }
+    }
+    conjugate(power.store())
+}
+
+/// Raises to the power `p^count`.
+fn apply_frobenius(value: &blst_fp12, count: usize) -> blst_fp12 {
+    let mut image = blst_fp12::default();
+    // SAFETY: the pointers are valid, and the callers pass 1 or 2, which the function supports.
+    unsafe { blst::blst_fp12_frobenius_map(&mut image, value, count) };
+    image
+}
+
+/// Raises to the power `(p^6 - 1) (p^2 + 1) ((z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3)`, as `blst` does.
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub fn exponentiate_finally(value: blst_fp12) -> blst_fp12 {
+    let mut inverse = blst_fp12::default();
+    // SAFETY: the pointers are valid.
+    unsafe { blst::blst_fp12_inverse(&mut inverse, &value) };
+    let unitary = conjugate(value) * inverse;
+    let base = apply_frobenius(&unitary, 2) * unitary;
+    let mut power = base;
+    for _ in 0..2 {
+        power = raise_to_curve_parameter(&power) * conjugate(power);
+    }
+    power = raise_to_curve_parameter(&power) * apply_frobenius(&power, 1);
+    power = raise_to_curve_parameter(&raise_to_curve_parameter(&power))
+        * apply_frobenius(&power, 2)
+        * conjugate(power);
+    power * base * base * base
+}

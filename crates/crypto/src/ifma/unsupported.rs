@@ -1,0 +1,34 @@
+//! The interface of the `ifma` module on other architectures, where no value of [`Ifma`] exists.
+
+use blst::{blst_fp6, blst_fp12};
+use blstrs::{G1Affine, G1Projective};
+use tiercert_types::Signature;
+
+use crate::curve::Scalars;
+
+pub const LANE_COUNT: usize = 8;
+
+#[derive(Clone, Copy)]
+pub enum Ifma {}
+
+impl Ifma {
+    pub fn detect() -> Option<Self> {
+        None
+    }
+
+    pub fn decompress_points(self, _: &[Signature]) -> Vec<Option<G1Affine>> {
+        match self {}
+    }
+
+    pub fn check_subgroup(self, _: &[G1Affine]) -> Vec<bool> {
+        match self {}
+    }
+
+    pub fn multiply_rows(self, _: &[G1Affine], _: &Scalars, _: usize) -> Vec<G1Projective> {
+        match self {}
+    }
+
+    pub fn multiply_pairings(self, _: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+        match self {}
+    }
+}
