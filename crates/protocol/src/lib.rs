@@ -30,5 +30,7 @@ mod validator;
 
 pub use combine::job::{Job, JobResult};
 pub use interface::{Input, Output, Setup, SyncId, Time};
-pub use message::{Hop, MergeRequest, Message, Progress, Proposal, RecoveryResponse, Subject};
+pub use message::{
+    Answer, Attestation, Condition, Hop, MergeRequest, Message, Progress, Proposal, RecoveryResponse, Subject,
+};
 pub use validator::Validator;

@@ -84,11 +84,41 @@ pub struct Progress {
     pub saved_height: Height,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    Running,
+    /// Voting, but without a recent certificate.
+    Stalled,
+    Recovering,
+}
+
+/// What a starting validator needs to know of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    pub condition: Condition,
+    /// The highest view that the peer knows to be prepared or skipped.
+    pub highest_view: View,
+}
+
+impl Answer {
+    /// Returns the digest that the peer signs. `challenge` commits to the requesters' nonces.
+    pub fn compute_digest(&self, chain_id: &Hash, challenge: &Hash) -> Hash {
+        let view = self.highest_view.to_be_bytes();
+        Hash::compute(&[b"tiercert/v1/answer", &chain_id.0, &challenge.0, &[self.condition as u8], &view])
+    }
+}
+
+/// An answer that is signed by a transport key, so that a delegate can pass it on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub answer: Answer,
+    pub signature: ProposalSignature,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryResponse {
     pub nonce: u64,
-    pub is_recovering: bool,
-    pub is_stalled: bool,
+    pub answer: Answer,
     pub highest_proof: Option<Certificate>,
     /// The highest preliminary certificate, which stands for the proofs that were pruned below it.
     pub highest_final: Option<(Header, Aggregate)>,
@@ -175,10 +205,23 @@ pub enum Message {
         hop: Hop,
     },
     Progress(Progress),
+    /// With `is_delegated`, the recipient also gathers the attestations of its shard.
     RecoveryRequest {
         nonce: u64,
+        is_delegated: bool,
     },
     RecoveryResponse(Box<RecoveryResponse>),
+    AttestationRequest {
+        challenge: Hash,
+    },
+    Attestation {
+        challenge: Hash,
+        attestation: Attestation,
+    },
+    Attestations {
+        nonces: Vec<u64>,
+        attestations: Vec<(ValidatorIndex, Attestation)>,
+    },
 }
 
 impl Message {

@@ -20,6 +20,8 @@ pub struct Timeouts {
     pub delay_us: u64,
     /// Between two attempts to send a vote or share: 400 ms.
     pub hedge_us: u64,
+    /// For a request and its answer over a new connection: 1,100 ms.
+    pub connect_us: u64,
     /// From the start of a view until it is skipped, without any part of a proposal: 450 ms.
     pub proposal_us: u64,
     /// Likewise, with an incomplete proposal: 750 ms.
@@ -36,6 +38,7 @@ impl Timeouts {
         Self {
             delay_us,
             hedge_us: 2 * delay_us + 100_000,
+            connect_us: 6 * delay_us + 200_000,
             proposal_us: delay_us + 300_000,
             body_us: 3 * delay_us + 300_000,
             view_us: 8 * delay_us + 300_000,

@@ -260,7 +260,19 @@ impl Validator {
                 self.handle_transactions(sender, transactions, attempt, hop)
             }
             Message::Progress(progress) => self.handle_progress(sender, progress),
-            Message::RecoveryRequest { nonce } => self.handle_recovery_request(sender, nonce),
+            Message::RecoveryRequest { nonce, is_delegated } => {
+                self.handle_recovery_request(sender, nonce, is_delegated)
+            }
+            Message::AttestationRequest { challenge } if is_shard_member => {
+                self.handle_attestation_request(sender, challenge)
+            }
+            Message::Attestation { challenge, attestation } if is_shard_member => {
+                self.recovery.delegate.handle_attestation(sender, challenge, attestation)
+            }
+            Message::AttestationRequest { .. } | Message::Attestation { .. } => {}
+            Message::Attestations { nonces, attestations } => {
+                self.handle_attestations(sender, &nonces, &attestations)
+            }
             Message::RecoveryResponse(response) => self.handle_recovery_response(sender, *response),
         }
     }
