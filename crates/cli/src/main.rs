@@ -1,6 +1,7 @@
 //! The `tiercert` command. Each module holds one group of commands, and starts the runtime that it needs.
 
 mod calibrate;
+mod client;
 mod devnet;
 mod exit;
 mod node;
@@ -38,6 +39,8 @@ enum Command {
     Init(setup::InitArguments),
     /// Measure the serial cost of a threshold share, and choose share_width.
     Calibrate(calibrate::CalibrateArguments),
+    #[command(flatten)]
+    Client(client::ClientCommand),
 }
 
 fn main() -> ExitCode {
@@ -50,5 +53,6 @@ fn main() -> ExitCode {
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Calibrate(arguments) => calibrate::run_calibrate(arguments),
+        Command::Client(command) => client::run_command(command),
     })
 }

@@ -7,6 +7,8 @@
 mod cache;
 #[cfg(feature = "http")]
 mod http;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use cache::{CachingVerifier, ProofError};
 #[cfg(feature = "http")]

@@ -25,7 +25,7 @@ pub struct Options {
     pub hedge_delay: Duration,
     /// How long a stream may deliver no byte. Validators send a heartbeat every second.
     pub heartbeat_timeout: Duration,
-    /// How far a stream may fall behind the block schedule before other endpoints are asked for its next height.
+    /// How long after its slot a block may be missing from a stream before other endpoints are asked for it.
     pub max_stream_lag: Duration,
     /// Speaks HTTP/2 to `http` endpoints, so that thousands of concurrent waits share one connection instead of
     /// one descriptor each. It is off because proxies and HTTP/1.1 servers reject it. Turn it on for direct

@@ -3,23 +3,29 @@
 //! Invariant: delivered objects are verified, have consecutive heights, and each names the previous one as
 //! its parent, whatever the endpoints do.
 
-use std::{future, sync::atomic::Ordering, time::Duration};
+use std::{
+    future,
+    sync::atomic::Ordering,
+    time::{Duration, SystemTime},
+};
 
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
 use tiercert_types::{Finality, Hash, Height, Level, Slot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream};
 
 /// The pause after every endpoint has failed in turn.
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A stream that replays old heights without a pause of this length is never probed.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// The interval between requests for a height that the stream has not delivered.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a stream may trail another endpoint. Regions learn of one block at different times.
-const STALL_GRACE_PERIOD: Duration = Duration::from_millis(300);
+const STALL_GRACE_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
@@ -76,7 +82,6 @@ impl Client {
             endpoint_index: self.endpoints.preferred_index.load(Ordering::Relaxed),
             stream: None,
             failure_count: 0,
-            lag: Duration::ZERO,
         };
         Follower(
             stream::unfold(cursor, |mut cursor| async { Some((cursor.advance().await, cursor)) }).boxed(),
@@ -94,9 +99,6 @@ struct Cursor {
     stream: Option<EventStream>,
     /// Failures since the last delivered object.
     failure_count: usize,
-    /// Time spent waiting for this endpoint, less the chain time that it delivered. Unlike a timeout for each
-    /// object, this also exposes an endpoint that delivers steadily, but slower than the chain.
-    lag: Duration,
 }
 
 impl Cursor {
@@ -105,7 +107,7 @@ impl Cursor {
         if self.failure_count > 0 && self.failure_count.is_multiple_of(endpoint_count) {
             sleep(RECONNECT_DELAY).await;
         }
-        let (start_time, stream) = (Instant::now(), self.stream.take());
+        let stream = self.stream.take();
         let (result, next_index) = tokio::select! {
             biased;
             result = self.read_finality(stream) => (result, (self.endpoint_index + 1) % endpoint_count),
@@ -113,7 +115,7 @@ impl Cursor {
         };
         match result {
             Ok((finality, stream)) => {
-                self.accept_finality(&finality, start_time.elapsed())?;
+                self.accept_finality(&finality)?;
                 self.stream = Some(stream);
                 Ok(FollowEvent::Finality(Box::new(Served {
                     value: finality,
@@ -122,7 +124,7 @@ impl Cursor {
             }
             Err(failure) => {
                 let error = self.client.endpoints.create_error(self.endpoint_index, failure);
-                (self.endpoint_index, self.lag) = (next_index, Duration::ZERO);
+                self.endpoint_index = next_index;
                 self.client.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
                 self.failure_count += 1;
                 Ok(FollowEvent::Failover(error))
@@ -145,12 +147,22 @@ impl Cursor {
         Ok((self.client.check_finality(finality, self.next_height, self.level)?, stream))
     }
 
+    /// Counts from the schedule and not from the last delivery, which also exposes an endpoint that delivers
+    /// steadily, but late. The bounds make a wrong local clock harmless.
+    fn compute_probe_delay(&self) -> Duration {
+        let genesis = self.client.get_genesis();
+        let due_ms =
+            self.parent_slot.map_or(u64::MAX, |slot| genesis.get_slot_time_ms(slot.saturating_add(1)));
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let due = Duration::from_millis(due_ms).min(now + Duration::from_millis(genesis.block_interval_ms));
+        due.saturating_add(self.client.get_options().max_stream_lag).saturating_sub(now).max(MIN_PROBE_DELAY)
+    }
+
     /// Completes once the stream lags and another endpoint proves the next height. A halted chain or a
     /// future height therefore causes no failover.
     async fn find_endpoint_ahead(&self) -> usize {
         let (options, endpoint_count) = (self.client.get_options(), self.client.endpoints.get_count());
-        let block_interval = Duration::from_millis(self.client.get_genesis().block_interval_ms);
-        sleep((block_interval + options.max_stream_lag).saturating_sub(self.lag)).await;
+        sleep(self.compute_probe_delay()).await;
         for index in (self.endpoint_index + 1..endpoint_count).chain(0..self.endpoint_index).cycle() {
             let probe = self.client.fetch_finality(index, self.next_height, self.level);
             if let Ok(Ok(_)) = timeout(options.heartbeat_timeout, probe).await {
@@ -162,7 +174,7 @@ impl Cursor {
         future::pending().await
     }
 
-    fn accept_finality(&mut self, finality: &Finality, wait_time: Duration) -> Result<(), Error> {
+    fn accept_finality(&mut self, finality: &Finality) -> Result<(), Error> {
         let header = &finality.header;
         if let Some(expected) = self.parent_hash.filter(|&expected| expected != header.parent_hash) {
             return Err(Error::ParentMismatch {
@@ -171,10 +183,6 @@ impl Cursor {
                 actual: header.parent_hash,
             });
         }
-        let slot_count = self.parent_slot.map_or(u64::MAX, |slot| header.slot.saturating_sub(slot));
-        let chain_time_ms = slot_count.saturating_mul(self.client.get_genesis().block_interval_ms);
-        let lag = (self.lag + wait_time).saturating_sub(Duration::from_millis(chain_time_ms));
-        self.lag = lag.min(self.client.get_options().max_stream_lag + STALL_GRACE_PERIOD);
         self.next_height = Some(header.height + 1);
         (self.parent_hash, self.parent_slot) = (Some(finality.block_hash), Some(header.slot));
         self.failure_count = 0;

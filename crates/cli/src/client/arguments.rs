@@ -1,0 +1,109 @@
+//! Arguments that several client commands share.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, ensure};
+use bytes::Bytes;
+use clap::Args;
+use serde::Deserialize;
+use tiercert_client::{Client, Options};
+use tiercert_config::{read_genesis, read_json};
+use tiercert_types::MAX_PAYLOAD_BYTES;
+
+use crate::exit::BadInput;
+
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArguments {
+    /// The genesis to verify against. An endpoint's own genesis is never used.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// A validator's API URL. Repeat it, or separate URLs by commas, for failover in that order.
+    #[arg(long = "endpoint", value_name = "URL", value_delimiter = ',', required_unless_present = "cluster")]
+    endpoints: Vec<String>,
+    /// A devnet's directory or its cluster.json. It adds every validator as an endpoint, and the
+    /// genesis.json beside it is the default for --genesis.
+    #[arg(long, value_name = "PATH")]
+    cluster: Option<PathBuf>,
+}
+
+impl ConnectionArguments {
+    fn get_cluster_path(&self) -> Option<PathBuf> {
+        self.cluster.as_ref().map(|path| if path.is_dir() { path.join("cluster.json") } else { path.clone() })
+    }
+
+    pub fn read_urls(&self) -> anyhow::Result<Vec<String>> {
+        #[derive(Deserialize)]
+        struct ClusterFile {
+            validators: Vec<Validator>,
+        }
+        #[derive(Deserialize)]
+        struct Validator {
+            api_url: String,
+        }
+        let mut urls = self.endpoints.clone();
+        if let Some(path) = self.get_cluster_path() {
+            let cluster: ClusterFile = read_json(&path).map_err(BadInput::wrap)?;
+            urls.extend(cluster.validators.into_iter().map(|validator| validator.api_url));
+        }
+        Ok(urls)
+    }
+
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        let path =
+            self.genesis.clone().or(self.get_cluster_path().map(|path| path.with_file_name("genesis.json")));
+        let path =
+            path.ok_or_else(|| BadInput::wrap(anyhow!("--genesis FILE is required to verify responses")))?;
+        let genesis = read_genesis(&path).map_err(BadInput::wrap)?;
+        Client::new(genesis, self.read_urls()?, Options::default()).map_err(BadInput::wrap)
+    }
+}
+
+#[derive(Args)]
+#[group(id = "payload_source", multiple = false)]
+pub struct PayloadArguments {
+    /// The transaction's payload, as hex.
+    #[arg(long, value_name = "HEX", value_parser = parse_payload)]
+    payload: Option<Bytes>,
+    /// The payload, as UTF-8 text.
+    #[arg(long)]
+    text: Option<String>,
+    /// The payload, as the exact bytes of a file, or of standard input for "-".
+    #[arg(long, value_name = "FILE")]
+    payload_file: Option<PathBuf>,
+}
+
+fn parse_payload(text: &str) -> Result<Bytes, String> {
+    const_hex::decode(text).map(Bytes::from).map_err(|error| format!("{error}; use --text for text"))
+}
+
+impl PayloadArguments {
+    pub fn read_payload(&self) -> anyhow::Result<Option<Bytes>> {
+        let payload = match (&self.payload_file, &self.text) {
+            (Some(path), _) => Some(read_input(path, MAX_PAYLOAD_BYTES).map_err(BadInput::wrap)?.into()),
+            (_, Some(text)) => Some(text.clone().into()),
+            _ => self.payload.clone(),
+        };
+        match payload.as_ref().map_or(0, Bytes::len) {
+            ..=MAX_PAYLOAD_BYTES => Ok(payload),
+            byte_count => Err(BadInput::wrap(tiercert_client::Error::PayloadTooLarge(byte_count))),
+        }
+    }
+}
+
+/// Reads a file, or standard input for `-`, and refuses more than `max_bytes`.
+pub fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
+    let (mut bytes, limit) = (Vec::new(), max_bytes as u64 + 1);
+    if path == "-" {
+        io::stdin().take(limit).read_to_end(&mut bytes)
+    } else {
+        File::open(path).and_then(|file| file.take(limit).read_to_end(&mut bytes))
+    }
+    .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(bytes.len() <= max_bytes, "{} exceeds the limit of {max_bytes} bytes", path.display());
+    Ok(bytes)
+}

@@ -1,0 +1,36 @@
+//! The client commands: `submit`, `watch`, `outcome`, `status` and `verify`.
+
+mod arguments;
+mod outcome;
+mod status;
+mod submit;
+mod verify;
+mod watch;
+
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Submit a transaction, and wait for its verified proof.
+    Submit(submit::Arguments),
+    /// Follow finality in height order, verifying every certificate.
+    Watch(watch::Arguments),
+    /// Prove whether a transaction is included, never_included or pending.
+    Outcome(outcome::Arguments),
+    /// Show what a validator reports about itself, unverified.
+    Status(status::Arguments),
+    /// Verify a finality object or a transaction proof offline.
+    Verify(verify::Arguments),
+}
+
+pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        match command {
+            ClientCommand::Submit(arguments) => submit::run_command(arguments).await,
+            ClientCommand::Watch(arguments) => watch::run_command(arguments).await,
+            ClientCommand::Outcome(arguments) => outcome::run_command(arguments).await,
+            ClientCommand::Status(arguments) => status::run_command(arguments).await,
+            ClientCommand::Verify(arguments) => verify::run_command(arguments),
+        }
+    })
+}

@@ -1,0 +1,74 @@
+//! `tiercert status`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use clap::Args;
+use futures::{StreamExt, stream};
+use serde_json::json;
+use tiercert_client::{Endpoints, Options};
+use tiercert_types::Status;
+
+use super::arguments::ConnectionArguments;
+use crate::{
+    exit::BadInput,
+    output::{print_json, print_line},
+};
+
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// Show every endpoint instead of the first that answers, and exit with status 1 if any fails to answer.
+    #[arg(long)]
+    all: bool,
+    /// Print one line of JSON for each endpoint.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let options = Options { request_timeout: REQUEST_TIMEOUT, ..Options::default() };
+    let endpoints = &Endpoints::new(arguments.connection.read_urls()?, options).map_err(BadInput::wrap)?;
+    if !arguments.all {
+        let status = endpoints.get_status().await?;
+        return print_status(endpoints.get_url(status.endpoint_index), &status.value, arguments.json);
+    }
+    let mut responses = stream::iter(0..endpoints.get_count())
+        .map(|index| async move { (endpoints.get_url(index), endpoints.get_endpoint_status(index).await) })
+        .buffered(MAX_CONCURRENT_REQUESTS);
+    let mut failure_count = 0;
+    while let Some((url, response)) = responses.next().await {
+        failure_count += usize::from(response.is_err());
+        match response {
+            Ok(status) => print_status(url, &status, arguments.json),
+            Err(failure) if arguments.json => {
+                print_json(&json!({ "endpoint": url, "error": failure.to_string() }))
+            }
+            Err(failure) => print_line(format!("{url}  {failure}")),
+        }?;
+    }
+    ensure!(failure_count == 0, "{failure_count} of {} endpoints failed", endpoints.get_count());
+    Ok(())
+}
+
+fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()> {
+    let mut object = serde_json::to_value(status)?;
+    if is_json {
+        object["endpoint"] = url.into();
+        return print_json(&object);
+    }
+    print_line(format!(
+        "{url}  validator {}  {}, {}  preliminary {}  full {}  saved {}  version {}",
+        status.index,
+        object["state"].as_str().unwrap_or_default(),
+        if status.voting { "voting" } else { "not voting" },
+        status.preliminary_height,
+        status.full_height,
+        status.saved_height,
+        status.version.escape_debug(),
+    ))
+}

@@ -1,0 +1,95 @@
+//! `tiercert submit`.
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::Context;
+use clap::{Args, value_parser};
+use serde::Serialize;
+use serde_json::json;
+use tiercert_client::{Level, TransactionProof, create_transaction};
+use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
+
+use super::arguments::{ConnectionArguments, PayloadArguments};
+use crate::output::{print_json, print_line};
+
+#[derive(Args)]
+#[command(mut_group("payload_source", |group| group.required(true)))]
+pub struct Arguments {
+    #[command(flatten)]
+    payload: PayloadArguments,
+    /// The expiry, in Unix milliseconds. Pass the earlier value to retry: a new expiry is a new transaction.
+    #[arg(long, value_name = "MS")]
+    expires_at_ms: Option<u64>,
+    /// The expiry, relative to now.
+    #[arg(long, value_name = "MS", default_value_t = 60_000, conflicts_with = "expires_at_ms")]
+    #[arg(value_parser = value_parser!(u64).range(1..=MAX_SUBMISSION_EXPIRY_MS))]
+    expires_in_ms: u64,
+    /// The level to wait for: preliminary, full or saved.
+    #[arg(long, visible_alias = "wait", default_value_t)]
+    level: Level,
+    /// Return once a validator has accepted the transaction, which promises nothing durable.
+    #[arg(long, conflicts_with_all = ["level", "timeout_ms"])]
+    no_wait: bool,
+    /// How long to wait for the proof, retries included.
+    #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = value_parser!(u64).range(1..))]
+    timeout_ms: u64,
+    /// Print the proof as JSON, which `verify` accepts. The id and expiry go to standard error first.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Serialize)]
+struct Output<'a> {
+    #[serde(flatten)]
+    proof: &'a TransactionProof,
+    expires_at_ms: u64,
+    endpoint: &'a str,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.connection.create_client()?;
+    let payload = arguments.payload.read_payload()?.unwrap_or_default();
+    let mut transaction = create_transaction(payload, Duration::from_millis(arguments.expires_in_ms));
+    transaction.expires_at_ms = arguments.expires_at_ms.unwrap_or(transaction.expires_at_ms);
+    let (id, expires_at_ms) = (transaction.compute_id(), transaction.expires_at_ms);
+    let identity = json!({ "id": id, "expires_at_ms": expires_at_ms });
+    if arguments.json {
+        writeln!(io::stderr(), "{identity}")?;
+    } else {
+        // A closed pipe must not become exit status 0 here, because nothing has been sent yet.
+        writeln!(io::stdout(), "id {id}\nexpires_at_ms {expires_at_ms}")
+            .context("the transaction was not sent")?;
+    }
+    let describe_failure = || {
+        format!(
+            "the outcome is unknown (retry with --expires-at-ms {expires_at_ms}, or run `tiercert outcome \
+             --id {id} --expires-at-ms {expires_at_ms}`)"
+        )
+    };
+
+    if arguments.no_wait {
+        let accepted = client.submit(&transaction).await.with_context(describe_failure)?;
+        let endpoint = client.get_endpoints().get_url(accepted.endpoint_index);
+        return if arguments.json {
+            print_json(&identity)
+        } else {
+            print_line(format!("accepted by {endpoint}"))
+        };
+    }
+    let timeout = Duration::from_millis(arguments.timeout_ms);
+    let served = client
+        .submit_and_wait(&transaction, arguments.level, timeout)
+        .await
+        .with_context(describe_failure)?;
+    let (proof, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));
+    if arguments.json {
+        return print_json(&Output { proof, expires_at_ms, endpoint });
+    }
+    let height = proof.finality.header.height;
+    print_line(format!("{} at height {height}, index {}, served by {endpoint}", arguments.level, proof.index))
+}

@@ -1,0 +1,162 @@
+//! `tiercert verify`. A file that is no proof at all is bad input (2), and a defective proof is a failure (1).
+
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::Args;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tiercert_client::{
+    Finality, GroupVerifier, Hash, Height, Level, TransactionProof, Verifier, VerifyError,
+};
+use tiercert_config::read_genesis;
+use tiercert_types::{PublicKey, compute_transaction_id};
+
+use super::arguments::{PayloadArguments, read_input};
+use crate::{
+    exit::BadInput,
+    output::{print_json, print_line},
+};
+
+/// Large enough for a line of `watch --json --transactions`.
+const MAX_INPUT_BYTES: usize = 32 << 20;
+
+#[derive(Args)]
+#[command(mut_group("payload_source", |group| group.requires("expires_at_ms")))]
+pub struct Arguments {
+    /// A finality object or a transaction proof, or "-" for standard input.
+    #[arg(value_name = "PROOF.json")]
+    proof: PathBuf,
+    /// The genesis to verify against.
+    #[arg(long, value_name = "FILE", required_unless_present = "group_key")]
+    #[arg(conflicts_with_all = ["group_key", "chain_id"])]
+    genesis: Option<PathBuf>,
+    /// Replaces the genesis, with --chain-id. Only the threshold signature is then checked.
+    #[arg(long, value_name = "HEX", requires = "chain_id")]
+    group_key: Option<PublicKey>,
+    /// The chain id that goes with --group-key.
+    #[arg(long, value_name = "HEX", requires = "group_key")]
+    chain_id: Option<Hash>,
+    /// The least level accepted: preliminary, full or saved.
+    #[arg(long, default_value_t)]
+    level: Level,
+    #[command(flatten)]
+    payload: PayloadArguments,
+    /// With a payload, requires the proof to be for exactly that transaction.
+    #[arg(long, value_name = "MS", requires = "payload_source")]
+    expires_at_ms: Option<u64>,
+    /// Print the verdict as JSON, also for an invalid proof.
+    #[arg(long)]
+    json: bool,
+}
+
+enum TrustRoot {
+    Genesis(Box<Verifier>),
+    GroupKey(Box<GroupVerifier>),
+}
+
+impl TrustRoot {
+    fn load(arguments: &Arguments) -> anyhow::Result<Self> {
+        if let Some((group_key, chain_id)) = arguments.group_key.zip(arguments.chain_id) {
+            ensure!(arguments.level != Level::Saved, "--level saved needs the vote keys of --genesis");
+            return Ok(Self::GroupKey(
+                GroupVerifier::new(group_key, chain_id).context("invalid --group-key")?.into(),
+            ));
+        }
+        let genesis = read_genesis(arguments.genesis.as_ref().context("--genesis is required")?)?;
+        Ok(Self::Genesis(Verifier::new(&genesis).context("invalid --genesis")?.into()))
+    }
+
+    fn verify_finality(&self, finality: &Finality, least: Level) -> Result<Level, VerifyError> {
+        match self {
+            Self::Genesis(verifier) => verifier.verify_finality(finality, least),
+            Self::GroupKey(verifier) => verifier.verify_finality(finality, least),
+        }
+    }
+
+    fn verify_transaction(&self, proof: &TransactionProof, least: Level) -> Result<Level, VerifyError> {
+        match self {
+            Self::Genesis(verifier) => verifier.verify_transaction(proof, least),
+            Self::GroupKey(verifier) => verifier.verify_transaction(proof, least),
+        }
+    }
+}
+
+enum Document {
+    Finality(String),
+    Transaction(String),
+}
+
+impl Document {
+    fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
+        // A byte order mark selects the encoding: redirection in Windows PowerShell writes UTF-16.
+        let text = encoding_rs::UTF_8.decode(bytes).0.into_owned();
+        let value: Value = serde_json::from_str(&text).context("invalid JSON")?;
+        match (value.get("header"), value.get("finality")) {
+            (Some(_), None) => Ok(Self::Finality(text)),
+            (None, Some(_)) => Ok(Self::Transaction(text)),
+            _ => bail!(
+                "expected a finality object (with \"header\") or a transaction proof (with \"finality\")"
+            ),
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Verdict {
+    valid: bool,
+    level: Level,
+    height: Height,
+    block_hash: Hash,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<Hash>,
+}
+
+fn verify_document(
+    document: Document,
+    root: &TrustRoot,
+    least: Level,
+    expected_id: Option<Hash>,
+) -> anyhow::Result<Verdict> {
+    let (level, finality, id) = match document {
+        Document::Finality(text) => {
+            ensure!(
+                expected_id.is_none(),
+                "a payload was given, but a finality object proves no transaction"
+            );
+            let finality = serde_json::from_str(&text)?;
+            (root.verify_finality(&finality, least)?, finality, None)
+        }
+        Document::Transaction(text) => {
+            let proof: TransactionProof = serde_json::from_str(&text)?;
+            if let Some(expected) = expected_id.filter(|&expected| expected != proof.id) {
+                bail!("it is for transaction {}, but the payload and expiry have id {expected}", proof.id);
+            }
+            (root.verify_transaction(&proof, least)?, proof.finality, Some(proof.id))
+        }
+    };
+    Ok(Verdict { valid: true, level, height: finality.header.height, block_hash: finality.block_hash, id })
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let root = TrustRoot::load(&arguments).map_err(BadInput::wrap)?;
+    let expected_id = (arguments.payload.read_payload()?.zip(arguments.expires_at_ms))
+        .map(|(payload, expires_at_ms)| compute_transaction_id(&payload, expires_at_ms));
+    let bytes = read_input(&arguments.proof, MAX_INPUT_BYTES).map_err(BadInput::wrap)?;
+    let document = Document::parse(&bytes)
+        .map_err(|error| BadInput::wrap(error.context(arguments.proof.display().to_string())))?;
+    match verify_document(document, &root, arguments.level, expected_id) {
+        Ok(verdict) if arguments.json => print_json(&verdict),
+        Ok(Verdict { level, height, block_hash, id, .. }) => {
+            let subject = id.map(|id| format!("transaction {id} in ")).unwrap_or_default();
+            print_line(format!("valid at level {level}: {subject}block {block_hash} at height {height}"))
+        }
+        Err(error) => {
+            if arguments.json {
+                // The exit status must report the invalid proof even if standard output is closed.
+                let _ = print_json(&json!({ "valid": false, "error": format!("{error:#}") }));
+            }
+            Err(anyhow!("invalid proof: {error:#}"))
+        }
+    }
+}

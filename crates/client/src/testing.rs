@@ -1,0 +1,250 @@
+//! Mock endpoints on loopback that serve a really certified chain, honestly or not.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    future,
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes},
+    extract::{Query, State},
+    http::{StatusCode, Uri, Version},
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tiercert_crypto::testing::TestChain;
+use tiercert_types::{
+    FinalBlock, Finality, Hash, Height, Level, Slot, Transaction, TransactionProof, merkle,
+};
+use tokio::{sync::oneshot, time::sleep};
+
+/// Far in the future, so that no block is overdue, whatever the date of the test.
+pub const GENESIS_TIME_MS: u64 = 8_000_000_000_000;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct MockChain {
+    pub keys: TestChain,
+    blocks: Vec<(FinalBlock, Finality)>,
+}
+
+impl MockChain {
+    /// Certifies one block for each `(slot, transactions)`, from height 1.
+    pub fn new(
+        mut keys: TestChain,
+        contents: impl IntoIterator<Item = (Slot, Vec<Transaction>)>,
+    ) -> Arc<Self> {
+        Arc::make_mut(&mut keys.genesis).genesis_time_ms = GENESIS_TIME_MS;
+        let mut blocks: Vec<(FinalBlock, Finality)> = Vec::new();
+        for (slot, transactions) in contents {
+            let block = keys.build_final_block(blocks.last().map(|(block, _)| block), slot, &transactions);
+            let finality = keys.build_finality(&block);
+            blocks.push((block, finality));
+        }
+        Arc::new(Self { keys, blocks })
+    }
+
+    /// Returns the finality object of `height`, at exactly `level`.
+    pub fn get_finality(&self, height: Height, level: Level) -> Finality {
+        let mut finality = self.blocks[height as usize - 1].1.clone();
+        finality.full.take_if(|_| level < Level::Full);
+        finality.saved.take_if(|_| level < Level::Saved);
+        finality
+    }
+
+    pub fn find_proof(&self, id: &Hash, level: Level) -> Option<TransactionProof> {
+        self.blocks.iter().find_map(|(FinalBlock { block, .. }, _)| {
+            let index = block.transaction_ids.iter().position(|candidate| candidate == id)?;
+            let path = merkle::Tree::new(&block.transaction_ids).get_path(index);
+            let finality = self.get_finality(block.header.height, level);
+            Some(TransactionProof { id: *id, index: index as u32, path, finality })
+        })
+    }
+}
+
+/// Edits the JSON of a response or event, given the request's path.
+pub type Tamper = Arc<dyn Fn(&str, &mut Value) + Send + Sync>;
+
+#[derive(Clone)]
+pub enum Behavior {
+    Honest,
+    /// Accepts connections, and sends nothing, not even heartbeats.
+    Silent,
+    /// Answers every request with this status and error code. Open streams get an `error` event.
+    Refusing(u16, &'static str),
+    /// Serves the heights that it has, but refuses `latest`, submissions and streams.
+    NoQuorum,
+    /// Answers 404 to every lookup by transaction id.
+    HidingProofs,
+    /// Sends one event after each delay.
+    Slow(Duration),
+    /// Sends a body without an end or a newline.
+    Endless,
+    Tampering(Tamper),
+}
+
+pub struct MockState {
+    chain: Arc<MockChain>,
+    pub behavior: Mutex<Behavior>,
+    /// The highest height that the endpoint serves.
+    pub tip_height: AtomicU64,
+    /// The HTTP version, path and body of each request.
+    pub requests: Mutex<Vec<(Version, String, Bytes)>>,
+}
+
+/// Dropping it closes the listener and every connection.
+pub struct MockEndpoint {
+    pub url: String,
+    pub state: Arc<MockState>,
+    _shutdown: oneshot::Sender<()>,
+}
+
+impl MockEndpoint {
+    pub fn start(chain: &Arc<MockChain>, behavior: Behavior) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let state = Arc::new(MockState {
+            chain: chain.clone(),
+            behavior: behavior.into(),
+            tip_height: (chain.blocks.len() as Height).into(),
+            requests: Mutex::default(),
+        });
+        let router = Router::new().fallback(handle_request).with_state(state.clone());
+        let (shutdown, shutdown_signal) = oneshot::channel();
+        thread::spawn(move || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+                tokio::spawn(
+                    axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).into_future(),
+                );
+                shutdown_signal.await.ok();
+            })
+        });
+        Self { url, state, _shutdown: shutdown }
+    }
+
+    pub fn set_behavior(&self, behavior: Behavior) {
+        *self.state.behavior.lock() = behavior;
+    }
+
+    pub fn set_tip_height(&self, height: Height) {
+        self.state.tip_height.store(height, Ordering::Relaxed);
+    }
+}
+
+fn build_error(code: &str) -> Value {
+    json!({ "error": { "code": code, "message": "mock refusal" } })
+}
+
+fn refuse_request(status: u16, code: &str) -> Response {
+    (StatusCode::from_u16(status).unwrap(), Json(build_error(code))).into_response()
+}
+
+async fn handle_request(
+    State(state): State<Arc<MockState>>,
+    Query(query): Query<HashMap<String, String>>,
+    version: Version,
+    uri: Uri,
+    body: Bytes,
+) -> Response {
+    state.requests.lock().push((version, uri.path().to_owned(), body.clone()));
+    let level = query.get("level").or(query.get("wait")).map_or(Level::Full, |text| text.parse().unwrap());
+    let (behavior, chain) = (state.behavior.lock().clone(), &state.chain);
+    let tip_height = state.tip_height.load(Ordering::Relaxed);
+    let parse_height = |text: &str| text.parse().ok().filter(|height| (1..=tip_height).contains(height));
+    let find_proof = |id: Hash| {
+        let proof = chain.find_proof(&id, level).filter(|proof| proof.finality.header.height <= tip_height);
+        proof.map(|proof| json!(proof))
+    };
+    let segments: Vec<&str> = uri.path().split('/').skip(2).collect();
+    let value = match (&behavior, &segments[..]) {
+        (Behavior::Silent, _) => future::pending().await,
+        (Behavior::Refusing(status, code), _) => return refuse_request(*status, code),
+        (Behavior::NoQuorum, ["transactions"] | ["finality", "latest" | "stream"]) => {
+            return refuse_request(503, "no_quorum");
+        }
+        (Behavior::Endless, _) => {
+            let chunk = Ok::<_, Infallible>(Bytes::from(vec![b' '; 4096]));
+            return Body::from_stream(stream::repeat(chunk)).into_response();
+        }
+        (Behavior::HidingProofs, ["transactions", _]) => None,
+        (_, ["transactions", id]) => find_proof(id.parse().unwrap()),
+        (_, ["transactions"]) => {
+            let id = serde_json::from_slice::<Transaction>(&body).unwrap().compute_id();
+            match find_proof(id) {
+                _ if !query.contains_key("wait") => Some(json!({ "id": id })),
+                None => return refuse_request(504, "timeout"),
+                proof => proof,
+            }
+        }
+        (_, ["finality", "stream"]) => {
+            let height = query.get("from_height").map_or(tip_height, |text| text.parse().unwrap());
+            let events = stream::unfold(height, move |height| build_event(state.clone(), level, height));
+            return Body::from_stream(events.map(Ok::<_, Infallible>)).into_response();
+        }
+        (_, ["finality", "latest"]) => Some(json!(chain.get_finality(tip_height, level))),
+        (_, ["finality", height]) => parse_height(height).map(|height| json!(chain.get_finality(height, level))),
+        (_, ["blocks", height]) => parse_height(height).map(|height| {
+            let block = &chain.blocks[height as usize - 1].0.block;
+            json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
+        }),
+        (_, ["status"]) => Some(json!({
+            "index": 0, "version": "mock", "state": "ready", "voting": true,
+            "preliminary_height": tip_height, "full_height": tip_height, "saved_height": tip_height,
+        })),
+        _ => None,
+    };
+    let Some(mut value) = value else { return refuse_request(404, "not_found") };
+    if let Behavior::Tampering(tamper) = behavior {
+        tamper(uri.path(), &mut value);
+    }
+    Json(value).into_response()
+}
+
+/// Returns the next event or heartbeat, and the height after it.
+async fn build_event(state: Arc<MockState>, level: Level, height: Height) -> Option<(String, Height)> {
+    let behavior = state.behavior.lock().clone();
+    match behavior {
+        Behavior::Silent => future::pending().await,
+        Behavior::Slow(delay) => sleep(delay).await,
+        Behavior::Refusing(_, code) => {
+            sleep(HEARTBEAT_INTERVAL).await;
+            return Some((format!("event: error\ndata: {}\n\n", build_error(code)), height));
+        }
+        _ => {}
+    }
+    if height > state.tip_height.load(Ordering::Relaxed) {
+        sleep(HEARTBEAT_INTERVAL).await;
+        return Some((": heartbeat\n\n".into(), height));
+    }
+    let mut value = json!(state.chain.get_finality(height, level));
+    if let Behavior::Tampering(tamper) = behavior {
+        tamper("/v1/finality/stream", &mut value);
+    }
+    Some((format!("id: {height}\r\ndata: {value}\r\n\r\n"), height + 1))
+}
+
+/// Returns a chain of 4 validators and `block_count` blocks, in consecutive slots. Block `h` holds the
+/// transactions `build_transaction(h, 0..3)`.
+pub fn build_chain(block_count: Height) -> Arc<MockChain> {
+    let build_content = |height| (height, (0..3).map(|index| build_transaction(height, index)).collect());
+    MockChain::new(TestChain::new(4, 1), (1..=block_count).map(build_content))
+}
+
+/// Returns a transaction that expires 1 s after the time of `slot` in a [`MockChain`].
+pub fn build_transaction(slot: Slot, index: u32) -> Transaction {
+    Transaction {
+        payload: format!("payment {slot}.{index}").into(),
+        expires_at_ms: GENESIS_TIME_MS + 500 * slot + 1000,
+    }
+}

@@ -1,0 +1,53 @@
+//! The client against endpoints that fail and lie.
+
+mod cache;
+mod contract_fixture;
+mod follow;
+mod outcome;
+mod requests;
+
+use std::{sync::Arc, time::Duration};
+
+use serde_json::Value;
+use tiercert_client::{
+    Client, Error, Failure, Options,
+    testing::{Behavior, MockChain, MockEndpoint},
+};
+
+/// A timeout that no test reaches, however loaded the machine is.
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Each test shortens only the timeout that it exercises.
+fn get_options() -> Options {
+    Options {
+        request_timeout: LONG_TIMEOUT,
+        hedge_delay: LONG_TIMEOUT,
+        heartbeat_timeout: LONG_TIMEOUT,
+        max_stream_lag: LONG_TIMEOUT,
+        http2_prior_knowledge: false,
+    }
+}
+
+fn start_endpoints<const N: usize>(
+    chain: &Arc<MockChain>,
+    behaviors: [Behavior; N],
+    options: Options,
+) -> (Client, [MockEndpoint; N]) {
+    let endpoints = behaviors.map(|behavior| MockEndpoint::start(chain, behavior));
+    let urls = endpoints.iter().map(|endpoint| &endpoint.url);
+    (Client::new(chain.keys.genesis.clone(), urls, options).unwrap(), endpoints)
+}
+
+fn tamper_with(tamper: impl Fn(&str, &mut Value) + Send + Sync + 'static) -> Behavior {
+    Behavior::Tampering(Arc::new(tamper))
+}
+
+#[track_caller]
+fn assert_invalid<T: std::fmt::Debug>(result: Result<T, Error>, expected_text: &str) {
+    let Err(Error::Endpoints(errors)) = result else { panic!("expected a failure, got {result:?}") };
+    assert!(
+        matches!(&errors[0].failure, Failure::Invalid(text) if text.contains(expected_text)),
+        "{errors:?}"
+    );
+}

@@ -1,0 +1,105 @@
+use std::sync::{Arc, LazyLock};
+
+use serde_json::json;
+use tiercert_client::{
+    Client, Error, Header, Level, Outcome, Transaction,
+    testing::{Behavior, GENESIS_TIME_MS, MockChain},
+};
+use tiercert_crypto::testing::TestChain;
+use tiercert_types::merkle;
+
+use crate::{get_options, start_endpoints, tamper_with};
+
+/// The time of slot 1,000. The window of this expiry is the slots 750 to 1,000.
+const EXPIRES_AT_MS: u64 = GENESIS_TIME_MS + 500_000;
+
+fn build_transaction(text: &'static str) -> Transaction {
+    Transaction { payload: text.into(), expires_at_ms: EXPIRES_AT_MS }
+}
+
+/// Height h is in slot 10 h, so the window is the heights 75 to 100.
+static CHAIN: LazyLock<Arc<MockChain>> = LazyLock::new(|| {
+    let build_content = |height: u64| match height {
+        75 => (750, vec![build_transaction("other"), build_transaction("earliest")]),
+        100 => (1000, vec![build_transaction("latest")]),
+        _ => (10 * height, vec![]),
+    };
+    MockChain::new(TestChain::new(4, 1), (1..=200).map(build_content))
+});
+
+async fn get_outcome(client: &Client, text: &'static str) -> Result<Outcome, Error> {
+    client.get_outcome(&build_transaction(text).compute_id(), EXPIRES_AT_MS, Level::Saved).await
+}
+
+fn get_inclusion(text: &'static str) -> Outcome {
+    Outcome::Included {
+        proof: CHAIN.find_proof(&build_transaction(text).compute_id(), Level::Saved).unwrap().into(),
+    }
+}
+
+#[tokio::test]
+async fn finds_a_transaction_at_either_end_of_its_window_despite_a_404() {
+    for behavior in [Behavior::Honest, Behavior::HidingProofs] {
+        let (client, _endpoints) = start_endpoints(&CHAIN, [behavior], get_options());
+        for text in ["earliest", "latest"] {
+            assert_eq!(get_outcome(&client, text).await.unwrap(), get_inclusion(text));
+        }
+    }
+}
+
+#[tokio::test]
+async fn never_included_needs_a_header_after_the_expiry() {
+    let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::HidingProofs], get_options());
+    for (tip_height, expected) in [
+        (1, Outcome::Pending { height: 1 }),
+        (100, Outcome::Pending { height: 100 }),
+        (101, Outcome::NeverIncluded { height: 101 }),
+        (200, Outcome::NeverIncluded { height: 101 }),
+    ] {
+        endpoint.set_tip_height(tip_height);
+        endpoint.state.requests.lock().clear();
+        assert_eq!(get_outcome(&client, "absent").await.unwrap(), expected);
+        assert!(endpoint.state.requests.lock().len() < 70, "it reads more than the window and a bisection");
+    }
+    endpoint.set_tip_height(80);
+    assert_eq!(get_outcome(&client, "earliest").await.unwrap(), get_inclusion("earliest"));
+}
+
+#[tokio::test]
+async fn an_expiry_before_the_first_block_is_never_included() {
+    let (client, _endpoints) = start_endpoints(&CHAIN, [Behavior::Honest], get_options());
+    let outcome = client.get_outcome(&Default::default(), 5, Level::Full).await.unwrap();
+    assert_eq!(outcome, Outcome::NeverIncluded { height: 1 });
+}
+
+#[tokio::test]
+async fn a_stale_endpoint_does_not_keep_the_outcome_pending() {
+    let (client, endpoints) = start_endpoints(&CHAIN, [Behavior::Honest, Behavior::NoQuorum], get_options());
+    endpoints[0].set_tip_height(90);
+    assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+}
+
+#[tokio::test]
+async fn an_endpoint_that_censors_a_block_never_yields_never_included() {
+    let empty_header = Header {
+        transaction_count: 0,
+        transactions_root: merkle::compute_root(&[]),
+        ..CHAIN.get_finality(75, Level::Full).header
+    };
+    let forged_blocks = [
+        json!({ "header": CHAIN.get_finality(75, Level::Full).header, "transactions": [] }),
+        json!({ "header": empty_header, "transactions": [] }),
+        json!({ "header": CHAIN.get_finality(74, Level::Full).header, "transactions": [] }),
+    ];
+    for forged_block in forged_blocks {
+        let censor = tamper_with(move |path, value| match path {
+            "/v1/blocks/75" => *value = forged_block.clone(),
+            _ if path.starts_with("/v1/transactions") => *value = json!(null),
+            _ => {}
+        });
+        let (client, endpoints) = start_endpoints(&CHAIN, [censor, Behavior::HidingProofs], get_options());
+        assert_eq!(get_outcome(&client, "earliest").await.unwrap(), get_inclusion("earliest"));
+        let censored_client = client.with_endpoints([&endpoints[0].url]).unwrap();
+        assert!(matches!(get_outcome(&censored_client, "earliest").await, Err(Error::Endpoints(_))));
+    }
+}
