@@ -16,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tiercert_types::{Height, ValidatorIndex};
 
-use crate::{Error, Layout, Result, fetch_status, is_ready, spawn_child};
+use crate::{Error, Layout, Result, fetch_status, is_ready, process::start_spawn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long `wait_until_saving` waits for the remaining validators after a block is saved.
@@ -78,7 +78,7 @@ impl Cluster {
     pub fn start(executable: &Path, layout: Layout) -> Result<Self> {
         let indices: Vec<_> = layout.validators.keys().copied().collect();
         let mut cluster = Self::new(executable, layout);
-        indices.into_iter().try_for_each(|index| cluster.spawn(index))?;
+        cluster.spawn_all(&indices)?;
         Ok(cluster)
     }
 
@@ -88,9 +88,23 @@ impl Cluster {
 
     /// Starts or restarts validator `index`, unless it has a process. Its log file is appended to.
     pub fn spawn(&mut self, index: ValidatorIndex) -> Result<()> {
-        if self.children.contains_key(&index) {
-            return Ok(());
+        self.spawn_all(&[index])
+    }
+
+    /// As [`Self::spawn`] for each of the distinct `indices`, concurrently.
+    pub fn spawn_all(&mut self, indices: &[ValidatorIndex]) -> Result<()> {
+        let stopped = indices.iter().filter(|index| !self.children.contains_key(index));
+        let spawns: Vec<_> =
+            stopped.map(|&index| (index, self.build_command(index).map(start_spawn))).collect();
+        let mut result = Ok(());
+        for (index, spawn) in spawns {
+            let child = spawn.and_then(|wait| wait().map_err(Error::describe_io("run", &self.executable)));
+            result = result.and(child.map(|child| drop(self.children.insert(index, child))));
         }
+        result
+    }
+
+    fn build_command(&self, index: ValidatorIndex) -> Result<Command> {
         let Some(validator) = self.layout.validators.get(&index) else {
             return Err(Error::BadInput(format!("validator {index} is not prepared on this host")));
         };
@@ -98,9 +112,7 @@ impl Cluster {
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(&validator.config).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log.map_err(Error::describe_io("open", &validator.log))?);
-        self.children
-            .insert(index, spawn_child(command).map_err(Error::describe_io("run", &self.executable))?);
-        Ok(())
+        Ok(command)
     }
 
     /// Sends SIGKILL to all of `indices` at once, then reaps them, which releases their ports and files.

@@ -4,7 +4,7 @@ use std::{
     io,
     os::unix::process::CommandExt,
     process::{Child, Command},
-    sync::{LazyLock, mpsc},
+    sync::{Arc, LazyLock, Mutex, mpsc},
     thread,
 };
 
@@ -15,22 +15,36 @@ use rustix::{
 
 type Request = (Command, mpsc::SyncSender<io::Result<Child>>);
 
-/// The kernel sends the parent-death signal when the spawning *thread* ends, so one thread that never ends
-/// spawns all children.
-static SPAWNER: LazyLock<mpsc::SyncSender<Request>> = LazyLock::new(|| {
+/// A spawn waits for its child to be scheduled, which takes tens of milliseconds on a busy host.
+const SPAWNER_COUNT: usize = 32;
+
+/// The kernel sends the parent-death signal when the spawning *thread* ends, so threads that never end spawn
+/// all children.
+static SPAWNERS: LazyLock<mpsc::SyncSender<Request>> = LazyLock::new(|| {
     let (sender, requests) = mpsc::sync_channel::<Request>(0);
-    thread::spawn(move || {
-        for (mut command, reply) in requests {
-            reply.send(command.spawn()).expect("the caller waits for the reply");
-        }
-    });
+    let requests = Arc::new(Mutex::new(requests));
+    for _ in 0..SPAWNER_COUNT {
+        let requests = requests.clone();
+        thread::spawn(move || {
+            let receive_request = || requests.lock().expect("no spawner panics").recv();
+            while let Ok((mut command, reply)) = receive_request() {
+                // If the caller has gone, the child still ends with this process.
+                let _ = reply.send(command.spawn());
+            }
+        });
+    }
     sender
 });
 
 /// Spawns `command` so that it gets SIGKILL when this process ends in any way.
 ///
 /// The child has its own process group, so Ctrl-C reaches only the parent, which decides how to stop it.
-pub fn spawn_child(mut command: Command) -> io::Result<Child> {
+pub fn spawn_child(command: Command) -> io::Result<Child> {
+    start_spawn(command)()
+}
+
+/// Starts [`spawn_child`] in the background, and returns a function that waits for its result.
+pub(crate) fn start_spawn(mut command: Command) -> impl FnOnce() -> io::Result<Child> {
     let parent_pid = getpid();
     let bind_to_parent = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -40,6 +54,6 @@ pub fn spawn_child(mut command: Command) -> io::Result<Child> {
     // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
     unsafe { command.process_group(0).pre_exec(bind_to_parent) };
     let (reply, response) = mpsc::sync_channel(1);
-    SPAWNER.send((command, reply)).expect("the spawner thread never ends");
-    response.recv().expect("the spawner thread answers every request")
+    SPAWNERS.send((command, reply)).expect("the spawner threads never end");
+    move || response.recv().expect("a spawner thread answers every request")
 }
