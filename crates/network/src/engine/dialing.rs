@@ -148,16 +148,16 @@ impl Engine {
         connection.session = Some(Box::new(Session::new(self.tls.create_client()?)));
         connection.stage = Stage::Handshaking;
         connection.active_at = Instant::now();
-        self.cancel_connects(peer);
+        self.cancel_other_attempts(id, peer);
         Ok(())
     }
 
-    /// Cancels the next dial, and the attempts that have not yet connected.
-    pub(super) fn cancel_connects(&mut self, peer: ValidatorIndex) {
+    /// Cancels the next dial, and every attempt but `id`. The peer has not seen those open, so it loses nothing.
+    pub(super) fn cancel_other_attempts(&mut self, id: SocketId, peer: ValidatorIndex) {
         self.cancel_dial_timer(peer);
-        for id in self.peers[peer as usize].attempts.clone() {
-            if self.connections[id].stage == Stage::Connecting {
-                self.remove_connection(id, None);
+        for other in self.peers[peer as usize].attempts.clone() {
+            if other != id {
+                self.remove_connection(other, None);
             }
         }
     }

@@ -68,7 +68,7 @@ impl Engine {
         (connection.stage, connection.peer, connection.active_at) = (Stage::Open, Some(peer), Instant::now());
         self.statistics.connections += 1;
         self.statistics.handshakes += 1;
-        self.cancel_connects(peer);
+        self.cancel_other_attempts(id, peer);
         self.close_duplicates(peer);
         self.close_excess_connections();
         self.schedule_write(peer);

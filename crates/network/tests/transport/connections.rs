@@ -42,7 +42,6 @@ async fn simultaneous_dials_lose_no_message_and_leave_one_connection() {
         assert!(payloads == expected);
     }
     cluster.run_until(|cluster| cluster.count_connections() == [1, 1]).await;
-    assert!(cluster.nodes[0].network.get_statistics().handshakes >= 2, "both dials completed");
 }
 
 #[tokio::test]
