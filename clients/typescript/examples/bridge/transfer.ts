@@ -1,0 +1,49 @@
+// The bridge's payload. The chain does not authenticate payloads, so the custodian, which holds the deposits,
+// signs each transfer. The payload is `signature:64 | JSON`.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+
+export interface Transfer {
+  /** Unique for each deposit. One transfer may appear on the chain many times, with different expiries. */
+  nonce: number;
+  recipient: string;
+  amount: number;
+}
+
+const SIGNATURE_BYTES = 64;
+
+function encodeMessage(chainId: string, json: Buffer): Buffer {
+  return Buffer.concat([Buffer.from(`bridge-example/v1/${chainId}`), json]);
+}
+
+function isValidTransfer({ nonce, recipient, amount }: Transfer): boolean {
+  return (
+    Number.isSafeInteger(nonce) && typeof recipient === "string" && Number.isSafeInteger(amount) && amount > 0
+  );
+}
+
+/** Returns the payload as hex. */
+export function signTransfer(transfer: Transfer, chainId: string, secretKey: Uint8Array): string {
+  if (!isValidTransfer(transfer))
+    throw new RangeError("nonce must be an integer, and amount a positive integer");
+  const json = Buffer.from(JSON.stringify(transfer));
+  return Buffer.concat([ed25519.sign(encodeMessage(chainId, json), secretKey), json]).toString("hex");
+}
+
+/** Returns undefined for any payload that is not a transfer signed by `custodianKey`. */
+export function parseTransfer(
+  payload: string,
+  chainId: string,
+  custodianKey: Uint8Array,
+): Transfer | undefined {
+  const bytes = Buffer.from(payload, "hex");
+  const [signature, json] = [bytes.subarray(0, SIGNATURE_BYTES), bytes.subarray(SIGNATURE_BYTES)];
+  try {
+    if (!ed25519.verify(signature, encodeMessage(chainId, json), custodianKey, { zip215: false }))
+      return undefined;
+    const { nonce, recipient, amount } = JSON.parse(json.toString());
+    return isValidTransfer({ nonce, recipient, amount }) ? { nonce, recipient, amount } : undefined;
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,175 @@
+// Offline verification. Each method returns the level that is proved, or throws a VerificationError.
+
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import {
+  check,
+  checkAuditPath,
+  computeBlockHash,
+  computeTransactionId,
+  decodeHex,
+  encodeCommitMessage,
+  encodeStoreMessage,
+  normalizeHash,
+  VerificationError,
+} from "./encoding.js";
+import type { Finality, Genesis, Level, Transaction, TransactionProof } from "./types.js";
+
+const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+const LEVELS: Level[] = ["preliminary", "full", "saved"];
+
+const { G1, G2, shortSignatures } = bls12_381;
+type PublicKey = typeof G2.Point.BASE;
+
+/** `fromBytes` rejects points outside the subgroup. */
+function decodePoint<P extends { is0(): boolean }>(
+  name: string,
+  bytes: Uint8Array,
+  fromBytes: (bytes: Uint8Array) => P,
+): P {
+  let point: P;
+  try {
+    point = fromBytes(bytes);
+  } catch (cause) {
+    throw new VerificationError(`${name} is not a point of the subgroup`, { cause });
+  }
+  check(!point.is0(), `${name} is the identity`);
+  return point;
+}
+
+export function decodeKey(name: string, text: string): PublicKey {
+  return decodePoint(name, decodeHex(name, text, 96), G2.Point.fromBytes);
+}
+
+export function decodeSignature(name: string, text: string): typeof G1.Point.BASE {
+  return decodePoint(name, decodeHex(name, text, 48), G1.Point.fromBytes);
+}
+
+function checkSignature(level: Level, text: string, message: Uint8Array, dst: string, key: PublicKey): void {
+  const signature = decodeSignature(`${level}.signature`, text);
+  const isValid = !key.is0() && shortSignatures.verify(signature, shortSignatures.hash(message, dst), key);
+  check(isValid, `${level}.signature is invalid`);
+}
+
+function checkLevel(level: Level, least: Level): Level {
+  check(LEVELS.includes(least), `the level must be preliminary, full or saved, not ${least}`);
+  check(LEVELS.indexOf(level) >= LEVELS.indexOf(least), `the level is ${level}, but ${least} is required`);
+  return level;
+}
+
+/** Verifies the header and the threshold signature alone, and ignores the other parts. */
+export class GroupVerifier {
+  protected readonly chainId: Uint8Array;
+  readonly #groupKey: PublicKey;
+
+  constructor(groupKey: string, chainId: string) {
+    this.#groupKey = decodeKey("group_key", groupKey);
+    this.chainId = decodeHex("chain_id", chainId, 32);
+  }
+
+  verifyFinality(finality: Finality, least: Level = "full"): Level {
+    this.checkThresholdSignature(finality, this.checkHeader(finality));
+    return checkLevel("full", least);
+  }
+
+  /** Verifies that `proof` shows exactly `transaction`, or the transaction with that id, in a final block. */
+  verifyTransaction(
+    proof: TransactionProof,
+    transaction: Transaction | string,
+    least: Level = "full",
+  ): Level {
+    const id =
+      typeof transaction === "string" ? normalizeHash("id", transaction) : computeTransactionId(transaction);
+    check(normalizeHash("id", proof?.id) === id, `the proof is not for transaction ${id}`);
+    const level = this.verifyFinality(proof.finality, least);
+    checkAuditPath(proof);
+    return level;
+  }
+
+  /** Returns the commit message. */
+  protected checkHeader(finality: Finality): Uint8Array {
+    const blockHash = computeBlockHash(finality?.header);
+    check(
+      blockHash === normalizeHash("block_hash", finality.block_hash),
+      "the header does not match block_hash",
+    );
+    check(finality.header.epoch === 0, `epoch ${finality.header.epoch} is not supported`);
+    return encodeCommitMessage(this.chainId, finality.header);
+  }
+
+  protected checkThresholdSignature({ full }: Finality, message: Uint8Array): void {
+    check(full, "the full certificate is missing");
+    checkSignature("full", full.signature, message, GROUP_DST, this.#groupKey);
+  }
+}
+
+/** Verifies every part that is present. Vote keys are decoded on first use, so keep the instance. */
+export class Verifier extends GroupVerifier {
+  readonly #encodedKeys: string[];
+  readonly #voteKeys: PublicKey[] = [];
+  readonly #faultBound: number;
+  readonly #threshold: number;
+
+  constructor({ version, group_key, chain_id, threshold, validators }: Genesis) {
+    super(group_key, chain_id);
+    check(version === 1, `genesis version ${version} is not supported`);
+    check(
+      validators?.length > 0 && validators.every((validator, index) => validator.index === index),
+      "validators must not be empty, and must be in index order",
+    );
+    this.#encodedKeys = validators.map(({ vote_key }) => vote_key);
+    const distinctKeys = new Set(this.#encodedKeys.map((key) => decodeHex("vote_key", key, 96).join()));
+    check(distinctKeys.size === validators.length, "two validators have the same vote_key");
+    this.#faultBound = Math.floor((validators.length - 1) / 3);
+    this.#threshold = validators.length - this.#faultBound;
+    check(threshold === this.#threshold, `threshold is ${threshold}, expected ${this.#threshold}`);
+  }
+
+  override verifyFinality(finality: Finality, least: Level = "full"): Level {
+    const message = this.checkHeader(finality);
+    const { header, preliminary, full, saved } = finality;
+    check(preliminary, "the preliminary certificate is missing");
+    const level = checkLevel(saved != null ? "saved" : full != null ? "full" : "preliminary", least);
+    this.#checkAggregate("preliminary", preliminary, message, this.#threshold);
+    if (level !== "preliminary") {
+      this.checkThresholdSignature(finality, message);
+      this.#decodeQuorum("full.contributors", full?.contributors ?? "", this.#threshold);
+    }
+    if (saved != null) {
+      const storeMessage = encodeStoreMessage(this.chainId, header.epoch, saved.height);
+      check(saved.height >= header.height, `saved.height is below the block's height ${header.height}`);
+      this.#checkAggregate("saved", saved, storeMessage, this.#faultBound + 1);
+    }
+    return level;
+  }
+
+  #decodeQuorum(name: string, text: string, minCount: number): number[] {
+    const validatorCount = this.#encodedKeys.length;
+    const indices = [...decodeHex(name, text, Math.ceil(validatorCount / 8))].flatMap((byte, offset) =>
+      [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * offset + bit),
+    );
+    check(
+      indices.every((index) => index < validatorCount),
+      `${name} names a validator that does not exist`,
+    );
+    check(
+      indices.length >= minCount,
+      `${name} has ${indices.length} validators, but ${minCount} are required`,
+    );
+    return indices;
+  }
+
+  #checkAggregate(
+    level: Level,
+    aggregate: Finality["preliminary"],
+    message: Uint8Array,
+    minCount: number,
+  ): void {
+    let sum = G2.Point.ZERO;
+    for (const index of this.#decodeQuorum(`${level}.signers`, aggregate.signers, minCount)) {
+      this.#voteKeys[index] ??= decodeKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
+      sum = sum.add(this.#voteKeys[index]);
+    }
+    checkSignature(level, aggregate.signature, message, VOTE_DST, sum);
+  }
+}

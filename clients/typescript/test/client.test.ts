@@ -1,0 +1,126 @@
+// The client against mock endpoints that fail and lie.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { type TestContext, test } from "node:test";
+import { Client, type ClientOptions } from "../src/index.js";
+import { provedTransaction, vectors } from "./support/fixtures.js";
+
+const { genesis, valid, invalid } = vectors;
+const LONG_TIMEOUTS = { requestTimeoutMs: 60_000, heartbeatTimeoutMs: 60_000, maxStreamLagMs: 60_000 };
+
+async function startEndpoints(
+  context: TestContext,
+  handlers: RequestListener[],
+  options: ClientOptions = {},
+) {
+  const [endpoints, errors]: [string[], string[]] = [[], []];
+  for (const handler of handlers) {
+    const server = createServer(handler).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    context.after(() => server.close().closeAllConnections());
+    endpoints.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  }
+  const onFailover = (_: string, error: unknown) => errors.push(String(error));
+  return {
+    client: new Client(genesis, endpoints, { ...LONG_TIMEOUTS, ...options, onFailover }),
+    endpoints,
+    errors,
+  };
+}
+
+function serveJson(value: unknown, status = 200): RequestListener {
+  return (_, response) => response.writeHead(status).end(JSON.stringify(value));
+}
+
+function serveText(text: string): RequestListener {
+  return (_, response) => response.write(text);
+}
+
+function serveEvents(...values: unknown[]): RequestListener {
+  return serveText(values.map((value) => `: heartbeat\n\ndata: ${JSON.stringify(value)}\r\n\r\n`).join(""));
+}
+
+const serveHeartbeats: RequestListener = (_, response) => {
+  const timer = setInterval(() => response.write(": heartbeat\n\n"), 50);
+  response.on("close", () => clearInterval(timer));
+};
+const refusal = { error: { code: "no_quorum", message: "mock" } };
+
+const streamFaults: [string, RequestListener, RegExp, ClientOptions?][] = [
+  ["is dead", (request) => request.destroy(), /fetch failed/],
+  ["is silent", serveText(": heartbeat\n\n"), /no (heartbeat|response)/, { heartbeatTimeoutMs: 1000 }],
+  ["sends only heartbeats", serveHeartbeats, /no block/, { maxStreamLagMs: 500 }],
+  ["refuses", serveJson(refusal, 503), /no_quorum/],
+  ["sends an error event", serveText(`event: error\ndata: ${JSON.stringify(refusal)}\n\n`), /no_quorum/],
+  ["forges a certificate", serveEvents(invalid.wrong_group_key), /full.signature is invalid/],
+  ["sends a lower level", serveEvents(valid.preliminary), /full is required/],
+  ["sends an oversized event", serveText("x".repeat(100_000)), /exceeds/],
+];
+for (const [name, handler, expected, options] of streamFaults) {
+  test(`follow leaves an endpoint that ${name}`, async (context) => {
+    const { client, endpoints, errors } = await startEndpoints(
+      context,
+      [handler, serveEvents(valid.full)],
+      options,
+    );
+    const stream = client.follow({ fromHeight: 1 });
+    assert.deepEqual((await stream.next()).value, { value: valid.full, endpoint: endpoints[1] });
+    assert.match(errors[0] ?? "", expected);
+    await stream.return(undefined as never);
+  });
+}
+
+test("follow never repeats a height, and stops when its signal aborts", async (context) => {
+  const controller = new AbortController();
+  const abortOnRequest: RequestListener = (request) => controller.abort(new Error(request.url));
+  const { client, errors } = await startEndpoints(context, [
+    serveEvents(valid.full, valid.full),
+    abortOnRequest,
+  ]);
+  const stream = client.follow({ signal: controller.signal });
+  assert.equal((await stream.next()).value.value.header.height, 1);
+  await assert.rejects(stream.next(), /from_height=2/);
+  assert.match(errors.join(), /expected height 2, received height 1/);
+});
+
+test("follow rejects a checkpoint of another chain", async (context) => {
+  const { client } = await startEndpoints(context, [serveEvents(valid.full)]);
+  await assert.rejects(client.follow({ fromHeight: 1, parentHash: "00".repeat(32) }).next(), /parent_hash/);
+});
+
+test("submit passes silent, refusing and lying endpoints", async (context) => {
+  const handlers = [
+    () => {},
+    serveJson(refusal, 503),
+    serveJson(invalid.transaction_wrong_index),
+    serveJson(valid.transaction),
+  ];
+  const { client, endpoints } = await startEndpoints(context, handlers, { requestTimeoutMs: 1000 });
+  assert.deepEqual(await client.submit(provedTransaction, "saved", 60_000), {
+    value: valid.transaction,
+    endpoint: endpoints[3],
+  });
+});
+
+test("submit accepts no proof of another transaction", async (context) => {
+  const expired = serveJson({ error: { code: "expired", message: "mock" } }, 400);
+  const { client, errors } = await startEndpoints(context, [serveJson(valid.transaction), expired]);
+  await assert.rejects(
+    client.submit({ ...provedTransaction, payload: "00" }),
+    /not for transaction.*expired/,
+  );
+  assert.equal(errors.length, 2, "a rejected transaction is not retried");
+});
+
+test("a block body must match the verified header", async (context) => {
+  const { transactions } = vectors;
+  const bodies = [transactions.slice(1), transactions.toReversed(), transactions];
+  const { client, endpoints } = await startEndpoints(
+    context,
+    bodies.map((transactions) => serveJson({ transactions })),
+  );
+  assert.deepEqual(await client.getTransactions(valid.full), { value: transactions, endpoint: endpoints[2] });
+});
