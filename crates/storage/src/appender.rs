@@ -1,6 +1,11 @@
 //! Appends frames to one segment.
+//!
+//! Writes are whole pages and bypass the page cache. The last, partial page is written again with the same
+//! bytes and the new ones. Zeros are written ahead of the end, so that the sync of a vote allocates no disk
+//! block. `journal/storage-layout.md` has the measurements.
 
 use borsh::BorshSerialize;
+use rustix::fs::{OFlags, fcntl_setfl};
 
 use crate::{
     error::{Error, Result},
@@ -11,77 +16,146 @@ use crate::{
     scan::Scan,
 };
 
+const PAGE_BYTES: usize = 4096;
+/// The zeros after a write that extends the file. The small records of one height fit in them.
+const SLACK_BYTES: usize = 2 * PAGE_BYTES;
+/// The most that stays buffered after an append, or allocated after a flush.
+const MAX_BUFFER_BYTES: usize = 4 << 20;
+
+/// Bytes at a page-aligned address, as direct I/O requires.
+#[derive(Default)]
+struct AlignedBuffer {
+    memory: Vec<u8>,
+    start: usize,
+}
+
+impl AlignedBuffer {
+    fn get_length(&self) -> usize {
+        self.memory.len() - self.start
+    }
+
+    fn get_bytes(&mut self) -> &mut [u8] {
+        &mut self.memory[self.start..]
+    }
+
+    /// Truncates the content, or extends it with zeros.
+    fn resize(&mut self, length: usize) {
+        let capacity = self.memory.capacity() - self.start;
+        if length > capacity || (length < PAGE_BYTES && capacity > MAX_BUFFER_BYTES) {
+            let mut memory = Vec::<u8>::with_capacity(length + length / 2 + PAGE_BYTES);
+            let start = memory.as_ptr().align_offset(PAGE_BYTES);
+            memory.resize(start, 0);
+            memory.extend(self.memory[self.start..].iter().take(length));
+            *self = Self { memory, start };
+        }
+        self.memory.resize(self.start + length, 0);
+    }
+}
+
 pub struct Appender {
     pub file: NamedFile,
     pub header: SegmentHeader,
     /// The number of frames after the checkpoint.
     pub frame_count: usize,
-    /// The bytes from `buffer_offset` on that are not yet written.
-    buffer: Vec<u8>,
-    buffer_offset: u32,
+    /// The segment from `buffer_offset`, which is page-aligned, to its end.
+    buffer: AlignedBuffer,
+    buffer_offset: usize,
+    written_offset: u32,
     synced_offset: u32,
+    file_length: usize,
 }
 
 impl Appender {
+    fn new(file: NamedFile, header: SegmentHeader, buffer_offset: usize, bytes: &[u8]) -> Self {
+        if let Err(cause) = fcntl_setfl(&file.file, OFlags::DIRECT) {
+            tracing::debug!("{} does not support direct I/O: {cause}", file.path.display());
+        }
+        let mut buffer = AlignedBuffer::default();
+        buffer.resize(bytes.len());
+        buffer.get_bytes().copy_from_slice(bytes);
+        Self {
+            file,
+            header,
+            frame_count: 0,
+            buffer,
+            buffer_offset,
+            written_offset: 0,
+            synced_offset: 0,
+            file_length: 0,
+        }
+    }
+
     /// Begins a segment in the empty `file`. The first frames are its checkpoint.
     pub fn create(file: NamedFile, header: SegmentHeader) -> Self {
-        let buffer = vec![0; FIRST_FRAME_OFFSET as usize];
-        Self { file, header, frame_count: 0, buffer, buffer_offset: 0, synced_offset: 0 }
+        Self::new(file, header, 0, &[0; FIRST_FRAME_OFFSET as usize])
     }
 
     /// Ends the checkpoint, before which nothing may be flushed.
     pub fn finish_checkpoint(&mut self) {
         (self.header.checkpoint_end, self.frame_count) = (self.get_end(), 0);
-        self.buffer[..FIRST_FRAME_OFFSET as usize].copy_from_slice(&self.header.encode());
+        self.buffer.get_bytes()[..FIRST_FRAME_OFFSET as usize].copy_from_slice(&self.header.encode());
     }
 
     /// Cuts the torn tail off an existing segment, and makes the rest durable.
     pub fn resume(file: NamedFile, header: SegmentHeader, scan: &Scan) -> Result<Self> {
-        // After a failed sync the page cache can hold data that is marked clean but is not on the disk.
+        // After a failed sync, a cache can hold data that is marked clean but is not on the disk.
         // Writing the suffix again makes the sync below cover it.
-        let (buffer_offset, synced_offset) = (scan.synced_offset, 0);
-        let buffer = file.read_at(buffer_offset.into(), (scan.end - buffer_offset) as usize)?;
+        let offset = scan.synced_offset as usize / PAGE_BYTES * PAGE_BYTES;
+        let suffix = file.read_at(offset as u64, scan.end as usize - offset)?;
         file.set_length(scan.end.into())?;
-        let frame_count =
+        let mut appender = Self::new(file, header, offset, &suffix);
+        appender.frame_count =
             scan.entries.iter().filter(|(_, extent)| extent.offset > header.checkpoint_end).count();
-        let mut appender = Self { file, header, frame_count, buffer, buffer_offset, synced_offset };
         appender.sync()?;
         Ok(appender)
     }
 
     /// The offset of the next frame.
     pub fn get_end(&self) -> u32 {
-        self.buffer_offset + self.buffer.len() as u32
+        (self.buffer_offset + self.buffer.get_length()) as u32
     }
 
     /// Buffers a frame, and returns the extent of its payload.
     pub fn push(&mut self, entry: Entry, payload: &impl BorshSerialize) -> Result<Extent> {
-        let (offset, start) = (self.get_end(), self.buffer.len());
+        let (offset, start) = (self.get_end(), self.buffer.get_length());
         let length = borsh::object_length(payload).unwrap_or(usize::MAX);
         if length > MAX_PAYLOAD_BYTES {
             return Err(Error::RecordTooLarge { length });
         }
-        self.buffer.resize(start + FRAME_HEADER_BYTES, 0);
-        payload.serialize(&mut self.buffer).expect("a Vec accepts any write");
-        let (header_bytes, payload) = self.buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
-        let header = FrameHeader::new(entry, payload, self.synced_offset);
+        self.buffer.resize(start + FRAME_HEADER_BYTES + length.next_multiple_of(FRAME_HEADER_BYTES));
+        let (header_bytes, payload_bytes) = self.buffer.get_bytes()[start..].split_at_mut(FRAME_HEADER_BYTES);
+        payload.serialize(&mut &mut *payload_bytes).expect("the buffer has the length of the payload");
+        let header = FrameHeader::new(entry, &payload_bytes[..length], self.synced_offset);
         header_bytes.copy_from_slice(&header.encode(&self.header, offset));
-        self.buffer.resize(start + header.get_frame_length() as usize, 0);
         self.frame_count += 1;
         Ok(header.get_payload_extent(&self.header, offset))
     }
 
-    /// Writes the buffered frames, which makes them readable.
-    pub fn flush(&mut self) -> Result<()> {
-        self.file.write_at(self.buffer_offset.into(), &self.buffer)?;
-        self.buffer_offset = self.get_end();
-        self.buffer.clear();
-        Ok(())
+    pub fn flush_if_full(&mut self) -> Result<()> {
+        if self.buffer.get_length() > MAX_BUFFER_BYTES { self.flush(0) } else { Ok(()) }
+    }
+
+    /// Writes the buffered frames, which makes them readable, and ensures `zero_bytes` of zeros after them.
+    pub fn flush(&mut self, zero_bytes: usize) -> Result<()> {
+        let (end, length) = (self.get_end(), self.buffer.get_length());
+        if self.written_offset == end {
+            return Ok(());
+        }
+        let is_extending = end as usize + zero_bytes > self.file_length;
+        let padding = if is_extending { zero_bytes + SLACK_BYTES } else { 0 };
+        self.buffer.resize((length + padding).next_multiple_of(PAGE_BYTES));
+        self.file_length = self.file_length.max(self.buffer_offset + self.buffer.get_length());
+        let result = self.file.write_at(self.buffer_offset as u64, self.buffer.get_bytes());
+        let partial_length = length % PAGE_BYTES;
+        self.buffer.get_bytes().copy_within(length - partial_length..length, 0);
+        self.buffer.resize(partial_length);
+        (self.buffer_offset, self.written_offset) = (end as usize - partial_length, end);
+        result
     }
 
     pub fn sync(&mut self) -> Result<()> {
         if self.synced_offset < self.get_end() {
-            self.flush()?;
+            self.flush(0)?;
             self.file.sync()?;
             self.synced_offset = self.get_end();
         }

@@ -7,6 +7,8 @@ use std::{
     path::PathBuf,
 };
 
+use rustix::fs::{Advice, fadvise};
+
 use crate::error::{Error, IoContext, Result};
 
 pub struct NamedFile {
@@ -30,6 +32,11 @@ impl NamedFile {
             Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Keeps reads of frame headers from fetching the block bodies between them. It is only a hint.
+    pub fn disable_readahead(&self) {
+        let _ = fadvise(&self.file, 0, None, Advice::Random);
     }
 
     /// Reads `length` bytes. Bytes past the end of the file are zero, like those that were never written.

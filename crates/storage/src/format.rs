@@ -167,6 +167,7 @@ impl FrameHeader {
     }
 
     pub fn decode(bytes: &[u8], segment: &SegmentHeader, offset: u32) -> Option<Self> {
+        (!is_unwritten(bytes)).then_some(())?;
         decode_header::<Self>(bytes, segment.salt ^ offset)
             .filter(|header| header.payload_length as usize <= MAX_PAYLOAD_BYTES)
     }

@@ -4,6 +4,7 @@
 //! All calls block. `docs/storage.md` describes the format and the fault model.
 
 mod appender;
+mod checkpoint;
 mod directory;
 mod error;
 mod file;
@@ -18,4 +19,4 @@ pub use error::{Error, Result};
 pub use format::FORMAT_VERSION;
 pub use reader::Reader;
 pub use recovery::{initialize, open, open_with_limits};
-pub use writer::{SegmentLimits, Writer};
+pub use writer::{Limits, Writer};

@@ -7,6 +7,7 @@ use tiercert_types::{Block, DurableState, FinalBlock, Hash, Record, ValidatorInd
 
 use crate::{
     appender::Appender,
+    checkpoint::Checkpoint,
     directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
     error::{Error, Result},
     file::NamedFile,
@@ -14,7 +15,7 @@ use crate::{
     index::HeightIndex,
     reader::{Reader, Shared},
     scan::{Scan, scan_segment},
-    writer::{Checkpoint, SegmentLimits, Writer},
+    writer::{Limits, Writer},
 };
 
 /// Writes the first log of a new validator. Fails if `data_directory` holds any part of a log.
@@ -38,7 +39,7 @@ pub fn open(
     chain_id: Hash,
     validator_index: ValidatorIndex,
 ) -> Result<(Writer, Reader, DurableState)> {
-    open_with_limits(data_directory, chain_id, validator_index, SegmentLimits::default())
+    open_with_limits(data_directory, chain_id, validator_index, Limits::default())
 }
 
 /// As [`open`], with other `limits` than the default ones.
@@ -46,7 +47,7 @@ pub fn open_with_limits(
     data_directory: &Path,
     chain_id: Hash,
     validator_index: ValidatorIndex,
-    limits: SegmentLimits,
+    limits: Limits,
 ) -> Result<(Writer, Reader, DurableState)> {
     let (directory, identity) = (Directory::lock(data_directory)?, Identity { chain_id, validator_index });
     let (appender, checkpoint, reader) = match find_active_segment(&directory, identity)? {
@@ -92,6 +93,7 @@ fn recover_active(
     header: SegmentHeader,
 ) -> Result<(Appender, Checkpoint, Reader)> {
     let reader = create_reader(directory, HeightIndex::open(directory, header.identity, header.tip_height)?);
+    file.disable_readahead();
     let scan = scan_segment(&file, &header)?;
     let path = file.path.clone();
     reader.0.catalog.lock().active = Some((header.number, Arc::new(file)));

@@ -49,7 +49,7 @@ fn read_headers(file: &NamedFile, segment: &SegmentHeader) -> Result<(Vec<Frame>
             page = file.read_at(page_offset.into(), READ_BYTES as usize)?;
         }
         let bytes = &page[(offset - page_offset) as usize..][..FRAME_HEADER_BYTES];
-        let header = FrameHeader::decode(bytes, segment, offset).filter(|_| offset < file_length);
+        let header = FrameHeader::decode(bytes, segment, offset);
         match header {
             Some(header) => frames.push((offset, header)),
             None if !is_in_gap => gaps.push(Gap { offset, is_unwritten: is_unwritten(bytes) }),
@@ -67,12 +67,13 @@ pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {
         frames.iter().map(|(_, header)| header.synced_offset).fold(segment.checkpoint_end, u32::max);
     let data_end = gaps.last().map_or(FIRST_FRAME_OFFSET, |gap| gap.offset);
     let is_torn_gap = |gap: &Gap| gap.is_unwritten && gap.offset >= synced_offset;
-    let mut end = gaps.iter().find(|gap| is_torn_gap(gap)).map_or(data_end, |gap| gap.offset);
+    let torn_gap_offset = gaps.iter().find(|gap| is_torn_gap(gap)).map(|gap| gap.offset);
+    let mut end = torn_gap_offset.unwrap_or(data_end);
     for (offset, header) in frames.iter().filter(|(offset, _)| (synced_offset..end).contains(offset)) {
         let extent = header.get_payload_extent(segment, *offset);
         let payload = file.read_at(extent.offset.into(), extent.length as usize)?;
         // A bit flip zeroes at most one word. Cutting the last frame drops no vote, whatever its defect.
-        let is_last = offset + header.get_frame_length() == data_end && gaps.last().is_some_and(is_torn_gap);
+        let is_last = Some(offset + header.get_frame_length()) == torn_gap_offset;
         let has_unwritten_words = count_zero_words(&payload).saturating_sub(header.zero_word_count) > 1;
         if crc32fast::hash(&payload) != extent.checksum && (has_unwritten_words || is_last) {
             end = *offset;

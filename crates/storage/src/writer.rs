@@ -1,115 +1,32 @@
 //! Turns records into frames, and starts a new segment when the active one is full.
-//!
-//! Each segment begins with a checkpoint, so a restart replays the active segment alone.
 
-use std::{collections::BTreeMap, fs::File, sync::Arc};
-
-use tiercert_types::{DurableState, FinalBlock, Hash, Record};
+use tiercert_types::{FinalBlock, Record};
 
 use crate::{
     appender::Appender,
-    directory::{ACTIVE_NAME, Directory, NEXT_NAME, get_sealed_name},
+    checkpoint::Checkpoint,
+    directory::Directory,
     error::{Error, Result},
-    file::NamedFile,
-    format::{Entry, Extent, FinalPayload, Identity, SegmentHeader},
+    format::{Entry, FinalPayload, SegmentHeader},
     reader::Reader,
 };
 
-/// The size at which a segment is full. It bounds the work of a restart.
 #[derive(Clone, Copy, Debug)]
-pub struct SegmentLimits {
-    /// Values above 256 MiB count as 256 MiB.
-    pub max_bytes: u32,
-    pub max_frames: usize,
-}
-
-impl Default for SegmentLimits {
-    fn default() -> Self {
-        Self { max_bytes: 64 << 20, max_frames: 4096 }
-    }
-}
-
-/// The content of a checkpoint.
-#[derive(Default)]
-pub struct Checkpoint {
-    pub state: DurableState,
-    /// Where each block of `state.blocks` is stored.
-    pub block_extents: BTreeMap<Hash, Extent>,
-}
-
-impl Checkpoint {
-    pub fn apply(&mut self, record: &Record) {
-        self.state.apply(record);
-        if let Record::Final(_) = record {
-            self.block_extents.retain(|hash, _| self.state.blocks.contains_key(hash));
-        }
-    }
-
-    /// Writes segment `number`, which begins with this checkpoint, durably under its temporary name.
-    fn write_segment(&self, directory: &Directory, identity: Identity, number: u32) -> Result<Appender> {
-        let state = &self.state;
-        let header = SegmentHeader {
-            identity,
-            number,
-            salt: rand::random(),
-            checkpoint_end: 0,
-            tip_height: state.get_tip_height(),
-            tip_view: state.tip.as_ref().map_or(0, |tip| tip.block.header.view),
-        };
-        let mut appender = Appender::create(NamedFile::create(directory.path.join(NEXT_NAME))?, header);
-        appender.push(Entry::Floor(state.floor), &())?;
-        if state.is_lost {
-            appender.push(Entry::StateLost, &())?;
-        }
-        for vote in &state.votes {
-            appender.push(Entry::Vote(*vote), &())?;
-        }
-        for proof in state.proofs.values() {
-            appender.push(Entry::Proof, proof)?;
-        }
-        for (hash, block) in &state.blocks {
-            appender.push(Entry::BlockReference { view: block.header.view }, &self.block_extents[hash])?;
-        }
-        if let Some(saved) = &state.saved {
-            appender.push(Entry::Saved, saved)?;
-        }
-        appender.finish_checkpoint();
-        appender.sync()?;
-        Ok(appender)
-    }
-
-    /// Makes segment `number` the active one. The previous active segment, if any, must be synced.
+pub struct Limits {
+    /// The size at which a segment is full. Values above 256 MiB count as 256 MiB.
+    pub max_segment_bytes: u32,
+    /// The number of frames at which a segment is full. It bounds the work of a restart.
+    pub max_segment_frames: usize,
+    /// After a final block of up to this size, the space for the next one is filled with zeros.
     ///
-    /// A crash at any step leaves either the previous active segment, or none and a complete next one.
-    pub fn start_segment(
-        &self,
-        directory: &Directory,
-        reader: &Reader,
-        identity: Identity,
-        number: u32,
-    ) -> Result<Appender> {
-        let (recent, previous) = {
-            let catalog = reader.0.catalog.lock();
-            (catalog.recent.clone(), catalog.active.clone())
-        };
-        if !recent.is_empty() {
-            recent
-                .into_iter()
-                .try_for_each(|(height, extent)| reader.0.index.write_extent(height, extent))?;
-            reader.0.index.sync()?;
-        }
-        let mut appender = self.write_segment(directory, identity, number)?;
-        if let Some((previous_number, _)) = previous {
-            directory.sync()?;
-            directory.rename(ACTIVE_NAME, &get_sealed_name(previous_number))?;
-        }
-        directory.rename(NEXT_NAME, ACTIVE_NAME)?;
-        appender.file.path.set_file_name(ACTIVE_NAME);
-        let file = NamedFile::open(appender.file.path.clone(), File::options().read(true))?;
-        let mut catalog = reader.0.catalog.lock();
-        catalog.active = Some((number, Arc::new(file)));
-        catalog.recent.clear();
-        Ok(appender)
+    /// That shortens the syncs before votes but doubles the bytes written, so it stops for large blocks, and
+    /// 0 suits a disk that is short of bandwidth. See `journal/storage-layout.md`.
+    pub max_zero_fill_bytes: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { max_segment_bytes: 64 << 20, max_segment_frames: 4096, max_zero_fill_bytes: 256 << 10 }
     }
 }
 
@@ -120,7 +37,7 @@ pub struct Writer {
     appender: Appender,
     checkpoint: Checkpoint,
     reader: Reader,
-    limits: SegmentLimits,
+    limits: Limits,
     bytes_written: u64,
     failure: Option<String>,
     directory: Directory,
@@ -132,18 +49,19 @@ impl Writer {
         appender: Appender,
         checkpoint: Checkpoint,
         reader: Reader,
-        mut limits: SegmentLimits,
+        mut limits: Limits,
     ) -> Self {
-        limits.max_bytes = limits.max_bytes.min(256 << 20);
+        // Validators store the same blocks. Different limits keep them from changing segment at one height.
+        let reduction = appender.header.identity.validator_index % 64;
+        limits.max_segment_bytes = limits.max_segment_bytes.min(256 << 20);
+        limits.max_segment_bytes -= limits.max_segment_bytes / 256 * reduction;
+        limits.max_segment_frames -= limits.max_segment_frames / 256 * reduction as usize;
         Self { appender, checkpoint, reader, limits, bytes_written: 0, failure: None, directory }
     }
 
     /// Appends `records`. Final blocks are readable on return, but nothing is durable before [`Self::sync`].
     pub fn append(&mut self, records: &[Record]) -> Result<()> {
-        self.run_or_poison(|writer| {
-            records.iter().try_for_each(|record| writer.append_record(record))?;
-            writer.appender.flush()
-        })
+        self.run_or_poison(|writer| records.iter().try_for_each(|record| writer.append_record(record)))
     }
 
     /// Makes every appended record durable, with one `fdatasync`.
@@ -181,6 +99,7 @@ impl Writer {
         }
         self.bytes_written += u64::from(self.appender.get_end() - start);
         self.checkpoint.apply(record);
+        self.appender.flush_if_full()?;
         // A new segment costs several syncs, so it starts after a final block, when no vote is waiting.
         if self.exceeds_limits(if matches!(record, Record::Final(_)) { 1 } else { 2 }) {
             self.appender.sync()?;
@@ -193,8 +112,8 @@ impl Writer {
 
     fn exceeds_limits(&self, factor: u32) -> bool {
         let byte_count = self.appender.get_end() - self.appender.header.checkpoint_end;
-        byte_count / factor >= self.limits.max_bytes
-            || self.appender.frame_count / factor as usize >= self.limits.max_frames
+        byte_count / factor >= self.limits.max_segment_bytes
+            || self.appender.frame_count / factor as usize >= self.limits.max_segment_frames
     }
 
     fn append_final(&mut self, FinalBlock { block, preliminary, full }: &FinalBlock) -> Result<()> {
@@ -203,10 +122,9 @@ impl Writer {
             return Err(Error::HeightGap { height, tip_height });
         }
         // A repair always writes the body, since the earlier copy may be the damaged one.
-        let block_extent = match self.checkpoint.block_extents.get(&block.hash) {
-            Some(extent) if height > tip_height => *extent,
-            _ => self.appender.push(Entry::FinalBody, block)?,
-        };
+        let logged_extent =
+            self.checkpoint.block_extents.get(&block.hash).copied().filter(|_| height > tip_height);
+        let block_extent = logged_extent.map_or_else(|| self.appender.push(Entry::FinalBody, block), Ok)?;
         let payload = FinalPayload {
             header: block.header.clone(),
             block: block_extent,
@@ -214,11 +132,64 @@ impl Writer {
             full: full.clone(),
         };
         let extent = self.appender.push(Entry::Final { height, view: block.header.view }, &payload)?;
-        self.appender.flush()?;
+        // In catch-up no block is logged before it is final, and no vote waits for a sync.
+        let block_length = logged_extent
+            .map(|extent| extent.length)
+            .filter(|length| *length <= self.limits.max_zero_fill_bytes);
+        self.appender.flush(block_length.map_or(0, |length| (length + length / 8) as usize))?;
         let mut catalog = self.reader.0.catalog.lock();
         catalog.recent.insert(height, extent);
         catalog.damaged.remove(&height);
         catalog.tip_height = tip_height.max(height);
         Ok(())
+    }
+}
+
+impl Drop for Writer {
+    /// Writes what is buffered. An error is ignored, since only a sync promises anything.
+    fn drop(&mut self) {
+        let _ = self.run_or_poison(|writer| writer.appender.flush(0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use tiercert_types::Hash;
+
+    use super::*;
+
+    /// Redirects the active segment to `device`, and returns the message of the resulting error.
+    fn get_failure_message(device: &str) -> String {
+        let directory = tempfile::tempdir().unwrap();
+        crate::initialize(directory.path(), Hash::default(), 0).unwrap();
+        let (mut writer, ..) = crate::open(directory.path(), Hash::default(), 0).unwrap();
+        let device = File::options().write(true).open(device).unwrap();
+        let segment = std::mem::replace(&mut writer.appender.file.file, device);
+        writer.append(&[Record::Floor(9)]).unwrap();
+        let message = writer.sync().unwrap_err().to_string();
+
+        writer.appender.file.file = segment;
+        for result in [writer.sync(), writer.append(&[Record::Floor(10)])] {
+            assert!(matches!(result, Err(Error::Poisoned { cause }) if cause == message));
+        }
+        drop(writer);
+        let (.., state) = crate::open(directory.path(), Hash::default(), 0).unwrap();
+        assert_eq!((state.floor, state.is_lost), (0, false));
+        message
+    }
+
+    #[test]
+    fn full_disk_names_the_file_and_poisons_the_writer() {
+        let message = get_failure_message("/dev/full");
+        assert!(message.starts_with("cannot write") && message.contains("active.log: No space"), "{message}");
+    }
+
+    /// `/dev/null` accepts writes and fails `fdatasync`.
+    #[test]
+    fn failed_sync_names_the_file_and_poisons_the_writer() {
+        let message = get_failure_message("/dev/null");
+        assert!(message.starts_with("cannot sync") && message.contains("active.log"), "{message}");
     }
 }

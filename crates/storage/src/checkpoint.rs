@@ -1,0 +1,98 @@
+//! The state that begins each segment, so that a restart replays the active segment alone.
+
+use std::{collections::BTreeMap, fs::File, sync::Arc};
+
+use tiercert_types::{DurableState, Hash, Record};
+
+use crate::{
+    appender::Appender,
+    directory::{ACTIVE_NAME, Directory, NEXT_NAME, get_sealed_name},
+    error::Result,
+    file::NamedFile,
+    format::{Entry, Extent, Identity, SegmentHeader},
+    reader::Reader,
+};
+
+#[derive(Default)]
+pub struct Checkpoint {
+    pub state: DurableState,
+    /// Where each block of `state.blocks` is stored.
+    pub block_extents: BTreeMap<Hash, Extent>,
+}
+
+impl Checkpoint {
+    pub fn apply(&mut self, record: &Record) {
+        self.state.apply(record);
+        if let Record::Final(_) = record {
+            self.block_extents.retain(|hash, _| self.state.blocks.contains_key(hash));
+        }
+    }
+
+    /// Writes segment `number`, which begins with this checkpoint, durably under its temporary name.
+    fn write_segment(&self, directory: &Directory, identity: Identity, number: u32) -> Result<Appender> {
+        let state = &self.state;
+        let header = SegmentHeader {
+            identity,
+            number,
+            salt: rand::random(),
+            checkpoint_end: 0,
+            tip_height: state.get_tip_height(),
+            tip_view: state.tip.as_ref().map_or(0, |tip| tip.block.header.view),
+        };
+        let mut appender = Appender::create(NamedFile::create(directory.path.join(NEXT_NAME))?, header);
+        appender.push(Entry::Floor(state.floor), &())?;
+        if state.is_lost {
+            appender.push(Entry::StateLost, &())?;
+        }
+        for vote in &state.votes {
+            appender.push(Entry::Vote(*vote), &())?;
+        }
+        for proof in state.proofs.values() {
+            appender.push(Entry::Proof, proof)?;
+        }
+        for (hash, block) in &state.blocks {
+            appender.push(Entry::BlockReference { view: block.header.view }, &self.block_extents[hash])?;
+        }
+        if let Some(saved) = &state.saved {
+            appender.push(Entry::Saved, saved)?;
+        }
+        appender.finish_checkpoint();
+        appender.sync()?;
+        Ok(appender)
+    }
+
+    /// Makes segment `number` the active one. The previous active segment, if any, must be synced.
+    ///
+    /// A crash at any step leaves either the previous active segment, or none and a complete next one.
+    pub fn start_segment(
+        &self,
+        directory: &Directory,
+        reader: &Reader,
+        identity: Identity,
+        number: u32,
+    ) -> Result<Appender> {
+        let (recent, previous) = {
+            let catalog = reader.0.catalog.lock();
+            (catalog.recent.clone(), catalog.active.clone())
+        };
+        if !recent.is_empty() {
+            recent
+                .into_iter()
+                .try_for_each(|(height, extent)| reader.0.index.write_extent(height, extent))?;
+            reader.0.index.sync()?;
+        }
+        let mut appender = self.write_segment(directory, identity, number)?;
+        if let Some((previous_number, _)) = previous {
+            directory.sync()?;
+            directory.rename(ACTIVE_NAME, &get_sealed_name(previous_number))?;
+        }
+        directory.rename(NEXT_NAME, ACTIVE_NAME)?;
+        appender.file.path.set_file_name(ACTIVE_NAME);
+        let file = NamedFile::open(appender.file.path.clone(), File::options().read(true))?;
+        file.disable_readahead();
+        let mut catalog = reader.0.catalog.lock();
+        catalog.active = Some((number, Arc::new(file)));
+        catalog.recent.clear();
+        Ok(appender)
+    }
+}
