@@ -16,9 +16,9 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tiercert_bench::scenario::Scenario;
 use tiercert_devnet::{
     Cluster, ClusterSpec, DevnetDirectory, Error, Layout, Link, NetworkSpec, PortRange, check_resources,
-    fetch_status,
+    fetch_diagnostics, fetch_status,
 };
-use tiercert_types::{State, Status};
+use tiercert_types::{Height, State, Status};
 use tracing::{info, warn};
 
 use crate::{
@@ -29,8 +29,8 @@ use crate::{
 const DEFAULT_VALIDATOR_COUNT: usize = 10;
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Each change of a height is logged up to this time after the start, and later only some.
-const DETAILED_PROGRESS_DURATION: Duration = Duration::from_secs(3);
+/// The first blocks each get a line. Later there is one per `PROGRESS_INTERVAL`.
+const DETAILED_LINE_COUNT: usize = 5;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
@@ -193,14 +193,13 @@ fn supervise_cluster(cluster: &mut Cluster, json: bool, is_interrupted: &AtomicB
         Some(validator) if !json => print_instructions(cluster.get_layout(), &validator.api_url)?,
         _ => print_json(&manifest)?,
     }
-    let mut progress = Progress { start_time: Instant::now(), last_line: None };
+    let mut progress = Progress::default();
     while !is_interrupted.load(Ordering::Relaxed) {
         while let Some(exit) = cluster.poll_exit() {
             warn!("{exit}");
         }
-        match api_urls.peek().and_then(|api_url| fetch_status(api_url)) {
-            Some(status) => progress.log_status(status),
-            None => drop(api_urls.next()),
+        if api_urls.peek().and_then(|api_url| progress.poll_validator(api_url)).is_none() {
+            api_urls.next();
         }
         thread::sleep(POLL_INTERVAL);
     }
@@ -224,30 +223,42 @@ Ctrl-C stops them. In another terminal, send a transaction and verify its proof:
     ))
 }
 
+#[derive(Default)]
 struct Progress {
-    start_time: Instant,
-    last_line: Option<(Status, Instant)>,
+    state: Option<State>,
+    line_count: usize,
+    logged_height: Height,
+    line_time: Option<Instant>,
 }
 
 impl Progress {
-    fn log_status(&mut self, status: Status) {
-        let is_due = self.last_line.as_ref().is_none_or(|(last_status, time)| {
-            let is_frequent = self.start_time.elapsed() < DETAILED_PROGRESS_DURATION;
-            last_status.state != status.state
-                || *last_status != status && (is_frequent || time.elapsed() >= PROGRESS_INTERVAL)
-        });
-        if !is_due {
-            return;
+    /// Logs a change of the validator's state, and when its latest saved block reached each level.
+    /// Returns `None` if the validator does not answer.
+    fn poll_validator(&mut self, api_url: &str) -> Option<()> {
+        let Status { index, state, saved_height, .. } = fetch_status(api_url)?;
+        if self.state.replace(state).unwrap_or(State::Ready) != state {
+            match state {
+                State::Ready => info!("validator {index} is ready"),
+                State::Syncing => info!("validator {index} is catching up"),
+                State::NoQuorum => warn!("validator {index} cannot reach a quorum, so finality has stopped"),
+            }
         }
-        let Status { index, preliminary_height, full_height, saved_height, .. } = status;
-        let state = match status.state {
-            State::Ready => "ready",
-            State::Syncing => "syncing",
-            State::NoQuorum => "no quorum",
-        };
-        info!(
-            "heights: preliminary {preliminary_height}, full {full_height}, saved {saved_height} (validator {index}, {state})"
-        );
-        self.last_line = Some((status, Instant::now()));
+        let is_due = self.line_count < DETAILED_LINE_COUNT
+            || self.line_time.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL);
+        if !is_due || saved_height <= self.logged_height {
+            return Some(());
+        }
+        let traces = fetch_diagnostics(api_url)?.traces;
+        if let Some(trace) = traces.iter().find(|trace| trace.height == saved_height)
+            && let [Some(preliminary), Some(full), Some(saved)] =
+                [trace.preliminary_us, trace.full_us, trace.saved_us].map(|time_us| Some(time_us? / 1000))
+        {
+            info!(
+                "block {saved_height}: preliminary {preliminary} ms, full {full} ms, saved {saved} ms after its slot, at validator {index}"
+            );
+            (self.line_count, self.line_time) = (self.line_count + 1, Some(Instant::now()));
+        }
+        self.logged_height = saved_height;
+        Some(())
     }
 }

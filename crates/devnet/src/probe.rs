@@ -2,7 +2,8 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use tiercert_types::Status;
+use serde::de::DeserializeOwned;
+use tiercert_types::{Status, development::Diagnostics};
 
 /// Keeps no idle connection, which would hold a descriptor for each validator.
 static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
@@ -19,6 +20,14 @@ pub fn is_ready(api_url: &str) -> bool {
 ///
 /// The validator then verifies every certificate for some seconds, so poll only a few validators this way.
 pub fn fetch_status(api_url: &str) -> Option<Status> {
-    let mut response = AGENT.get(format!("{api_url}/v1/status")).call().ok()?;
-    serde_json::from_reader(response.body_mut().as_reader()).ok()
+    fetch_json(&format!("{api_url}/v1/status"))
+}
+
+/// Returns the response of `/v1/development/diagnostics`, or `None` without one within a second.
+pub fn fetch_diagnostics(api_url: &str) -> Option<Diagnostics> {
+    fetch_json(&format!("{api_url}/v1/development/diagnostics"))
+}
+
+fn fetch_json<T: DeserializeOwned>(url: &str) -> Option<T> {
+    serde_json::from_slice(&AGENT.get(url).call().ok()?.body_mut().read_to_vec().ok()?).ok()
 }
