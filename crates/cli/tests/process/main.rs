@@ -1,0 +1,6 @@
+//! Tests of the `tiercert` binary, on real processes. A test that starts validators holds a `ClusterSlot`.
+
+mod devnet;
+mod recovery;
+mod setup;
+mod support;
