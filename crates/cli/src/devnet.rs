@@ -27,6 +27,8 @@ use crate::{
 };
 
 const DEFAULT_VALIDATOR_COUNT: usize = 10;
+/// At 5 ms of CPU time per validator and 500 ms block, this many saturate a core.
+const MAX_VALIDATORS_PER_CORE: usize = 100;
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The first blocks each get a line. Later there is one per `PROGRESS_INTERVAL`.
@@ -65,6 +67,12 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
     }
     let validator_count = stored_spec.as_ref().map_or(scenario.validators, |spec| spec.validators.len());
     check_resources(&arguments.dir, validator_count, validator_count, 0)?;
+    let core_count = thread::available_parallelism()?.get();
+    if validator_count > MAX_VALIDATORS_PER_CORE * core_count {
+        warn!(
+            "{core_count} cores are too few for {validator_count} validators to keep up: lower --validators"
+        );
+    }
     let base_port = stored_spec.as_ref().map_or(arguments.base_port, get_base_port);
     let ports = PortRange::reserve(2 * validator_count, base_port)?;
     let layout = if let Some(spec) = &stored_spec {

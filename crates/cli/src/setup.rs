@@ -134,7 +134,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     if json {
         return print_json(&json!({
             "index": result.config.index,
-            "chain_id": result.chain_id,
+            "chain_id": result.config.chain_id,
             "config": config_path.to_string_lossy(),
             "first_log_written": result.is_first_log_written,
         }));
@@ -143,7 +143,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         "Validator {} of chain {} is initialized.\nBack up {}, and delete every other copy of the share.\n\
          Start it with: tiercert node --config {}",
         result.config.index,
-        result.chain_id,
+        result.config.chain_id,
         options.directory.display(),
         config_path.display()
     ))

@@ -11,9 +11,9 @@ use tiercert_types::{
 };
 
 use crate::{
-    Error, GENESIS_FILE, Result, compute_genesis_digest,
+    Error, GENESIS_FILE, Result,
     file::{PUBLIC_MODE, check_absent, create_file, encode_json},
-    genesis::{check_genesis, check_possession},
+    genesis::{check_genesis, check_possession, compute_chain_id},
     keys::ShareFile,
     read_toml,
 };
@@ -91,7 +91,7 @@ pub fn create_genesis(
     for (validator, share_keys) in genesis.validators.iter_mut().zip(dealing.share_keys) {
         validator.share_keys = share_keys;
     }
-    genesis.chain_id = compute_genesis_digest(&genesis);
+    genesis.chain_id = compute_chain_id(&genesis);
     Ok((genesis, dealing.share_secrets))
 }
 

@@ -35,9 +35,9 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
     Ok(genesis)
 }
 
-/// Returns a digest of every field but the validators' addresses and `parameters`, which cannot affect safety
-/// and may be edited. It does not depend on the formatting of the file.
-pub fn compute_genesis_digest(genesis: &Genesis) -> Hash {
+/// Returns the `chain_id` that `genesis` must have: a digest of its keys, regions and settings. It omits the
+/// validators' addresses and `parameters`, which cannot affect safety and may be edited.
+pub(crate) fn compute_chain_id(genesis: &Genesis) -> Hash {
     let numbers = [
         u64::from(genesis.version),
         genesis.genesis_time_ms,
@@ -57,7 +57,6 @@ pub fn compute_genesis_digest(genesis: &Genesis) -> Hash {
     let validator_digests: Vec<_> = genesis.validators.iter().map(hash_validator).collect();
     Hash::compute(&[
         b"tiercert/v1/genesis",
-        &genesis.chain_id.0,
         numbers.as_flattened(),
         &genesis.group_key.0,
         validator_digests.as_flattened(),
@@ -80,6 +79,14 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
     check_range("share_width", genesis.share_width, 1..=MAX_SHARE_WIDTH)?;
     check_parameters(&genesis.parameters, genesis.development)?;
     check_validators(&genesis.validators)
+}
+
+/// Checks that `chain_id` covers the rest of the genesis, so that equal ids imply equal keys.
+pub(crate) fn check_chain_id(genesis: &Genesis) -> Check {
+    if compute_chain_id(genesis) == genesis.chain_id {
+        return Ok(());
+    }
+    Err("chain_id is not the digest of the genesis: only addresses and parameters may be edited".into())
 }
 
 /// Verifies every proof of possession. It takes about 1 ms of CPU time per validator.

@@ -14,7 +14,7 @@ mod setup;
 pub use ceremony::{ChainSettings, RosterEntry, create_genesis, read_roster, write_dealing};
 pub use error::{Error, Result};
 pub use file::{read_json, read_toml, replace_json};
-pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, compute_genesis_digest, read_genesis};
+pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, read_genesis};
 pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use setup::{

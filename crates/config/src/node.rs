@@ -27,7 +27,7 @@ const MAX_DELAY_MS: f64 = 600_000.0;
 const COMMENTS: &[(&str, &str)] = &[
     ("index =", "This validator's index in the genesis. Relative paths are relative to this file."),
     ("genesis =", "The chain's genesis. Only its addresses and parameters may change after `tiercert init`."),
-    ("genesis_digest =", "Pins the genesis whose proofs of possession `tiercert init` verified."),
+    ("chain_id =", "The digest of the genesis whose proofs of possession `tiercert init` verified."),
     ("vote_key =", "The secrets. Back them up with this file, and never run two validators with them."),
     (
         "data_dir =",
@@ -45,7 +45,7 @@ const COMMENTS: &[(&str, &str)] = &[
 pub struct NodeConfig {
     pub index: ValidatorIndex,
     pub genesis: PathBuf,
-    pub genesis_digest: Hash,
+    pub chain_id: Hash,
     pub vote_key: PathBuf,
     pub transport_key: PathBuf,
     pub share_key: PathBuf,
@@ -85,11 +85,11 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 
 impl NodeConfig {
     /// Returns the configuration of a validator whose files all have their default names in one directory.
-    pub fn new(index: ValidatorIndex, genesis_digest: Hash, listen_address: SocketAddr) -> Self {
+    pub fn new(index: ValidatorIndex, chain_id: Hash, listen_address: SocketAddr) -> Self {
         Self {
             index,
             genesis: GENESIS_FILE.into(),
-            genesis_digest,
+            chain_id,
             vote_key: VOTE_KEY_FILE.into(),
             transport_key: TRANSPORT_KEY_FILE.into(),
             share_key: SHARE_KEY_FILE.into(),

@@ -11,12 +11,12 @@ use std::{
 };
 
 use tiercert_crypto::{BlsScheme, ShareSecret};
-use tiercert_types::{Genesis, Hash};
+use tiercert_types::Genesis;
 
 use crate::{
-    CONFIG_FILE, Error, Keys, NodeConfig, Result, compute_genesis_digest,
+    CONFIG_FILE, Error, Keys, NodeConfig, Result,
     file::{PUBLIC_MODE, create_file, encode_json},
-    genesis::{check_possession, parse_port},
+    genesis::{check_chain_id, check_possession, parse_port},
     keys::{SHARE_KEY_FILE, ShareFile},
     read_genesis,
 };
@@ -46,24 +46,22 @@ pub struct InitOptions {
 pub struct Initialization {
     /// Its paths are resolved.
     pub config: NodeConfig,
-    pub chain_id: Hash,
     /// False if the share was initialized before, so that only the lost configuration was written.
     pub is_first_log_written: bool,
 }
 
-/// Reads a validator's configuration, genesis and secrets. `genesis_digest` stands in for a repeated check of
-/// the proofs of possession, and no other validator's key is decoded.
+/// Reads a validator's configuration, genesis and secrets. The pinned `chain_id` stands in for a repeated check
+/// of the proofs of possession, and no other validator's key is decoded.
 pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
     let config = NodeConfig::read(config_path)?;
     let genesis = Arc::new(read_genesis(&config.genesis)?);
     config.check(&genesis).map_err(|cause| Error::reject_file(config_path, cause))?;
-    if compute_genesis_digest(&genesis) != config.genesis_digest {
-        let cause = format!(
-            "genesis_digest does not match {}: that is another chain's genesis, or a field other than the \
-             addresses and parameters was changed",
-            config.genesis.display()
-        );
-        return Err(Error::reject_file(config_path, cause));
+    check_chain_id(&genesis).map_err(|cause| Error::reject_file(&config.genesis, cause))?;
+    if genesis.chain_id != config.chain_id {
+        let (found, expected) = (genesis.chain_id, config.chain_id);
+        let cause =
+            format!("this is the genesis of another chain: its chain_id is {found}, expected {expected}");
+        return Err(Error::reject_file(&config.genesis, cause));
     }
     let share = ShareFile::read(&config.share_key)?;
     load_secrets(config, genesis, share.share_secret)
@@ -87,7 +85,7 @@ pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
         return Err(Error::reject_file(&options.share, cause));
     };
     let listen_address = options.listen_address.unwrap_or_else(|| derive_listen_address(&entry.address));
-    let mut config = NodeConfig::new(share.index, compute_genesis_digest(&genesis), listen_address);
+    let mut config = NodeConfig::new(share.index, genesis.chain_id, listen_address);
     config.api.address = options.api_address.unwrap_or(config.api.address);
     if let Some(path) = &options.data_dir {
         config.data_dir = std::path::absolute(path).map_err(|cause| Error::reject_file(path, cause))?;
@@ -100,7 +98,9 @@ pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
     let source_config =
         NodeConfig { genesis: options.genesis.clone(), share_key: options.share.clone(), ..resolved.clone() };
     load_secrets(source_config, genesis.clone(), share.share_secret.clone())?;
-    check_possession(&genesis).map_err(|cause| Error::reject_file(&options.genesis, cause))?;
+    check_chain_id(&genesis)
+        .and_then(|()| check_possession(&genesis))
+        .map_err(|cause| Error::reject_file(&options.genesis, cause))?;
 
     let installed_share =
         resolved.share_key.exists().then(|| ShareFile::read(&resolved.share_key)).transpose()?;
@@ -116,8 +116,8 @@ pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
         return Err(Error::Exists { path: resolved.genesis });
     }
     let is_first = !share.is_initialized && !installed_share.is_some_and(|other| other.is_initialized);
-    write_files(directory, &config, genesis.chain_id, share.share_secret, is_first)?;
-    Ok(Initialization { config: resolved, chain_id: genesis.chain_id, is_first_log_written: is_first })
+    write_files(directory, &config, share.share_secret, is_first)?;
+    Ok(Initialization { config: resolved, is_first_log_written: is_first })
 }
 
 /// Writes the first vote log, the share and the configuration of a validator of a genesis that the caller has
@@ -129,17 +129,16 @@ pub fn install_validator(
     share: ShareSecret,
 ) -> Result<()> {
     config.check(genesis).map_err(Error::Invalid)?;
-    write_files(directory, config, genesis.chain_id, share, true)
+    write_files(directory, config, share, true)
 }
 
 fn write_files(
     directory: &Path,
     config: &NodeConfig,
-    chain_id: Hash,
     share_secret: ShareSecret,
     is_first: bool,
 ) -> Result<()> {
-    let config_text = config.render_toml()?;
+    let (config_text, chain_id) = (config.render_toml()?, config.chain_id);
     if is_first {
         tiercert_storage::initialize(&directory.join(&config.data_dir), chain_id, config.index)?;
     }

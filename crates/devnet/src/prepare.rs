@@ -13,7 +13,7 @@ use std::{
 use rayon::prelude::*;
 use tiercert_config::{
     ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig, GENESIS_FILE, Keys, NodeConfig,
-    compute_genesis_digest, create_genesis, install_validator, read_genesis, replace_json,
+    create_genesis, install_validator, read_genesis, replace_json,
 };
 use tiercert_types::{Genesis, Hash, ValidatorIndex};
 
@@ -64,7 +64,6 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[ValidatorI
         return Err(tiercert_config::Error::Exists { path: layout.get_genesis_path() }.into());
     }
     replace_json(&layout.get_genesis_path(), &layout.genesis)?;
-    let genesis_digest = compute_genesis_digest(&layout.genesis);
     layout.validators.par_iter().try_for_each(|(&index, local)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
@@ -74,7 +73,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[ValidatorI
                 shaping: spec.network.get_shaping(&validator.region),
                 faults: validator.faults.clone(),
             },
-            ..NodeConfig::new(index, genesis_digest, validator.listen_address)
+            ..NodeConfig::new(index, layout.genesis.chain_id, validator.listen_address)
         };
         let validator_directory = local.config.with_file_name("");
         keys[index as usize].write(&validator_directory)?;

@@ -15,7 +15,7 @@ fn refuses_each_invalid_field_by_name() {
         ("/threshold", json!(2), "threshold is 2, but must be n - f = 3"),
         ("/threshold", json!("3"), "threshold: invalid type"),
         ("/block_interval_ms", json!(0), "block_interval_ms is 0"),
-        ("/share_width", json!(65), "share_width is 65"),
+        ("/share_width", json!(100_000), "share_width is 100000"),
         ("/parameters/shard_size", json!(0), "parameters.shard_size is 0"),
         ("/parameters/combine_mode", json!("serial"), "requires `development`"),
         ("/validators", json!(validators[..3]), "number of validators is 3, but must be from 4 to 4000"),

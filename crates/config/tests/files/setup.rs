@@ -102,6 +102,8 @@ fn init_refuses_mismatched_input_and_writes_nothing() {
     let proof = read_genesis(&options.genesis).unwrap().validators[0].proof_of_possession;
     edit_json(&options.genesis, "/validators/3/proof_of_possession", json!(proof));
     assert_refused(initialize_validator(&options), "proof_of_possession of validator 3");
+    edit_json(&options.genesis, "/development", json!(true));
+    assert_refused(initialize_validator(&options), "chain_id is not the digest");
     assert_eq!(fs::read_dir(&options.directory).unwrap().count(), 3);
 }
 
@@ -141,8 +143,10 @@ fn only_addresses_and_parameters_of_the_genesis_may_change_after_init() {
     for (pointer, value) in edits {
         fs::copy(ceremony.get_path("dealer/genesis.json"), &path).unwrap();
         edit_json(&path, pointer, value);
-        assert_refused(load_validator(&config_path), "genesis_digest does not match");
+        assert_refused(load_validator(&config_path), "chain_id is not the digest");
     }
+    fs::copy(other.get_path("dealer/genesis.json"), &path).unwrap();
+    assert_refused(load_validator(&config_path), "the genesis of another chain");
 }
 
 #[test]
