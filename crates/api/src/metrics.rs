@@ -39,7 +39,7 @@ impl Latencies {
     }
 }
 
-/// Returns the text exposition. `statistics` is `None` if the protocol thread did not reply.
+/// Returns OpenMetrics text. `statistics` is `None` if the protocol thread did not reply.
 pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) -> String {
     let mut registry = Registry::default();
     if let Some(bytes) = read_resident_bytes() {
@@ -60,6 +60,15 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
     text
+}
+
+/// Converts OpenMetrics text to the older format, in which a counter's metadata has the suffix `_total` too.
+pub(crate) fn convert_to_prometheus_text(text: &str) -> String {
+    let counter_names =
+        text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    counter_names.fold(text.replace("# EOF\n", ""), |text, name| {
+        text.replace(&format!(" {name} "), &format!(" {name}_total "))
+    })
 }
 
 fn read_resident_bytes() -> Option<u64> {

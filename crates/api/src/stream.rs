@@ -59,7 +59,7 @@ impl Subscriber {
     /// Starts at `first_height`, or else at the latest height. A validator that is not ready only replays.
     pub fn new(api: Arc<ApiState>, level: Level, first_height: Option<Height>) -> Result<Self> {
         let guards = (api.streams.reserve(1)?, api.ledger.demand.add_listener());
-        let (changes, progress) = (api.waits.subscribe(level), api.ledger.get_progress());
+        let (changes, progress) = (api.waits.subscribe_stream(level), api.ledger.get_progress());
         let latest_height = progress.get_height(level);
         let next_height = first_height.unwrap_or(latest_height).max(1);
         if first_height.is_none() || next_height > latest_height {

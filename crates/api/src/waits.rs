@@ -31,7 +31,9 @@ struct WaiterTable {
 
 pub(crate) struct Waits {
     ledger: Arc<Ledger>,
-    changes: [watch::Sender<()>; 3],
+    /// For each level, marked whenever its height or the state changes.
+    stream_signals: [watch::Sender<()>; 3],
+    wait_signals: [watch::Sender<()>; 3],
     table: Mutex<WaiterTable>,
 }
 
@@ -59,17 +61,23 @@ pub(crate) fn build_expired_error(id: &Hash, expires_at_ms: u64) -> ApiError {
 
 impl Waits {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, changes: Default::default(), table: Mutex::default() }
+        Self {
+            ledger,
+            stream_signals: Default::default(),
+            wait_signals: Default::default(),
+            table: Mutex::default(),
+        }
     }
 
     /// Passes each publication at `level` on to the streams and waiters. Never returns.
     pub async fn relay_publications(&self, level: Level) {
         loop {
             self.ledger.published[level as usize].notified().await;
-            self.changes[level as usize].send_replace(());
+            self.stream_signals[level as usize].send_replace(());
+            // Streams write their events before the waiters build proofs: see journal/http-delivery.md.
+            tokio::task::yield_now().await;
+            self.wait_signals[level as usize].send_replace(());
             if level == Level::Preliminary {
-                // Streams write their events before the waiters start to build proofs.
-                tokio::task::yield_now().await;
                 self.wake_decided_waiters();
             }
         }
@@ -100,8 +108,8 @@ impl Waits {
     }
 
     /// Returns a receiver that is marked whenever the height of `level` or the state changes.
-    pub fn subscribe(&self, level: Level) -> watch::Receiver<()> {
-        self.changes[level as usize].subscribe()
+    pub fn subscribe_stream(&self, level: Level) -> watch::Receiver<()> {
+        self.stream_signals[level as usize].subscribe()
     }
 
     fn register_waiter(&self, id: Hash, expires_at_ms: Option<u64>) -> Registration<'_> {
@@ -133,7 +141,7 @@ impl Waits {
     }
 
     pub async fn wait_for_height(&self, height: Height, level: Level) -> Result<()> {
-        let mut changes = self.subscribe(level);
+        let mut changes = self.wait_signals[level as usize].subscribe();
         loop {
             let progress = self.ledger.get_progress();
             if progress.get_height(level) >= height {

@@ -9,7 +9,10 @@ use axum::{
 use tiercert_types::Status;
 
 use super::Api;
-use crate::{error::Result, metrics::encode_metrics};
+use crate::{
+    error::Result,
+    metrics::{convert_to_prometheus_text, encode_metrics},
+};
 
 /// Get the validator's state and heights.
 #[utoipa::path(get, path = "/v1/status", tag = "operations",
@@ -40,12 +43,12 @@ pub(super) async fn check_readiness(api: Api) -> Result<Json<Status>> {
 pub(super) async fn get_metrics(State(api): Api, headers: HeaderMap) -> impl IntoResponse {
     api.commands.refresh_ledger().await;
     let statistics = api.commands.get_diagnostics().await.ok().map(|diagnostics| diagnostics.statistics);
-    // The text is OpenMetrics, which parsers of the older Prometheus format also accept.
+    let text = encode_metrics(&api, statistics.as_ref());
     let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    let content_type = if accept.contains("application/openmetrics-text") {
-        "application/openmetrics-text; version=1.0.0; charset=utf-8"
+    let (content_type, text) = if accept.contains("application/openmetrics-text") {
+        ("application/openmetrics-text; version=1.0.0; charset=utf-8", text)
     } else {
-        "text/plain; version=0.0.4; charset=utf-8"
+        ("text/plain; version=0.0.4; charset=utf-8", convert_to_prometheus_text(&text))
     };
-    ([(header::CONTENT_TYPE, content_type)], encode_metrics(&api, statistics.as_ref()))
+    ([(header::CONTENT_TYPE, content_type)], text)
 }

@@ -3,6 +3,7 @@
 mod chain;
 mod client;
 mod limits;
+mod monitoring;
 mod openapi;
 mod streams;
 mod transactions;

@@ -1,0 +1,121 @@
+# Alert rules for tiercert validators. Add this file to `rule_files`, and scrape /metrics on each validator's
+# API address under the job name "tiercert". The thresholds suit the default block interval of 500 ms.
+groups:
+  - name: tiercert
+    rules:
+      - alert: TiercertValidatorDown
+        expr: up{job="tiercert"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+          description: "Check the process and its log. A validator stops after a failed write or sync."
+
+      - alert: TiercertProtocolUnresponsive
+        expr: tiercert_protocol_responsive == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The protocol thread of {{ $labels.instance }} does not reply"
+          description: "Check the host for CPU starvation and swapping."
+
+      - alert: TiercertNoQuorum
+        expr: tiercert_state{state="no_quorum"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a quorum"
+          description: "If all validators report this, finality has stopped. Otherwise check this one's network."
+
+      - alert: TiercertFinalityStalled
+        expr: changes(tiercert_height{level="saved"}[1m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The saved height of {{ $labels.instance }} does not advance"
+          description: "Compare the three levels: the lowest one that stalls is the stage at fault."
+
+      - alert: TiercertValidatorBehind
+        expr: >-
+          max by (job) (tiercert_height{level="full"}) - on (job) group_right ()
+          tiercert_height{level="full"} > 240
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} heights behind"
+          description: "Check its bandwidth and its disk if the gap does not shrink."
+
+      - alert: TiercertNotVoting
+        expr: tiercert_voting == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote"
+          description: "It counts among the faulty validators until it has recovered."
+
+      - alert: TiercertFinalitySlow
+        expr: >-
+          histogram_quantile(0.99, rate(tiercert_finality_latency_seconds_bucket{level="full"}[5m])) > 1.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 time to the full certificate on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          description: "Check view timeouts, the combine backlog, sync times and the host's clock."
+
+      - alert: TiercertCombineBacklog
+        expr: tiercert_combine_backlog > 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} heights on {{ $labels.instance }} await their full certificate"
+          description: "The combiners lack CPU, or too many of them are offline."
+
+      - alert: TiercertViewTimeouts
+        expr: rate(tiercert_view_timeouts_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Views keep timing out on {{ $labels.instance }}"
+          description: "Proposers are failing, or network delays exceed max_delay_ms of the genesis."
+
+      - alert: TiercertInvalidShares
+        expr: >-
+          sum by (job) (rate(tiercert_shares_rejected_total[10m]))
+          / sum by (job) (rate(tiercert_shares_checked_total[10m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the threshold shares are invalid"
+          description: "Some validators are faulty. Each invalid share adds to the combiners' CPU time."
+
+      - alert: TiercertStorageDamaged
+        expr: tiercert_damaged_heights > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged heights that peers have not repaired"
+          description: "Check the disk's health."
+
+      - alert: TiercertSlowDisk
+        expr: rate(tiercert_disk_sync_seconds_total[5m]) / rate(tiercert_disk_syncs_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }} on average"
+          description: "Each vote waits for a sync, so this delays finality."
+
+      - alert: TiercertRefusingClients
+        expr: rate(tiercert_http_errors_total{code="overloaded"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second"
+          description: "Spread clients over more validators, or raise [api.limits]."
+
+      - alert: TiercertConnectionsNearLimit
+        expr: tiercert_http_connections / tiercert_http_max_connections > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its client connections"
+          description: "Raise api.limits.max_connections and the limit on file descriptors."
