@@ -19,6 +19,7 @@ struct Ballot {
     signature: Option<Signature>,
     attempt: u32,
     send_at_us: u64,
+    first_sent_at_us: Option<u64>,
 }
 
 #[derive(Default)]
@@ -46,7 +47,12 @@ impl Ballots {
             signature: None,
             attempt: 0,
             send_at_us: 0,
+            first_sent_at_us: None,
         });
+    }
+
+    pub fn get_first_sent_at_us(&self, statement: &Statement) -> Option<u64> {
+        self.ballots.get(statement)?.first_sent_at_us
     }
 
     pub fn handle_resend_request(&self, context: &mut Context, sender: ValidatorIndex, statement: Statement) {
@@ -82,6 +88,7 @@ impl Ballots {
                 context.send(collectors, Message::Vote { statement, signature, attempt, is_direct: true });
             }
             ballot.attempt += 1;
+            ballot.first_sent_at_us.get_or_insert(context.now.monotonic_us);
             ballot.send_at_us = context.start_timer(context.timeouts.hedge_us);
             if attempt == 0 {
                 return Some(statement);

@@ -120,6 +120,10 @@ impl Validator {
         recipients.retain(|&recipient| recipient != sender && recipient != self.context.index);
         self.context.send(recipients, Message::Certificate(certificate.clone()));
 
+        let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
+        if let Some(sent_at_us) = self.ballots.get_first_sent_at_us(&statement).filter(|_| is_primary) {
+            self.context.timeouts.observe_latency(self.context.now.monotonic_us - sent_at_us);
+        }
         let is_progress = match statement {
             Statement::Commit { height, .. } => height > self.chain.highest_preliminary,
             _ => statement.get_view() > Some(self.chain.highest_view),

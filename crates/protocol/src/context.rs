@@ -14,7 +14,7 @@ use crate::{
     Message, Output, Setup, SyncId, Time,
     faults::FaultInjector,
     overlay::{roles::RoleCache, topology::Topology},
-    reputation::Reputation,
+    reputation::{LIE_SUSPICION_US, Reputation},
     timeouts::{FALLBACK_TERM_US, Timeouts},
 };
 
@@ -128,7 +128,7 @@ impl Context {
     /// Records that `peer` passed on something invalid that a correct validator would have verified.
     pub fn blame_relay(&mut self, peer: ValidatorIndex) {
         self.blame_signer(peer);
-        self.reputation.suspect(peer, self.now.monotonic_us);
+        self.reputation.suspect(peer, self.now.monotonic_us + LIE_SUSPICION_US);
     }
 
     pub fn is_suspected(&self, peer: ValidatorIndex) -> bool {

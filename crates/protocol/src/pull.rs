@@ -39,7 +39,7 @@ impl<T: PartialEq> Retry<T> {
         }
         self.attempt += 1;
         self.due_at_us =
-            context.start_timer(context.timeouts.delay_us * self.attempt.div_ceil(2).min(3) as u64);
+            context.start_timer(context.timeouts.pull_us * self.attempt.div_ceil(2).min(3) as u64);
         Some(self.attempt - 1)
     }
 }
@@ -123,7 +123,7 @@ impl Validator {
         let has_proposal = self.stripes.get_arrival(view) != Arrival::Nothing;
         let first_delay_us = match has_proposal {
             true => timeouts.hedge_us,
-            false => self.get_view_start_us().saturating_sub(now_us) + timeouts.delay_us * 3 / 2,
+            false => self.get_view_start_us().saturating_sub(now_us) + timeouts.pull_us * 3 / 2,
         };
         let view_attempt = self.pull.view.poll(&mut self.context, Some((view, has_proposal)), first_delay_us);
 
@@ -135,14 +135,14 @@ impl Validator {
         } else {
             (saved_height < top_height).then_some((tip_height, saved_height))
         };
-        let certificate_attempt = self.pull.certificates.poll(&mut self.context, goal, 4 * timeouts.delay_us);
+        let certificate_attempt = self.pull.certificates.poll(&mut self.context, goal, 4 * timeouts.pull_us);
         if let Some(attempt) = view_attempt.max(certificate_attempt) {
             self.send_progress(attempt);
         }
 
         let is_far_behind = self.chain.highest_full > tip_height + 2;
         let missing_block = self.find_missing_block().filter(|_| !is_far_behind);
-        if let Some(attempt) = self.pull.block.poll(&mut self.context, missing_block, timeouts.delay_us / 2) {
+        if let Some(attempt) = self.pull.block.poll(&mut self.context, missing_block, timeouts.pull_us / 2) {
             let peer = self.context.select_pull_peer(attempt);
             self.context
                 .send([peer], Message::BlockRequest { block_hash: missing_block.unwrap_or_default() });
@@ -152,7 +152,7 @@ impl Validator {
             self.chain.highest_full > tip_height || !self.is_in_height_window(self.chain.highest_preliminary);
         let is_batch_done = tip_height >= self.pull.batch_end;
         let first_delay_us =
-            if is_far_behind && is_batch_done { 0 } else { timeouts.delay_us * (1 + !is_batch_done as u64) };
+            if is_far_behind && is_batch_done { 0 } else { timeouts.pull_us * (1 + !is_batch_done as u64) };
         if let Some(attempt) =
             self.pull.history.poll(&mut self.context, is_behind.then_some(tip_height), first_delay_us)
         {

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use tiercert_types::ValidatorIndex;
 
-/// How long a peer that lied or stalled in a role is used only as a last resort.
-const SUSPICION_US: u64 = 120_000_000;
+/// How long a peer that lied in a role is used only as a last resort.
+pub const LIE_SUSPICION_US: u64 = 120_000_000;
+/// Likewise for a peer that fell silent or relayed a lie, which a correct one can do.
+pub const SILENCE_SUSPICION_US: u64 = 4_000_000;
 
 /// A token bucket for each peer, kept as the time at which the bucket is full again.
 pub struct RateLimit {
@@ -55,8 +57,9 @@ impl Default for Reputation {
 }
 
 impl Reputation {
-    pub fn suspect(&mut self, peer: ValidatorIndex, now_us: u64) {
-        self.suspected_until_us.insert(peer, now_us + SUSPICION_US);
+    pub fn suspect(&mut self, peer: ValidatorIndex, until_us: u64) {
+        let entry = self.suspected_until_us.entry(peer).or_default();
+        *entry = until_us.max(*entry);
     }
 
     pub fn is_suspected(&self, peer: ValidatorIndex, now_us: u64) -> bool {

@@ -13,12 +13,15 @@ pub const FALLBACK_TERM_US: u64 = 2_000_000;
 /// From this attempt on, votes and shares also bypass the overlay.
 pub const DIRECT_ATTEMPT: u32 = 3;
 const MAX_BACKOFF_LEVEL: u64 = 6;
+const MAX_STRETCH: u64 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Timeouts {
-    /// The longest one-way delay: 150 ms. Also the interval between pulls.
+    /// The longest one-way delay: 150 ms.
     pub delay_us: u64,
-    /// Between two attempts to send a vote or share: 400 ms.
+    /// Between two pulls: 150 ms, stretched like `hedge_us`.
+    pub pull_us: u64,
+    /// Between two attempts to send a vote or share: 400 ms, stretched while the overlay is slow.
     pub hedge_us: u64,
     /// For a request and its answer over a new connection: 1,100 ms.
     pub connect_us: u64,
@@ -32,18 +35,34 @@ pub struct Timeouts {
     pub quorum_us: u64,
 }
 
+fn get_base_hedge_us(delay_us: u64) -> u64 {
+    2 * delay_us + 100_000
+}
+
 impl Timeouts {
     pub fn new(genesis: &Genesis) -> Self {
         let delay_us = genesis.parameters.max_delay_ms.max(50) * 1000;
         Self {
             delay_us,
-            hedge_us: 2 * delay_us + 100_000,
+            pull_us: delay_us,
+            hedge_us: get_base_hedge_us(delay_us),
             connect_us: 6 * delay_us + 200_000,
             proposal_us: delay_us + 300_000,
             body_us: 3 * delay_us + 300_000,
             view_us: 8 * delay_us + 300_000,
             quorum_us: (genesis.block_interval_ms * 1000 + 8 * delay_us).max(2_400_000),
         }
+    }
+
+    /// Adapts to the time from a vote to a certificate that arrived on the primary path.
+    ///
+    /// Hedges and pulls that fire because a host is overloaded only add to its load, and would keep the
+    /// cluster overloaded for good.
+    pub fn observe_latency(&mut self, latency_us: u64) {
+        let base_us = get_base_hedge_us(self.delay_us);
+        let target_us = (latency_us * 5 / 4).clamp(base_us, MAX_STRETCH * base_us);
+        self.hedge_us = (self.hedge_us + target_us) / 2;
+        self.pull_us = self.delay_us * self.hedge_us / base_us;
     }
 }
 

@@ -13,6 +13,7 @@ use crate::{
     MergeRequest, Message, Subject,
     context::Context,
     overlay::roles::{LARGE_SET_SIZE, Roles},
+    reputation::SILENCE_SUSPICION_US,
 };
 
 /// This many attempts follow each other without a pause.
@@ -137,7 +138,7 @@ impl Coordinator {
         // Standby coordinators leave the first one time to finish. Shares of reliable mergers may yet arrive.
         let rank = roles.get_aggregator_rank(context.index).unwrap_or(0) as u64;
         let delay_us =
-            rank * context.timeouts.delay_us + if is_reliable { 0 } else { context.timeouts.delay_us / 4 };
+            rank * context.timeouts.pull_us + if is_reliable { 0 } else { context.timeouts.delay_us / 4 };
         if delay_us > 0 && self.start_at_us.is_none() {
             self.start_at_us = Some(context.start_timer(delay_us));
             return;
@@ -163,7 +164,7 @@ impl Coordinator {
             is_rechecked: self.needs_recheck,
             is_refused: false,
             timeout_at_us: context.start_timer(
-                round_trip_us + context.timeouts.delay_us * (1 + self.attempt_count.min(8)) as u64,
+                round_trip_us + context.timeouts.pull_us * (1 + self.attempt_count.min(8)) as u64,
             ),
         });
     }
@@ -202,7 +203,7 @@ impl Coordinator {
             }
             for (&merger, _) in attempt.parts.iter().filter(|(_, (_, sum))| sum.is_none()) {
                 *self.failure_counts.entry(merger).or_default() += 1;
-                context.reputation.suspect(merger, context.now.monotonic_us);
+                context.reputation.suspect(merger, context.now.monotonic_us + SILENCE_SUSPICION_US);
             }
         }
         let pause_us = if self.attempt_count < IMMEDIATE_ATTEMPTS { 0 } else { context.timeouts.delay_us };

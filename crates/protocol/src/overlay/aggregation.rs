@@ -11,7 +11,7 @@ use std::{
 use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, ValidatorIndex};
 
 use super::roles::Roles;
-use crate::{Message, context::Context, timeouts::BATCH_DELAY_US};
+use crate::{Message, context::Context, reputation::SILENCE_SUSPICION_US, timeouts::BATCH_DELAY_US};
 
 impl Context {
     /// The number of signers that make a certificate for `statement`.
@@ -148,7 +148,9 @@ impl QuorumTally {
                 match key.1 {
                     Source::Combiner(sender) => context.blame_relay(sender),
                     Source::Voter(sender) => context.blame_signer(sender),
-                    Source::Relay(sender) => context.reputation.suspect(sender, context.now.monotonic_us),
+                    Source::Relay(sender) => {
+                        context.reputation.suspect(sender, context.now.monotonic_us + SILENCE_SUSPICION_US)
+                    }
                 }
             }
             if let Some(aggregate) = aggregation.aggregate.filter(|sum| sum.signers.count() >= quorum) {

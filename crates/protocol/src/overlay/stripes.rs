@@ -149,7 +149,7 @@ impl Stripes {
             stripes,
             waiters: BTreeSet::new(),
             upstream,
-            pull_at_us: context.now.monotonic_us + context.timeouts.delay_us,
+            pull_at_us: context.now.monotonic_us + context.timeouts.pull_us,
             pull_count: 0,
             sent_bytes: 0,
         };
@@ -184,7 +184,7 @@ impl Stripes {
                 return false;
             }
             *stripe = Some(bytes);
-            assembly.pull_at_us = context.now.monotonic_us + context.timeouts.delay_us;
+            assembly.pull_at_us = context.now.monotonic_us + context.timeouts.pull_us;
         }
         assembly.forward(context, index, hop);
         let waiters =
@@ -287,7 +287,7 @@ impl Stripes {
                 };
                 assembly.pull_count += 1;
                 assembly.pull_at_us =
-                    context.start_timer(context.timeouts.delay_us * assembly.pull_count.min(3) as u64);
+                    context.start_timer(context.timeouts.pull_us * assembly.pull_count.min(3) as u64);
                 context.send(
                     [peer],
                     Message::StripeRequest { view, proposer, indices: assembly.iter_missing().collect() },
