@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
 use tiercert_types::{
-    Bitmap, Genesis, Record, Slot, ValidatorIndex,
+    Bitmap, Genesis, Record, Slot, Statement, ValidatorIndex,
     development::{CombineMode, Statistics},
 };
 
@@ -157,10 +157,17 @@ impl Context {
         (0..count).map(|offset| order[(start + offset * order.len() / count) % order.len()]).collect()
     }
 
-    /// Whether so few validators are active that a rejected vote or share is worth requesting again.
-    pub fn is_margin_thin(&self) -> bool {
+    /// Blames `signer` for an invalid vote or share, and requests it again if few validators are active.
+    ///
+    /// The requests end with the failure limit, which loopback messages are otherwise exempt from.
+    pub fn reject_vote(&mut self, signer: ValidatorIndex, statement: Statement, is_share: bool) {
+        self.blame_signer(signer);
         let spare_count = self.roles.get_current().active.count().saturating_sub(self.genesis.threshold);
-        spare_count < 3 + self.topology.validator_count / 10
+        if spare_count < 3 + self.topology.validator_count / 10
+            && !self.reputation.failures.is_exhausted(signer, self.now.monotonic_us)
+        {
+            self.send([signer], Message::ResendRequest { statement, is_share });
+        }
     }
 
     pub fn is_serial_baseline(&self) -> bool {

@@ -161,13 +161,7 @@ impl Validator {
             context.statistics.shares_checked += 1;
             if !is_valid {
                 context.statistics.bad_shares_rejected += 1;
-                context.blame_signer(owner);
-                if context.is_margin_thin() {
-                    context.send(
-                        [owner],
-                        Message::ResendRequest { statement: subject.to_statement(), is_share: true },
-                    );
-                }
+                context.reject_vote(owner, subject.to_statement(), true);
             }
         }
         let Some(session) = combine.sessions.get_mut(&subject) else { return };

@@ -73,11 +73,8 @@ impl ShardTally {
             let aggregation = context.scheme.aggregate(&statement, &parts.iter().collect::<Vec<_>>());
             for voter in aggregation.invalid_parts.iter().map(|&part| votes[part].0) {
                 context.statistics.bad_signatures_rejected += 1;
-                context.blame_signer(voter);
+                context.reject_vote(voter, statement, false);
                 self.rejected.insert(voter);
-                if context.is_margin_thin() {
-                    context.send([voter], Message::ResendRequest { statement, is_share: false });
-                }
             }
             let Some(mut sum) = aggregation.aggregate else { return };
             if let Some(verified) = &self.verified {
