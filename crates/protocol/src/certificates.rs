@@ -180,6 +180,7 @@ impl Validator {
 
         self.chain.highest_full = self.chain.highest_full.max(subject.height);
         if self.is_in_height_window(subject.height) {
+            self.chain.mark_final(subject.height, subject.block_hash);
             self.chain.full.insert(subject.height, (subject.block_hash, certificate));
         }
     }

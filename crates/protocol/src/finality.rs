@@ -60,15 +60,21 @@ impl Validator {
         for height in (tip_height + 1..=top_height).rev() {
             let Some(&block_hash) = self.chain.final_hashes.get(&height) else { continue };
             let header = self.chain.blocks.get(&block_hash).map(|pending| pending.block.header.clone());
+            let is_preliminary = self.chain.preliminary.contains_key(&height);
             if let Some(header) = &header {
-                self.chain.highest_view = self.chain.highest_view.max(header.view);
+                if is_preliminary {
+                    self.chain.highest_view = self.chain.highest_view.max(header.view);
+                }
                 if height > tip_height + 1 {
                     self.chain.mark_final(height - 1, header.parent_hash);
                 }
             }
+            let view = header.map_or(self.chain.get_view(), |header| header.view);
             if !self.chain.full.contains_key(&height) {
-                let view = header.map_or(self.chain.get_view(), |header| header.view);
                 self.queue_commit_vote(Subject { height, block_hash }, view, 0);
+            } else if !is_preliminary {
+                // Faulty validators can merge the shares first, and withhold their own votes.
+                self.ballots.insert(Statement::Commit { height, block_hash }, view, 0);
             }
         }
     }

@@ -19,7 +19,8 @@ const MAX_ATTACHED_VIEWS: usize = 8;
 
 impl Validator {
     pub(crate) fn is_backlog_full(&self) -> bool {
-        self.chain.get_backlog() > MAX_BACKLOG && !self.context.is_serial_baseline()
+        self.chain.highest_preliminary > self.chain.get_tip_height() + MAX_BACKLOG
+            && !self.context.is_serial_baseline()
     }
 
     /// The expected proposers of `count` views from `view` on.
