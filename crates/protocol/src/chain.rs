@@ -217,6 +217,14 @@ impl Chain {
         Some(Certificate { statement: Statement::Commit { height, block_hash }, aggregate })
     }
 
+    /// The highest block above the tip that is held together with its preliminary certificate.
+    pub fn get_highest_final(&self) -> Option<(&Arc<Link>, &Aggregate)> {
+        self.preliminary
+            .iter()
+            .rev()
+            .find_map(|(height, aggregate)| Some((self.get_link(self.final_hashes.get(height)?)?, aggregate)))
+    }
+
     /// Returns the proofs of the views up to `view`, the latest first, down to the first prepared view.
     pub fn collect_proofs(&self, view: View, max_count: usize) -> Vec<Certificate> {
         let mut proofs = Vec::new();

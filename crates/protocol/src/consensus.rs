@@ -152,14 +152,19 @@ impl Validator {
     }
 
     fn cast_vote(&mut self, vote: Vote) {
-        self.log_justification(vote);
+        self.log_justification(match vote.kind {
+            VoteKind::Prepare(hash) | VoteKind::Commit(hash) => hash,
+            VoteKind::Skip => self.chain.get_latest_link().hash,
+        });
         self.context.append(Record::Vote(vote));
         let sync_id = self.context.request_sync();
         self.queue_vote(vote, sync_id);
     }
 
-    /// Logs the unlogged certificates, the prepared and final blocks, and the branch of the block of `vote`.
-    fn log_justification(&mut self, vote: Vote) {
+    /// Logs the unlogged certificates, the final blocks, and the branch that ends at `block_hash`.
+    ///
+    /// After the next sync, the log proves the current view to a recovering peer.
+    pub(crate) fn log_justification(&mut self, block_hash: Hash) {
         let preliminary = self
             .chain
             .preliminary
@@ -170,15 +175,15 @@ impl Validator {
                 self.context.append(Record::Proof(proof));
             }
         }
-        let mut hash = match vote.kind {
-            VoteKind::Prepare(hash) | VoteKind::Commit(hash) => hash,
-            VoteKind::Skip => self.chain.get_latest_link().hash,
-        };
-        while let Some(pending) = self.chain.blocks.get_mut(&hash) {
-            if !std::mem::replace(&mut pending.is_logged, true) {
-                self.context.append(Record::Block(pending.block.clone()));
+        // The highest final block that is held may be the only proof of the previous view.
+        let highest_final = self.chain.get_highest_final().map(|(link, _)| link.hash);
+        for mut hash in highest_final.into_iter().chain([block_hash]) {
+            while let Some(pending) = self.chain.blocks.get_mut(&hash) {
+                if !std::mem::replace(&mut pending.is_logged, true) {
+                    self.context.append(Record::Block(pending.block.clone()));
+                }
+                hash = pending.block.header.parent_hash;
             }
-            hash = pending.block.header.parent_hash;
         }
     }
 

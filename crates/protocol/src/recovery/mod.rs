@@ -37,6 +37,8 @@ pub struct Recovery {
     logged_votes: BTreeSet<Vote>,
     /// The log is not expected to hold votes up to this view.
     pruned_view: View,
+    /// The highest view of a final header in an answer. The log cannot hold that proof, so it opens no view.
+    final_view: View,
     is_lost: bool,
     floor: View,
     /// The sync that makes a new floor durable.
@@ -53,6 +55,7 @@ impl Recovery {
             answered_since_us: None,
             logged_votes: state.votes.clone(),
             pruned_view: state.floor.max(state.tip.as_ref().map_or(0, |tip| tip.block.header.view)),
+            final_view: 0,
             is_lost: state.is_lost,
             floor: state.floor,
             floor_sync_id: None,
@@ -70,6 +73,10 @@ impl Recovery {
 }
 
 impl Validator {
+    fn get_proved_view(&self) -> View {
+        self.chain.highest_view.max(self.recovery.final_view)
+    }
+
     fn get_answer(&self) -> Answer {
         let condition = match (self.is_voting(), self.has_recent_progress()) {
             (false, _) => Condition::Recovering,
@@ -129,9 +136,8 @@ impl Validator {
         }
         let chain = &self.chain;
         let highest_proof = chain.iter_proofs().max_by_key(|proof| proof.statement.get_view());
-        let highest_final = chain.preliminary.iter().rev().find_map(|(height, aggregate)| {
-            Some((chain.get_link(chain.final_hashes.get(height)?)?.header.clone(), aggregate.clone()))
-        });
+        let highest_final =
+            chain.get_highest_final().map(|(link, aggregate)| (link.header.clone(), aggregate.clone()));
         let highest_final = highest_final
             .or(chain.tip.as_ref().map(|tip| (tip.block.header.clone(), tip.preliminary.clone())));
         let tallied = self.aggregation.iter_verified_votes();
@@ -153,14 +159,14 @@ impl Validator {
             self.handle_certificate(sender, proof);
         }
         if let Some((header, aggregate)) =
-            response.highest_final.filter(|(header, _)| header.view > self.chain.highest_view)
+            response.highest_final.filter(|(header, _)| header.view > self.get_proved_view())
         {
             let statement = Statement::Commit { height: header.height, block_hash: header.compute_hash() };
             let certificate = Certificate { statement, aggregate };
             if !self.context.verify_certificates(&[&certificate], None) {
                 return self.context.blame_relay(sender);
             }
-            self.chain.highest_view = header.view;
+            self.recovery.final_view = header.view;
             if self.is_needed(&statement) {
                 self.accept_certificate(certificate, sender);
             }
@@ -208,8 +214,8 @@ impl Validator {
         for proof in self.chain.iter_proofs().collect::<Vec<_>>() {
             self.check_evidence(self.context.index, &proof);
         }
-        let (context, recovery, highest_view) =
-            (&mut self.context, &mut self.recovery, self.chain.highest_view);
+        let highest_view = self.get_proved_view();
+        let (context, recovery) = (&mut self.context, &mut self.recovery);
         let Some(survey) = &mut recovery.survey else { return };
         recovery.scan_at_us = context.start_timer(SCAN_INTERVAL_US);
         let (threshold, now_us) = (context.genesis.threshold, context.now.monotonic_us);
@@ -236,6 +242,7 @@ impl Validator {
             if recovery.is_lost || !has_enough_answers || !is_stalled {
                 return survey.send_requests(context, has_enough_answers);
             }
+            recovery.floor = recovery.floor.max(recovery.final_view);
             tracing::info!(view = highest_view + 1, "the cluster is stalled: resuming from the vote log");
         }
         (recovery.survey, recovery.is_lost, recovery.finished_at_us) = (None, false, now_us);
