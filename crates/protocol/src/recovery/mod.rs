@@ -8,6 +8,9 @@
 //! - **Resume.** If the cluster is stalled and fewer than t such peers exist, it resumes from its log after
 //!   hearing from t-1 peers. It never does so if the log is lost, or if a peer shows one of its prepare or
 //!   skip votes that the log lacks.
+//!
+//! With a log that looks intact, the floor is provisional until the cluster has passed it, and a stall before
+//! that leads to the second path. Otherwise one restart and f silent validators would halt the chain for good.
 
 mod delegate;
 mod survey;
@@ -41,6 +44,8 @@ pub struct Recovery {
     final_view: View,
     is_lost: bool,
     floor: View,
+    /// The floor from t answers, while it is not yet recorded.
+    provisional_floor: Option<View>,
     /// The sync that makes a new floor durable.
     floor_sync_id: Option<SyncId>,
     pub finished_at_us: u64,
@@ -58,13 +63,19 @@ impl Recovery {
             final_view: 0,
             is_lost: state.is_lost,
             floor: state.floor,
+            provisional_floor: None,
             floor_sync_id: None,
             finished_at_us: 0,
         }
     }
 
     pub fn is_asking(&self) -> bool {
-        self.survey.is_some()
+        self.survey.is_some() && self.provisional_floor.is_none()
+    }
+
+    fn finish(&mut self, now_us: u64) {
+        (self.survey, self.provisional_floor, self.is_lost, self.finished_at_us) =
+            (None, None, false, now_us);
     }
 
     pub fn allows_vote(&self, view: View) -> bool {
@@ -207,7 +218,15 @@ impl Validator {
     pub(crate) fn advance_recovery(&mut self) {
         self.recovery.delegate.advance(&mut self.context);
         self.recovery.floor_sync_id.take_if(|sync_id| *sync_id <= self.context.completed_sync);
-        if !self.recovery.is_asking() || !self.context.is_due(self.recovery.scan_at_us) {
+        if let Some(floor) = self.recovery.provisional_floor {
+            if self.recovery.is_lost || self.chain.highest_view >= floor {
+                return self.record_floor(floor);
+            }
+            if self.has_recent_progress() {
+                return;
+            }
+        }
+        if self.recovery.survey.is_none() || !self.context.is_due(self.recovery.scan_at_us) {
             return;
         }
         // An attested answer carries no evidence, but it counts only once its highest proof has arrived.
@@ -221,30 +240,42 @@ impl Validator {
         let (threshold, now_us) = (context.genesis.threshold, context.now.monotonic_us);
         let count_answers = |matches: fn(Condition) -> bool| survey.count_answers(highest_view, matches);
 
-        if count_answers(|condition| condition != Condition::Recovering) >= threshold {
-            recovery.floor = recovery.floor.max(highest_view + 2);
-            context.append(Record::Floor(recovery.floor));
-            recovery.floor_sync_id = Some(context.request_sync());
-            tracing::info!(floor = recovery.floor, "recovered from t peers: voting resumes above the floor");
-        } else {
-            let has_enough_answers = count_answers(|_| true) + 1 >= threshold;
-            if has_enough_answers {
-                recovery.answered_since_us.get_or_insert(now_us);
-            }
-            let has_waited = recovery
-                .answered_since_us
-                .is_some_and(|since_us| since_us + context.timeouts.hedge_us <= now_us);
-            // More than f peers include a correct one.
-            let witness_count = (context.genesis.get_fault_bound() + 1).min(threshold - 1);
-            let is_stalled = count_answers(|condition| condition == Condition::Recovering) >= witness_count
-                || (has_waited
-                    && count_answers(|condition| condition != Condition::Running) >= witness_count);
-            if recovery.is_lost || !has_enough_answers || !is_stalled {
-                return survey.send_requests(context, has_enough_answers);
-            }
-            recovery.floor = recovery.floor.max(recovery.final_view);
-            tracing::info!(view = highest_view + 1, "the cluster is stalled: resuming from the vote log");
+        if recovery.provisional_floor.is_none()
+            && count_answers(|condition| condition != Condition::Recovering) >= threshold
+        {
+            recovery.provisional_floor = Some(highest_view + 2);
+            // Only later answers can show that the cluster has stalled below the floor.
+            *survey = Survey::new(context);
+            (recovery.answered_since_us, recovery.scan_at_us) = (None, now_us + context.timeouts.quorum_us);
+            context.start_timer(0);
+            return;
         }
-        (recovery.survey, recovery.is_lost, recovery.finished_at_us) = (None, false, now_us);
+        let has_enough_answers = count_answers(|_| true) + 1 >= threshold;
+        if has_enough_answers {
+            recovery.answered_since_us.get_or_insert(now_us);
+        }
+        let has_waited =
+            recovery.answered_since_us.is_some_and(|since_us| since_us + context.timeouts.hedge_us <= now_us);
+        // More than f peers include a correct one.
+        let witness_count = (context.genesis.get_fault_bound() + 1).min(threshold - 1);
+        let is_stalled = count_answers(|condition| condition == Condition::Recovering) >= witness_count
+            || (has_waited && count_answers(|condition| condition != Condition::Running) >= witness_count);
+        if recovery.is_lost || !has_enough_answers || !is_stalled {
+            return survey.send_requests(context, has_enough_answers);
+        }
+        recovery.floor = recovery.floor.max(recovery.final_view);
+        tracing::info!(view = highest_view + 1, "the cluster is stalled: resuming from the vote log");
+        self.recovery.finish(now_us);
+    }
+
+    fn record_floor(&mut self, floor: View) {
+        // Without the proof that the floor is passed, a restart would fall back below it.
+        self.log_justification(self.chain.get_latest_link().hash);
+        let (context, recovery) = (&mut self.context, &mut self.recovery);
+        recovery.floor = recovery.floor.max(floor);
+        context.append(Record::Floor(recovery.floor));
+        recovery.floor_sync_id = Some(context.request_sync());
+        tracing::info!(floor = recovery.floor, "recovered from t peers: voting resumes above the floor");
+        recovery.finish(context.now.monotonic_us);
     }
 }
