@@ -1,4 +1,26 @@
 //! Verification of the protocol: a model checker for its rules, and a deterministic simulator for its code.
+//!
+//! A [`Simulation`] drives the validators of `tiercert-protocol` from one seeded event queue, so a seed
+//! determines the whole run. The checker sees what they send, write and deliver, and shares no logic with
+//! them. [`campaign`] derives a cluster and a fault schedule from a seed.
 
+mod adversary;
+pub mod campaign;
+mod checker;
+mod config;
+mod control;
+mod disk;
 pub mod mock;
 pub mod model;
+mod network;
+mod simulation;
+
+pub use adversary::{Tactics, mutation::mutate_bytes};
+pub use checker::{Property, Violation};
+pub use config::Config;
+pub use control::{Delivery, DiskFault};
+pub use network::{Conditions, DropRule, Traffic};
+pub use simulation::{Process, ProcessId, Simulation};
+
+pub const MILLISECOND: u64 = 1000;
+pub const SECOND: u64 = 1_000_000;

@@ -1,0 +1,109 @@
+//! Malformed and hostile input.
+
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use tiercert_crypto::Scheme;
+use tiercert_protocol::{Hop, MergeRequest, Message, Progress, Subject};
+use tiercert_types::{
+    Aggregate, Bitmap, ByteArray, Certificate, Genesis, Statement, Transaction, ValidatorIndex,
+};
+
+const BOUNDARY_VALUES: [u64; 6] = [0, 1, 1 << 31, u32::MAX as u64, u64::MAX - 1, u64::MAX];
+
+/// Applies one to three random edits.
+pub fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut impl Rng) {
+    for _ in 0..rng.random_range(1..=3) {
+        if bytes.is_empty() {
+            bytes.push(rng.random());
+        }
+        // Tags, views and heights are near the start.
+        let length = if rng.random() { bytes.len() } else { bytes.len().min(24) };
+        let offset = rng.random_range(0..length);
+        let end = bytes.len().min(offset + rng.random_range(1..=8));
+        match rng.random_range(0..8) {
+            0 | 1 => bytes[offset] ^= 1 << rng.random_range(0..8),
+            2 => bytes[offset] = bytes[offset].wrapping_add(rng.random_range(1..4)),
+            3 | 4 => {
+                let value = BOUNDARY_VALUES[rng.random_range(0..BOUNDARY_VALUES.len())].to_le_bytes();
+                bytes[offset..].iter_mut().zip(value).for_each(|(byte, replacement)| *byte = replacement);
+            }
+            5 => drop(bytes.drain(offset..end)),
+            6 => drop(bytes.splice(offset..offset, bytes[offset..end].to_vec())),
+            _ => bytes.truncate(offset),
+        }
+    }
+}
+
+/// Returns a well-formed message about a view and a height that are near `subject` and `view`, or far ahead.
+pub fn generate_message(
+    rng: &mut impl Rng,
+    genesis: &Genesis,
+    scheme: &dyn Scheme,
+    (view, subject): (u64, Subject),
+) -> Message {
+    let validator_count = genesis.validators.len();
+    let mut draw_number = |current: u64| match rng.random_range(0..8) {
+        0 => BOUNDARY_VALUES[rng.random_range(0..BOUNDARY_VALUES.len())],
+        1 => current + rng.random_range(0..100_000),
+        2 => current + rng.random_range(0..40),
+        _ => current + rng.random_range(0..2),
+    };
+    let (view, height, attempt) = (draw_number(view), draw_number(subject.height), draw_number(0) as u32);
+    let block_hash = if rng.random() { subject.block_hash } else { ByteArray(rng.random()) };
+    let subject = Subject { height, block_hash };
+    let statements = [
+        Statement::Prepare { view, block_hash },
+        Statement::Skip { view },
+        subject.to_statement(),
+        Statement::Store { height },
+    ];
+    let (statement, signed) = (statements[rng.random_range(0..4)], statements[rng.random_range(0..4)]);
+    let signature = scheme.sign_vote(if rng.random() { &statement } else { &signed });
+    let first = rng.random_range(0..validator_count);
+    let size = *[1, 2, genesis.threshold, validator_count].choose(rng).expect("the array is not empty");
+    let signers = (first..first + size).map(|index| (index % validator_count) as ValidatorIndex);
+    let signers = Bitmap::from_indices(validator_count, signers);
+    let votes = Certificate { statement, aggregate: Aggregate { signers: signers.clone(), signature } };
+    let share = scheme.sign_share(&signed);
+    let hop = [Hop::Direct, Hop::Shard, Hop::Region, Hop::Transit][rng.random_range(0..4)];
+    match rng.random_range(0..17) {
+        0 | 1 => Message::Vote { statement, signature, attempt, is_direct: rng.random() },
+        2 | 3 => Message::ShardVotes { votes, is_relayed: rng.random() },
+        4 => Message::Certificate(votes),
+        5 => Message::Share { subject, share, attempt, is_direct: rng.random() },
+        6 => {
+            let shares = signers.iter().filter_map(|owner| Some((owner, scheme.decode_unchecked(&share)?)));
+            Message::CheckedShares { subject, shares: shares.collect() }
+        }
+        7 => Message::Holdings { subject, owners: signers },
+        8 => {
+            let part = Bitmap::from_indices(validator_count, signers.iter().take(rng.random_range(0..3)));
+            Message::MergeRequest(MergeRequest {
+                subject,
+                attempt,
+                contributors: signers,
+                part,
+                recheck: rng.random(),
+            })
+        }
+        9 => Message::PartialSum { subject, attempt, sum: rng.random::<bool>().then_some(signature) },
+        10 => Message::Activity { voters: signers, hop },
+        11 => {
+            let expires_at_ms = genesis.get_slot_time_ms(view);
+            let transaction =
+                Transaction { payload: rng.random::<[u8; 32]>().to_vec().into(), expires_at_ms };
+            Message::Transactions { transactions: vec![transaction], attempt, hop }
+        }
+        12 => Message::Progress(Progress {
+            view,
+            has_proposal: rng.random(),
+            missing_proof: Some(view),
+            preliminary_height: height,
+            full_height: height,
+            saved_height: height,
+        }),
+        13 => Message::FinalRequest { from_height: height.saturating_sub(3), block_count: attempt },
+        14 => Message::ResendRequest { statement, is_share: rng.random() },
+        15 => Message::AttestationRequest { challenge: block_hash },
+        _ => Message::RecoveryRequest { nonce: view, is_delegated: rng.random() },
+    }
+}

@@ -1,0 +1,237 @@
+//! Collects every vote that was ever sent, and assembles all certificates that they allow together with
+//! the Byzantine keys. It also checks each first transmission against the sender's disk.
+
+use tiercert_protocol::Message;
+use tiercert_types::{
+    Aggregate, Bitmap, DurableState, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote,
+    VoteKind,
+};
+
+use super::{Checker, Property};
+use crate::{DiskFault, disk::Disk};
+
+/// The most that a slot may be ahead of the clock of a validator that votes for it.
+const MAX_SLOT_LEAD_MS: u64 = 100;
+
+fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
+    match message {
+        Message::Certificate(votes) | Message::ShardVotes { votes, .. } => {
+            vec![(votes.statement, &votes.aggregate)]
+        }
+        Message::Final(stored) => {
+            let statement =
+                Statement::Commit { height: stored.block.header.height, block_hash: stored.block.hash };
+            vec![(statement, &stored.preliminary)]
+        }
+        Message::Stripe { proposal, .. } => {
+            proposal.proofs.iter().map(|proof| (proof.statement, &proof.aggregate)).collect()
+        }
+        Message::RecoveryResponse(response) => {
+            let certificates = response.highest_proof.iter().chain(&response.evidence);
+            let highest_final = response.highest_final.iter().map(|(header, aggregate)| {
+                (Statement::Commit { height: header.height, block_hash: header.compute_hash() }, aggregate)
+            });
+            certificates.map(|votes| (votes.statement, &votes.aggregate)).chain(highest_final).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn get_tip_view(state: &DurableState) -> View {
+    state.tip.as_ref().map_or(0, |tip| tip.block.header.view)
+}
+
+/// The highest view whose end `state` can prove to a peer.
+fn get_proved_view(state: &DurableState) -> View {
+    let views = state.proofs.keys().filter_map(|statement| match statement {
+        Statement::Commit { block_hash, .. } => state.blocks.get(block_hash).map(|block| block.header.view),
+        _ => statement.get_view(),
+    });
+    views.fold(get_tip_view(state), View::max)
+}
+
+impl Checker {
+    pub fn check_record(&mut self, index: ValidatorIndex, record: &Record, wall_us: u64) {
+        match record {
+            Record::Block(block) => drop(self.blocks.insert(block.hash, block.clone())),
+            Record::Floor(view) => {
+                drop(self.restorations.entry(index).and_modify(|entry| entry.floor = Some(*view)))
+            }
+            Record::Vote(Vote { kind: VoteKind::Prepare(hash), .. }) => {
+                let slot = self.blocks.get(hash).map_or(0, |block| block.header.slot);
+                if self.keys.genesis.get_slot_time_ms(slot) > wall_us / 1000 + MAX_SLOT_LEAD_MS {
+                    self.report_rule(
+                        Property::VotingRules,
+                        format!("validator {index} voted before slot {slot}"),
+                    );
+                }
+            }
+            Record::Final(stored) => {
+                let height = stored.block.header.height;
+                self.check_preliminary(&stored.block, &stored.preliminary);
+                self.check_full(height, &stored.full);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn check_message(&mut self, sender: ValidatorIndex, disk: &Disk, message: &Message) {
+        let is_correct = !self.byzantine.contains(sender);
+        for (statement, Aggregate { signers, signature }) in list_aggregates(message) {
+            // A combiner's own vote may first leave it inside an aggregate.
+            let has_new_vote = is_correct && signers.contains(sender) && !self.has_voted(sender, &statement);
+            let is_new_certificate = matches!(statement, Statement::Commit { .. })
+                && !self.published.contains(&statement)
+                && signers.count() >= self.keys.genesis.threshold;
+            if (has_new_vote || is_new_certificate) && self.verify(statement, Some(signers), *signature) {
+                self.published.extend(is_new_certificate.then_some(statement));
+                if has_new_vote {
+                    self.record_vote(sender, disk, statement, Level::Preliminary);
+                }
+            }
+        }
+        match message {
+            _ if !is_correct => {}
+            Message::Vote { statement, .. } => self.record_vote(sender, disk, *statement, Level::Preliminary),
+            Message::Share { subject, .. } => {
+                self.record_vote(sender, disk, subject.to_statement(), Level::Full)
+            }
+            Message::CheckedShares { subject, shares }
+                if shares.iter().any(|(owner, _)| *owner == sender) =>
+            {
+                self.record_vote(sender, disk, subject.to_statement(), Level::Full);
+            }
+            Message::MergeRequest(request) if !self.published.contains(&request.subject.to_statement()) => {
+                let detail = format!(
+                    "validator {sender} merges {:?} without a preliminary certificate",
+                    request.subject
+                );
+                self.report(Property::P3, detail);
+            }
+            _ => {}
+        }
+    }
+
+    fn has_voted(&self, voter: ValidatorIndex, statement: &Statement) -> bool {
+        self.voters.get(statement).is_some_and(|voters| voters.contains(voter))
+    }
+
+    /// Records a vote-key signature, or with [`Level::Full`] a threshold share.
+    fn record_vote(&mut self, voter: ValidatorIndex, disk: &Disk, statement: Statement, level: Level) {
+        let sets = if level == Level::Full { &mut self.share_owners } else { &mut self.voters };
+        let voters = sets.entry(statement).or_insert_with(|| self.byzantine.clone());
+        if voters.contains(voter) {
+            return;
+        }
+        voters.insert(voter);
+        let voters = voters.clone();
+        self.check_vote(voter, &disk.state, statement);
+        // The quorum that the validators accept, which a defect may have set below t.
+        let is_store_vote = matches!(statement, Statement::Store { .. });
+        if voters.count() == if is_store_vote { self.fault_bound + 1 } else { self.keys.genesis.threshold } {
+            self.new_quorums.push((statement, level));
+            if let Statement::Commit { height, block_hash } = statement {
+                assert!(
+                    self.assemble_certificate(statement, voters, level),
+                    "a quorum on {statement:?} does not verify"
+                );
+                self.mark_final(height, block_hash);
+            }
+        }
+    }
+
+    fn assemble_certificate(&mut self, statement: Statement, signers: Bitmap, level: Level) -> bool {
+        if level == Level::Full {
+            let full = self.keys.assemble_full(&statement, &signers);
+            full.is_some_and(|full| self.verify(statement, None, full.signature))
+        } else {
+            let sum = self.keys.assemble_aggregate(&statement, signers);
+            sum.is_some_and(|sum| self.verify(statement, Some(&sum.signers), sum.signature))
+        }
+    }
+
+    /// P1, extended to ancestors, for which every correct validator must cast a commit vote.
+    pub(super) fn mark_final(&mut self, height: Height, mut hash: Hash) {
+        for height in (1..=height).rev() {
+            match self.final_hashes.insert(height, hash) {
+                Some(other) if other != hash => {
+                    return self.report(
+                        Property::P1,
+                        format!("{hash:?} and {other:?} are both final at height {height}"),
+                    );
+                }
+                Some(_) => return,
+                None => {}
+            }
+            let Some(block) = self.blocks.get(&hash) else { return };
+            hash = block.header.parent_hash;
+        }
+    }
+
+    fn check_vote(&mut self, voter: ValidatorIndex, state: &DurableState, statement: Statement) {
+        let vote = match statement {
+            Statement::Prepare { view, block_hash } => Vote { view, kind: VoteKind::Prepare(block_hash) },
+            Statement::Skip { view } => Vote { view, kind: VoteKind::Skip },
+            Statement::Commit { height, block_hash }
+                if self.final_hashes.get(&height) == Some(&block_hash) =>
+            {
+                return;
+            }
+            Statement::Commit { block_hash, .. } => {
+                let view = self.blocks.get(&block_hash).map_or(View::MAX, |block| block.header.view);
+                Vote { view, kind: VoteKind::Commit(block_hash) }
+            }
+            Statement::Store { height } => {
+                if state.get_tip_height() < height {
+                    self.report_rule(
+                        Property::P4,
+                        format!("validator {voter} sent {statement:?} before the sync"),
+                    );
+                }
+                return;
+            }
+        };
+        let has_block = |hash| state.blocks.contains_key(&hash);
+        let is_justified = match vote.kind {
+            VoteKind::Prepare(hash) => has_block(hash) && get_proved_view(state) + 1 >= vote.view,
+            VoteKind::Commit(block_hash) => {
+                has_block(block_hash)
+                    && state.proofs.contains_key(&Statement::Prepare { view: vote.view, block_hash })
+            }
+            VoteKind::Skip => get_proved_view(state) + 1 >= vote.view,
+        };
+        if vote.view > get_tip_view(state) && !(state.votes.contains(&vote) && is_justified) {
+            let detail =
+                format!("validator {voter} sent {vote:?} before it was durable with its block and proofs");
+            self.report_rule(Property::VotingRules, detail);
+        }
+        self.check_consistency(voter, state, vote);
+    }
+
+    fn check_consistency(&mut self, voter: ValidatorIndex, state: &DurableState, vote: Vote) {
+        let restoration = self.restorations.get(&voter);
+        // The documented limit: an old log may be resumed in a stalled cluster.
+        let is_excused = restoration.is_some_and(|entry| {
+            entry.fault == DiskFault::Old && entry.floor.is_none_or(|floor| vote.view <= floor)
+        });
+        let has_recovered = restoration.is_some_and(|entry| {
+            entry.floor.is_some_and(|floor| vote.view > floor) && state.get_tip_height() >= entry.lost_height
+        });
+        if has_recovered && matches!(vote.kind, VoteKind::Prepare(_)) {
+            self.restorations.remove(&voter);
+        }
+        let earlier = self.decisions.entry((voter, vote.view)).or_default();
+        let is_prepare = |kind| matches!(kind, VoteKind::Prepare(_));
+        let conflict = earlier
+            .iter()
+            .copied()
+            .find(|&kind| kind != vote.kind && is_prepare(kind) == is_prepare(vote.kind));
+        earlier.push(vote.kind);
+        if let Some(conflict) = conflict.filter(|_| !is_excused) {
+            self.report_rule(
+                Property::VotingRules,
+                format!("validator {voter} sent {vote:?} after {conflict:?}"),
+            );
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What is fixed for one simulation, and the keys that follow from it.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tiercert_crypto::{Scheme, testing::TestChain};
+use tiercert_types::{
+    Aggregate, Bitmap, FullCertificate, Genesis, GenesisValidator, Hash, Parameters, Statement,
+    ValidatorIndex, get_threshold,
+};
+
+use crate::mock::MockScheme;
+
+/// The wall clock at simulated time 0.
+pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub seed: u64,
+    /// The region of each validator.
+    pub regions: Vec<usize>,
+    /// The one-way delay between each pair of regions.
+    pub delays_ms: Vec<Vec<u64>>,
+    pub parameters: Parameters,
+    pub block_interval_ms: u64,
+    pub share_width: usize,
+    pub byzantine: Vec<ValidatorIndex>,
+    /// The Byzantine validators that run a second process with the same keys.
+    pub twins: Vec<ValidatorIndex>,
+    pub uses_bls: bool,
+    pub uses_wire_encoding: bool,
+    /// Whether the transport reports peers that refuse connections.
+    pub reports_reachability: bool,
+    /// The time from an input until the validator advances. Inputs within it form one batch.
+    pub batch_delay_us: u64,
+    /// Whether a broken voting rule is a violation even before it breaks a promise.
+    pub checks_rules: bool,
+}
+
+impl Config {
+    /// Correct validators in three equal regions that are 20, 80 and 150 ms apart.
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            seed: 1,
+            regions: (0..validator_count).map(|index| index * 3 / validator_count).collect(),
+            delays_ms: vec![vec![0, 20, 80], vec![20, 0, 150], vec![80, 150, 0]],
+            parameters: Parameters::default(),
+            block_interval_ms: 500,
+            share_width: 1,
+            byzantine: Vec::new(),
+            twins: Vec::new(),
+            uses_bls: false,
+            uses_wire_encoding: false,
+            reports_reachability: true,
+            batch_delay_us: 500,
+            checks_rules: true,
+        }
+    }
+}
+
+/// The genesis and every validator's secrets.
+pub struct Keys {
+    pub genesis: Arc<Genesis>,
+    pub schemes: Vec<Arc<dyn Scheme>>,
+}
+
+impl Keys {
+    pub fn new(config: &Config) -> Self {
+        let validator_count = config.regions.len();
+        let mut bls_chain =
+            config.uses_bls.then(|| TestChain::from_seed(validator_count, config.share_width, config.seed));
+        let mut genesis = match &bls_chain {
+            Some(chain) => Genesis::clone(&chain.genesis),
+            None => build_keyless_genesis(config),
+        };
+        (genesis.genesis_time_ms, genesis.block_interval_ms) = (GENESIS_TIME_MS, config.block_interval_ms);
+        genesis.parameters = config.parameters.clone();
+        for (validator, region) in genesis.validators.iter_mut().zip(&config.regions) {
+            validator.region = region.to_string();
+            validator.address = format!("host{}:{}", validator.index % 5, validator.index);
+        }
+        let genesis = Arc::new(genesis);
+        let schemes = if let Some(chain) = &mut bls_chain {
+            chain.genesis = genesis.clone();
+            (0..validator_count as ValidatorIndex)
+                .map(|index| Arc::new(chain.get_scheme(index)) as _)
+                .collect()
+        } else {
+            let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+            let schemes = MockScheme::deal(validator_count, genesis.threshold, config.share_width, &mut rng);
+            schemes.into_iter().map(|scheme| Arc::new(scheme) as _).collect()
+        };
+        Self { genesis, schemes }
+    }
+
+    /// Signatures are deterministic, so this equals the sum of the votes that `signers` sent.
+    pub fn assemble_aggregate(&self, statement: &Statement, signers: Bitmap) -> Option<Aggregate> {
+        let votes: Vec<_> =
+            signers.iter().map(|signer| self.schemes[signer as usize].sign_vote(statement)).collect();
+        Some(Aggregate { signers, signature: self.schemes[0].add_signatures(&votes)? })
+    }
+
+    /// Merges the shares of the first t `owners`.
+    pub fn assemble_full(&self, statement: &Statement, owners: &Bitmap) -> Option<FullCertificate> {
+        let contributors =
+            Bitmap::from_indices(self.schemes.len(), owners.iter().take(self.genesis.threshold));
+        let sign = |owner: ValidatorIndex| {
+            Some((
+                owner,
+                self.schemes[0].decode_unchecked(&self.schemes[owner as usize].sign_share(statement))?,
+            ))
+        };
+        let shares = contributors.iter().map(sign).collect::<Option<Vec<_>>>()?;
+        Some(FullCertificate {
+            signature: self.schemes[0].merge_shares(&contributors, &shares)?,
+            contributors,
+        })
+    }
+}
+
+fn build_keyless_genesis(config: &Config) -> Genesis {
+    let build_entry = |index| GenesisValidator {
+        index,
+        region: String::new(),
+        address: String::new(),
+        vote_key: Default::default(),
+        proof_of_possession: None,
+        transport_key: None,
+        share_keys: Vec::new(),
+    };
+    Genesis {
+        version: Genesis::VERSION,
+        chain_id: Hash::compute(&[&config.seed.to_be_bytes()]),
+        genesis_time_ms: 0,
+        block_interval_ms: 0,
+        threshold: get_threshold(config.regions.len()),
+        share_width: config.share_width,
+        group_key: Default::default(),
+        development: true,
+        parameters: Parameters::default(),
+        validators: (0..config.regions.len() as ValidatorIndex).map(build_entry).collect(),
+    }
+}

@@ -1,0 +1,291 @@
+//! The faults that a test or a campaign applies to a [`Simulation`], and what it can observe.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use parking_lot::RwLock;
+use rand::RngExt;
+use tiercert_protocol::{Input, Message, Setup, Validator};
+use tiercert_types::{
+    Block, Genesis, Hash, Height, Level, Refusal, State, Transaction, TransactionIndex, ValidatorIndex,
+    development::Faults,
+};
+
+use crate::{
+    DropRule, MILLISECOND, Process, ProcessId, Property, Simulation, Tactics, Traffic, Violation,
+    config::GENESIS_TIME_MS,
+    disk::Disk,
+    simulation::{Event, Instance},
+};
+
+const POLL_INTERVAL_US: u64 = 20 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    pub time_us: u64,
+    pub process: ProcessId,
+    pub level: Level,
+    pub height: Height,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// The copy of the last [`Simulation::back_up_disk`], or the log written at setup.
+    Old,
+    Empty,
+}
+
+impl Simulation {
+    /// Starts `process` from its disk, unless it is running.
+    pub fn start(&mut self, process: ProcessId) {
+        let Process { index, disk, faults, instance: None, .. } = &self.processes[process] else { return };
+        let genesis = self.keys.genesis.clone();
+        let mut transaction_index = TransactionIndex::default();
+        for stored in &disk.blocks {
+            transaction_index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot));
+        }
+        let setup = Setup {
+            genesis,
+            index: *index,
+            scheme: self.keys.schemes[*index as usize].clone(),
+            durable_state: disk.state.clone(),
+            transaction_index: Arc::new(RwLock::new(transaction_index)),
+            seed: self.rng.random(),
+        };
+        let (tip_height, saved_height) =
+            (disk.state.get_tip_height(), disk.state.saved.as_ref().map(|saved| saved.height));
+        let clocks = self.get_clocks(process);
+        let mut validator = Validator::new(setup, clocks);
+        validator.handle(Input::Faults(faults.clone()), clocks);
+        validator.handle(Input::DamagedHeights(disk.damaged_heights.iter().copied().collect()), clocks);
+        self.sequence_number += 1;
+        self.processes[process].instance = Some(Instance {
+            validator,
+            id: self.sequence_number,
+            started_at_us: self.now_us,
+            wake_at_us: u64::MAX,
+            last_sync_us: 0,
+            paused_events: None,
+            unreachable: BTreeSet::new(),
+            heights: [tip_height, tip_height, saved_height.unwrap_or(0)],
+        });
+        self.schedule_wake(self.now_us, process);
+        for peer in 0..self.processes.len() {
+            if self.processes[peer]
+                .instance
+                .as_mut()
+                .is_some_and(|instance| instance.unreachable.remove(&process))
+            {
+                let input = Input::Reachability { peer: process as ValidatorIndex, is_reachable: true };
+                self.schedule(
+                    self.now_us + 4 * self.network.get_delay_us(peer, process),
+                    peer,
+                    Event::Input(input),
+                );
+            }
+        }
+    }
+
+    /// Stops `process`, of whose unsynced records a random prefix survives. Returns its validator.
+    pub fn crash(&mut self, process: ProcessId) -> Option<Validator> {
+        self.check_blame(process);
+        let Process { disk, instance, .. } = &mut self.processes[process];
+        if self.rng.random() {
+            disk.sync(self.rng.random_range(disk.get_synced_count()..=disk.get_appended_count()));
+        }
+        disk.discard_unsynced();
+        Some(instance.take()?.validator)
+    }
+
+    pub fn back_up_disk(&mut self, process: ProcessId) {
+        let Process { disk, backup, .. } = &mut self.processes[process];
+        backup.clone_from(disk);
+        backup.discard_unsynced();
+    }
+
+    /// Stops `process` and replaces its disk.
+    pub fn replace_disk(&mut self, process: ProcessId, fault: DiskFault) {
+        self.crash(process);
+        let Process { index, disk, backup, .. } = &mut self.processes[process];
+        self.checker.record_disk_fault(*index, fault, disk.state.get_tip_height());
+        *disk = if fault == DiskFault::Old { backup.clone() } else { Disk::new_empty() };
+    }
+
+    /// Makes the stored block at `height` fail its checksum.
+    pub fn damage_block(&mut self, process: ProcessId, height: Height) {
+        let damaged_heights = &mut self.processes[process].disk.damaged_heights;
+        damaged_heights.insert(height);
+        let input = Input::DamagedHeights(damaged_heights.iter().copied().collect());
+        self.apply_input(process, input);
+    }
+
+    pub fn pause(&mut self, process: ProcessId) {
+        if let Some(instance) = &mut self.processes[process].instance {
+            instance.paused_events.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, process: ProcessId) {
+        let events =
+            self.processes[process].instance.as_mut().and_then(|instance| instance.paused_events.take());
+        events.into_iter().flatten().for_each(|event| self.schedule(self.now_us, process, event));
+    }
+
+    /// Sets the faults of the protocol's injector and `delay_ms`. They outlast restarts.
+    pub fn set_faults(&mut self, process: ProcessId, faults: Faults) {
+        if faults.forge_probability + faults.stale_probability > 0.0 {
+            self.checker.record_forger(self.processes[process].index);
+        }
+        self.processes[process].faults = faults.clone();
+        self.apply_input(process, Input::Faults(faults));
+    }
+
+    pub fn set_tactics(&mut self, tactics: Tactics) {
+        self.adversary.set_tactics(tactics);
+    }
+
+    /// Delivers `message` to `process` at once, as if the Byzantine validator `sender` had sent it.
+    pub fn inject_message(&mut self, sender: ValidatorIndex, process: ProcessId, message: Message) {
+        assert!(self.config.byzantine.contains(&sender), "sender {sender} is not Byzantine");
+        self.apply_input(process, Input::Message { sender, message });
+    }
+
+    fn apply_input(&mut self, process: ProcessId, input: Input) {
+        self.schedule(self.now_us, process, Event::Input(input));
+    }
+
+    /// Drops all messages from `group` to the other processes, and unless `is_one_way` the reverse too.
+    pub fn partition(&mut self, group: &[ProcessId], is_one_way: bool, duration_us: u64) {
+        let others: Vec<_> = (0..self.processes.len()).filter(|process| !group.contains(process)).collect();
+        let directions = [(group, &others[..]), (&others[..], group)];
+        for (senders, recipients) in directions.into_iter().take(if is_one_way { 1 } else { 2 }) {
+            self.network.drop_rules.push(DropRule {
+                senders: senders.to_vec(),
+                recipients: recipients.to_vec(),
+                traffic: Traffic::ALL.to_vec(),
+                until_us: self.now_us.saturating_add(duration_us),
+            });
+        }
+    }
+
+    /// Returns a new transaction that expires `lifetime_ms` from now.
+    pub fn create_transaction(&mut self, payload_bytes: usize, lifetime_ms: u64) -> Transaction {
+        let payload: Vec<u8> = (0..payload_bytes).map(|_| self.rng.random()).collect();
+        Transaction {
+            payload: payload.into(),
+            expires_at_ms: GENESIS_TIME_MS + self.now_us / MILLISECOND + lifetime_ms,
+        }
+    }
+
+    /// Returns `None` if `process` is down or paused.
+    pub fn submit(&mut self, process: ProcessId, transaction: &Transaction) -> Option<Result<(), Refusal>> {
+        let instance =
+            self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
+        let result = instance.validator.submit(transaction.compute_id(), transaction.clone());
+        self.schedule_wake(self.now_us, process);
+        Some(result)
+    }
+
+    /// Runs until `condition` holds, and returns the time that took. `goal` names it in the violation.
+    pub fn wait_until(
+        &mut self,
+        goal: &str,
+        timeout_us: u64,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<u64, Violation> {
+        let start_us = self.now_us;
+        while !condition(self) {
+            if self.now_us - start_us >= timeout_us {
+                let detail = format!(
+                    "timeout after {} ms: {goal}\n{}",
+                    timeout_us / MILLISECOND,
+                    self.describe_processes()
+                );
+                self.checker.report(Property::Progress, detail);
+            }
+            self.run_for(POLL_INTERVAL_US)?;
+        }
+        Ok(self.now_us - start_us)
+    }
+
+    /// Runs until each of `processes` has delivered, at `level`, a block whose slot is later than now.
+    pub fn wait_for_new_block(
+        &mut self,
+        processes: &[ProcessId],
+        level: Level,
+        timeout_us: u64,
+    ) -> Result<u64, Violation> {
+        let slot = self.now_us / MILLISECOND / self.config.block_interval_ms;
+        self.wait_until(&format!("a new block at level {level}"), timeout_us, |simulation| {
+            let old_count = simulation.get_chain().partition_point(|block| block.header.slot <= slot);
+            processes.iter().all(|&process| simulation.get_height(process, level) > old_count as Height)
+        })
+    }
+
+    fn check_blame(&mut self, process: ProcessId) {
+        if let Some(validator) = self.get_validator(process).filter(|_| self.is_correct(process)) {
+            self.checker.check_blame(process, &validator.get_diagnostics().statistics.blamed);
+        }
+    }
+
+    /// Runs the checks that are due when a process ends.
+    pub fn finish(&mut self) -> Result<(), Violation> {
+        (0..self.processes.len()).for_each(|process| self.check_blame(process));
+        self.run_for(0)
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.keys.genesis
+    }
+
+    pub fn get_validator(&self, process: ProcessId) -> Option<&Validator> {
+        self.processes[process].instance.as_ref().map(|instance| &instance.validator)
+    }
+
+    pub fn get_state(&self, process: ProcessId) -> Option<State> {
+        self.get_validator(process).map(Validator::get_state)
+    }
+
+    /// The last height that `process` delivered at `level`, or 0 if it is down.
+    pub fn get_height(&self, process: ProcessId, level: Level) -> Height {
+        self.processes[process].instance.as_ref().map_or(0, |instance| instance.heights[level as usize])
+    }
+
+    /// The number of consecutive blocks that are synced and undamaged on the disk of `process`.
+    pub fn get_stored_height(&self, process: ProcessId) -> Height {
+        let disk = &self.processes[process].disk;
+        disk.damaged_heights.first().map_or(Height::MAX, |height| height - 1).min(disk.state.get_tip_height())
+    }
+
+    /// Every block that some validator delivered, in order.
+    pub fn get_chain(&self) -> &[Arc<Block>] {
+        &self.checker.chain
+    }
+
+    pub fn is_included(&self, transaction_id: &Hash) -> bool {
+        self.checker.transaction_ids.contains(transaction_id)
+    }
+
+    /// Whether `process` is not Byzantine. It may have lost its disk.
+    pub fn is_correct(&self, process: ProcessId) -> bool {
+        !self.config.byzantine.contains(&self.processes[process].index)
+    }
+
+    /// Whether `process` counts among the f: it is Byzantine, or has not yet recovered from a disk fault.
+    pub fn is_faulty(&self, process: ProcessId) -> bool {
+        !self.is_correct(process) || self.checker.is_restoring(self.processes[process].index)
+    }
+
+    pub fn describe_processes(&self) -> String {
+        let describe = |process: ProcessId| {
+            let heights = Level::ALL.map(|level| self.get_height(process, level));
+            let voting = self
+                .get_validator(process)
+                .map(|validator| (validator.get_diagnostics().roles.view, validator.is_voting()));
+            let (state, is_faulty) = (self.get_state(process), self.is_faulty(process));
+            format!(
+                "  process {process}: {state:?}, (view, voting) {voting:?}, heights {heights:?}, faulty {is_faulty}\n"
+            )
+        };
+        (0..self.processes.len()).map(describe).collect()
+    }
+}

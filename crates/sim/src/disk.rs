@@ -1,0 +1,61 @@
+//! A log whose unsynced suffix is lost in a crash.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tiercert_types::{DurableState, FinalBlock, Height, Record};
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    /// The result of all synced records.
+    pub state: DurableState,
+    /// Every appended final block, synced or not.
+    pub blocks: Vec<FinalBlock>,
+    pub damaged_heights: BTreeSet<Height>,
+    unsynced: VecDeque<Record>,
+    appended_count: usize,
+}
+
+impl Disk {
+    pub fn new_empty() -> Self {
+        Self { state: DurableState { is_lost: true, ..DurableState::default() }, ..Self::default() }
+    }
+
+    pub fn append(&mut self, record: Record) {
+        if let Record::Final(final_block) = &record {
+            let height = final_block.block.header.height;
+            if height > self.blocks.len() as Height {
+                assert_eq!(height, self.blocks.len() as Height + 1, "Record::Final skips a height");
+                self.blocks.push(final_block.clone());
+            }
+            self.damaged_heights.remove(&height);
+        }
+        self.unsynced.push_back(record);
+        self.appended_count += 1;
+    }
+
+    pub fn get_appended_count(&self) -> usize {
+        self.appended_count
+    }
+
+    pub fn get_synced_count(&self) -> usize {
+        self.appended_count - self.unsynced.len()
+    }
+
+    /// Makes the first `record_count` records durable.
+    pub fn sync(&mut self, record_count: usize) {
+        let new_count = record_count.saturating_sub(self.get_synced_count());
+        self.unsynced.drain(..new_count).for_each(|record| self.state.apply(&record));
+    }
+
+    pub fn discard_unsynced(&mut self) {
+        self.appended_count = self.get_synced_count();
+        self.unsynced.clear();
+        self.blocks.truncate(self.state.get_tip_height() as usize);
+    }
+
+    /// Returns the blocks from `from_height` on, up to the first damaged one.
+    pub fn read_blocks(&self, from_height: Height) -> impl Iterator<Item = &FinalBlock> {
+        let blocks = self.blocks.iter().skip(from_height as usize - 1);
+        blocks.take_while(|stored| !self.damaged_heights.contains(&stored.block.header.height))
+    }
+}

@@ -1,0 +1,146 @@
+//! Delay, loss, duplication, reordering and partitions.
+
+use rand::{Rng, RngExt};
+use tiercert_protocol::Message;
+use tiercert_types::Statement;
+
+use crate::{MILLISECOND, ProcessId};
+
+/// The classes of messages that a [`DropRule`] distinguishes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    Proposals,
+    PrepareVotes,
+    SkipVotes,
+    CommitVotes,
+    StoreVotes,
+    PrepareProofs,
+    SkipProofs,
+    PreliminaryCertificates,
+    FullCertificates,
+    SavedCertificates,
+    Shares,
+    Merging,
+    Blocks,
+    Recovery,
+    Other,
+}
+
+impl Traffic {
+    pub const ALL: [Self; 15] = [
+        Self::Proposals,
+        Self::PrepareVotes,
+        Self::SkipVotes,
+        Self::CommitVotes,
+        Self::StoreVotes,
+        Self::PrepareProofs,
+        Self::SkipProofs,
+        Self::PreliminaryCertificates,
+        Self::FullCertificates,
+        Self::SavedCertificates,
+        Self::Shares,
+        Self::Merging,
+        Self::Blocks,
+        Self::Recovery,
+        Self::Other,
+    ];
+
+    pub fn classify(message: &Message) -> Self {
+        let classify_statement = |statement: &Statement| match statement {
+            Statement::Prepare { .. } => (Self::PrepareVotes, Self::PrepareProofs),
+            Statement::Skip { .. } => (Self::SkipVotes, Self::SkipProofs),
+            Statement::Commit { .. } => (Self::CommitVotes, Self::PreliminaryCertificates),
+            Statement::Store { .. } => (Self::StoreVotes, Self::SavedCertificates),
+        };
+        match message {
+            Message::Stripe { .. } => Self::Proposals,
+            Message::Vote { statement, .. } => classify_statement(statement).0,
+            Message::ShardVotes { votes, .. } => classify_statement(&votes.statement).0,
+            Message::Certificate(certificate) => classify_statement(&certificate.statement).1,
+            Message::Full { .. } => Self::FullCertificates,
+            Message::Share { .. } | Message::CheckedShares { .. } => Self::Shares,
+            Message::Holdings { .. } | Message::MergeRequest(_) | Message::PartialSum { .. } => Self::Merging,
+            Message::Block(_) | Message::Final(_) => Self::Blocks,
+            Message::RecoveryRequest { .. }
+            | Message::RecoveryResponse(_)
+            | Message::AttestationRequest { .. }
+            | Message::Attestation { .. }
+            | Message::Attestations { .. } => Self::Recovery,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// Silently drops the `traffic` from `senders` to `recipients` that is sent before `until_us`.
+#[derive(Clone, Debug)]
+pub struct DropRule {
+    pub senders: Vec<ProcessId>,
+    pub recipients: Vec<ProcessId>,
+    pub traffic: Vec<Traffic>,
+    pub until_us: u64,
+}
+
+/// What affects every link. The default is a reliable network that keeps each link in order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conditions {
+    pub loss_probability: f64,
+    pub duplicate_probability: f64,
+    /// The probability that a message is held for up to `max_hold_us`, so that later ones overtake it.
+    pub hold_probability: f64,
+    pub max_hold_us: u64,
+}
+
+pub struct Network {
+    pub conditions: Conditions,
+    pub drop_rules: Vec<DropRule>,
+    /// By sender and recipient: the delay, and the arrival time of the last message.
+    links: Vec<Vec<(u64, u64)>>,
+}
+
+impl Network {
+    const MIN_DELAY_US: u64 = 100;
+    const MAX_JITTER_US: u64 = 2 * MILLISECOND;
+
+    /// `regions` has the region of each process.
+    pub fn new(regions: &[usize], delays_ms: &[Vec<u64>]) -> Self {
+        let build_links =
+            |&from: &usize| regions.iter().map(|&to| (delays_ms[from][to] * MILLISECOND, 0)).collect();
+        Self {
+            conditions: Conditions::default(),
+            drop_rules: Vec::new(),
+            links: regions.iter().map(build_links).collect(),
+        }
+    }
+
+    pub fn get_delay_us(&self, sender: ProcessId, recipient: ProcessId) -> u64 {
+        self.links[sender][recipient].0 + Self::MIN_DELAY_US
+    }
+
+    /// Returns the arrival times of the copies of one message, of which there are at most two.
+    pub fn draw_arrivals(
+        &mut self,
+        rng: &mut impl Rng,
+        now_us: u64,
+        (sender, recipient): (ProcessId, ProcessId),
+        traffic: Traffic,
+    ) -> [Option<u64>; 2] {
+        let Conditions { loss_probability, duplicate_probability, hold_probability, max_hold_us } =
+            self.conditions;
+        self.drop_rules.retain(|rule| rule.until_us > now_us);
+        let is_dropped = self.drop_rules.iter().any(|rule| {
+            rule.traffic.contains(&traffic)
+                && rule.senders.contains(&sender)
+                && rule.recipients.contains(&recipient)
+        });
+        if is_dropped || rng.random_bool(loss_probability) {
+            return [None; 2];
+        }
+        let earliest_us =
+            now_us + self.get_delay_us(sender, recipient) + rng.random_range(0..Self::MAX_JITTER_US);
+        let arrival_us = &mut self.links[sender][recipient].1;
+        *arrival_us = earliest_us.max(*arrival_us);
+        let held_us = *arrival_us + rng.random_range(0..=max_hold_us);
+        let first_us = if rng.random_bool(hold_probability) { held_us } else { *arrival_us };
+        [Some(first_us), rng.random_bool(duplicate_probability).then_some(held_us)]
+    }
+}
