@@ -11,7 +11,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};
 
-/// A genesis with the most validators and the widest shares has about 55 MB.
+/// The largest valid genesis has about 55 MB.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const SECRET_MODE: u32 = 0o600;

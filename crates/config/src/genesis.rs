@@ -11,6 +11,8 @@ use crate::{Error, Result, read_json};
 pub const GENESIS_FILE: &str = "genesis.json";
 /// Fewer than 4 validators tolerate no fault.
 pub const VALIDATOR_COUNTS: RangeInclusive<usize> = 4..=4000;
+/// It keeps a genesis below the size limit for files.
+const MAX_SHARE_KEY_COUNT: usize = 256_000;
 const MAX_REGION_COUNT: usize = 32;
 const MAX_REGION_BYTES: usize = 64;
 /// The end of the year 9999.
@@ -77,6 +79,8 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
     check_range("genesis_time_ms", genesis.genesis_time_ms, 0..=MAX_GENESIS_TIME_MS)?;
     check_range("block_interval_ms", genesis.block_interval_ms, 10..=60_000)?;
     check_range("share_width", genesis.share_width, 1..=MAX_SHARE_WIDTH)?;
+    let share_key_count = validator_count * genesis.share_width;
+    check_range("share_width times the number of validators", share_key_count, 1..=MAX_SHARE_KEY_COUNT)?;
     check_parameters(&genesis.parameters, genesis.development)?;
     check_validators(&genesis.validators)
 }

@@ -1,6 +1,6 @@
 //! Crashes and the loss of the quorum.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use serde_json::json;
 use tiercert_types::{Level, State};
@@ -70,4 +70,35 @@ fn exactly_t_validators_finalize_and_one_fewer_refuse_until_the_quorum_returns()
     let later_proof = finalize_transaction(cluster.get_genesis(), &api_url, "recovered", Level::Saved);
     assert!(later_proof.finality.preliminary.signers.contains(1));
     assert_retained(&cluster.get_api_url(1), &proof);
+}
+
+#[test]
+fn a_rolling_restart_and_a_restore_from_an_old_backup_lose_nothing() {
+    let mut cluster = TestCluster::start(4);
+    let data_directory = cluster.processes.get_layout().validators[&0].data_dir.clone();
+    let backup_directory = data_directory.with_file_name("backup");
+    cluster.processes.kill(&[0]);
+    fs::create_dir(&backup_directory).unwrap();
+    for entry in fs::read_dir(&data_directory).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), backup_directory.join(entry.file_name())).unwrap();
+    }
+    let mut proofs = Vec::new();
+    // Each transaction needs the votes of the validator that returned last.
+    for (returning, leaving) in [(0, 1), (1, 2), (2, 3), (3, 0), (0, 1)] {
+        if proofs.len() == 4 {
+            fs::remove_dir_all(&data_directory).unwrap();
+            fs::rename(&backup_directory, &data_directory).unwrap();
+        }
+        cluster.restart(&[returning]);
+        let api_url = cluster.get_api_url(returning);
+        wait_for_status(&api_url, |status| status.state == State::Ready);
+        cluster.processes.kill(&[leaving]);
+        proofs.push(finalize_transaction(
+            cluster.get_genesis(),
+            &api_url,
+            &proofs.len().to_string(),
+            Level::Saved,
+        ));
+        proofs.iter().for_each(|proof| assert_retained(&api_url, proof));
+    }
 }
