@@ -15,8 +15,8 @@ use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tiercert_bench::scenario::Scenario;
 use tiercert_devnet::{
-    Cluster, ClusterSpec, DevnetDirectory, Error, Layout, Link, NetworkSpec, PortRange, check_resources,
-    fetch_diagnostics, fetch_status,
+    Cluster, ClusterSpec, DevnetDirectory, Error, Layout, PortRange, check_resources, fetch_diagnostics,
+    fetch_status,
 };
 use tiercert_types::{Height, State, Status};
 use tracing::{info, warn};
@@ -85,13 +85,8 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
             "creating {validator_count} validators with share width {share_width} in {}",
             arguments.dir.display()
         );
-        directory.create_chain(&ClusterSpec {
-            block_interval_ms: scenario.block_interval_ms,
-            share_width,
-            parameters: scenario.parameters.clone(),
-            network: get_network(&scenario),
-            ..ClusterSpec::new_local(get_regions(&scenario), &ports)
-        })?
+        let spec = ClusterSpec { share_width, ..ClusterSpec::new_local(scenario.assign_regions(), &ports) };
+        directory.create_chain(&scenario.configure_cluster(spec))?
     };
     let mut cluster = Cluster::start(&std::env::current_exe()?, layout)?;
     let result = supervise_cluster(&mut cluster, arguments.json, &is_interrupted);
@@ -124,25 +119,6 @@ fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {
     Ok(scenario)
 }
 
-fn get_regions(scenario: &Scenario) -> Vec<String> {
-    scenario.get_validator_regions().into_iter().map(|region| scenario.regions[region].name.clone()).collect()
-}
-
-fn get_network(scenario: &Scenario) -> NetworkSpec {
-    let network = &scenario.network;
-    if !network.inject {
-        return NetworkSpec { validator_mbit_s: network.validator_mbit_s, ..NetworkSpec::default() };
-    }
-    let links =
-        network.links.iter().map(|link| Link { between: link.between.clone(), delay_ms: link.delay_ms });
-    NetworkSpec {
-        links: links.collect(),
-        local_delay_ms: network.local_delay_ms,
-        jitter_ms: network.jitter_ms,
-        validator_mbit_s: network.validator_mbit_s,
-    }
-}
-
 fn get_base_port(spec: &ClusterSpec) -> Option<u16> {
     spec.validators.first().map(|validator| validator.api_address.port())
 }
@@ -156,8 +132,8 @@ fn check_resumption(
     let validator_count = spec.validators.len();
     let is_count_given = arguments.validators.is_some() || arguments.scenario.is_some();
     let is_scenario_matching =
-        spec.validators.iter().map(|validator| &validator.region).eq(&get_regions(scenario))
-            && spec.network == get_network(scenario)
+        spec.validators.iter().map(|validator| &validator.region).eq(&scenario.assign_regions())
+            && spec.network == scenario.get_network_spec()
             && spec.parameters == scenario.parameters
             && spec.block_interval_ms == scenario.block_interval_ms
             && scenario.combine.share_width.is_none_or(|width| width == spec.share_width);

@@ -1,5 +1,6 @@
 //! The `tiercert` command. Each module holds one group of commands, and starts the runtime that it needs.
 
+mod bench;
 mod calibrate;
 mod client;
 mod devnet;
@@ -39,6 +40,9 @@ enum Command {
     Init(setup::InitArguments),
     /// Measure the serial cost of a threshold share, and choose share_width.
     Calibrate(calibrate::CalibrateArguments),
+    /// Measure a cluster under load and faults, and check its promises.
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
     #[command(flatten)]
     Client(client::ClientCommand),
 }
@@ -52,6 +56,7 @@ fn main() -> ExitCode {
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
+        Command::Bench(command) => bench::run_bench(command),
         Command::Calibrate(arguments) => calibrate::run_calibrate(arguments),
         Command::Client(command) => client::run_command(command),
     })

@@ -3,7 +3,10 @@
 use std::{sync::LazyLock, time::Duration};
 
 use serde::de::DeserializeOwned;
-use tiercert_types::{Status, development::Diagnostics};
+use tiercert_types::{
+    Status,
+    development::{Diagnostics, Faults},
+};
 
 /// Keeps no idle connection, which would hold a descriptor for each validator.
 static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
@@ -30,4 +33,10 @@ pub fn fetch_diagnostics(api_url: &str) -> Option<Diagnostics> {
 
 fn fetch_json<T: DeserializeOwned>(url: &str) -> Option<T> {
     serde_json::from_slice(&AGENT.get(url).call().ok()?.body_mut().read_to_vec().ok()?).ok()
+}
+
+/// Replaces the validator's injected faults, and returns whether it confirmed that within a second.
+pub fn put_faults(api_url: &str, faults: &Faults) -> bool {
+    let request = AGENT.put(format!("{api_url}/v1/development/faults")).content_type("application/json");
+    serde_json::to_vec(faults).is_ok_and(|body| request.send(body).is_ok())
 }

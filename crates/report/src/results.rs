@@ -27,6 +27,8 @@ pub struct Summary {
     pub subscribers: Subscribers,
     pub combine: Combine,
     pub resources: Resources,
+    /// The audited disks that hold the highest block that an observer saw as saved.
+    pub saved_disk_count: usize,
     /// The broken promises.
     pub violations: Vec<Violation>,
     /// One entry for each limit in the scenario's `[expect]` table.
@@ -297,8 +299,9 @@ pub struct HostSummary {
     pub clock_offset_ms: f64,
     /// The difference between the largest and the smallest correction during the run.
     pub clock_drift_ms: f64,
-    /// The round-trip time of the sample behind `clock_offset_ms`. Half of it bounds the error.
-    pub clock_round_trip_ms: f64,
+    /// The round-trip time of the sample behind `clock_offset_ms`. Half of it bounds the error. It is `None`
+    /// on host 0, and on a host that never reached host 0.
+    pub clock_round_trip_ms: Option<f64>,
 }
 
 #[cfg(test)]

@@ -43,12 +43,22 @@ pub enum FaultKind {
 impl FaultKind {
     /// Whether the target's process is dead for the duration of the fault.
     pub fn kills_process(self) -> bool {
-        matches!(self, Self::Kill | Self::WipeDisk | Self::RollbackDisk)
+        self == Self::Kill || self.loses_data()
     }
 
     /// Whether the target's process is dead or stopped for the duration of the fault.
     pub fn halts_process(self) -> bool {
         self.kills_process() || self == Self::Pause
+    }
+
+    /// Whether the target falls behind the chain, so that its time to catch up is measured.
+    pub fn requires_catch_up(self) -> bool {
+        self.halts_process() || matches!(self, Self::Partition | Self::ClockSkew)
+    }
+
+    /// Whether the target loses blocks that it had stored.
+    pub fn loses_data(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::RollbackDisk)
     }
 
     /// Whether the target sends input for which other validators may rightly blame it.
@@ -98,6 +108,8 @@ pub enum Role {
     Combiner,
     Aggregator,
     Merger,
+    /// The validators that the observers follow first.
+    Observer,
 }
 
 impl Target {

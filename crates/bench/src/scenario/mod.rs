@@ -7,8 +7,10 @@ mod tests;
 mod validation;
 
 use serde::{Deserialize, Serialize};
+use tiercert_devnet::{ClusterSpec, Link, NetworkSpec};
 use tiercert_types::{Parameters, development::CombineMode};
 
+use crate::convert_to_us;
 pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
 pub use source::ScenarioError;
 
@@ -55,18 +57,8 @@ pub struct Network {
     pub validator_mbit_s: Option<f64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Link {
-    pub between: [String; 2],
-    /// One way.
-    pub delay_ms: f64,
-}
-
-impl Link {
-    fn connects(&self, first: &str, second: &str) -> bool {
-        self.between == [first, second] || self.between == [second, first]
-    }
+fn is_link_between(link: &Link, first: &str, second: &str) -> bool {
+    link.between == [first, second] || link.between == [second, first]
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -193,10 +185,35 @@ impl Scenario {
         sizes
     }
 
-    /// Returns each validator's region index. The validators of a region have consecutive indices.
-    pub fn get_validator_regions(&self) -> Vec<usize> {
-        let sizes = self.get_region_sizes().into_iter().enumerate();
-        sizes.flat_map(|(region, size)| std::iter::repeat_n(region, size)).collect()
+    /// Returns each validator's region name. The validators of a region have consecutive indices.
+    pub fn assign_regions(&self) -> Vec<String> {
+        let regions = self.regions.iter().zip(self.get_region_sizes());
+        regions.flat_map(|(region, size)| std::iter::repeat_n(region.name.clone(), size)).collect()
+    }
+
+    /// Returns what the validators inject.
+    pub fn get_network_spec(&self) -> NetworkSpec {
+        let Network { inject, jitter_ms, ref links, local_delay_ms, validator_mbit_s } = self.network;
+        match inject {
+            true => NetworkSpec { links: links.clone(), local_delay_ms, jitter_ms, validator_mbit_s },
+            false => NetworkSpec { validator_mbit_s, ..NetworkSpec::default() },
+        }
+    }
+
+    /// Returns `spec` with this scenario's block interval, parameters and injected network.
+    pub fn configure_cluster(&self, spec: ClusterSpec) -> ClusterSpec {
+        let (parameters, network) = (self.parameters.clone(), self.get_network_spec());
+        ClusterSpec { block_interval_ms: self.block_interval_ms, parameters, network, ..spec }
+    }
+
+    /// Returns the number of measured slots.
+    pub fn get_round_count(&self) -> u64 {
+        (convert_to_us(self.duration_s) as u64).div_ceil(self.block_interval_ms * 1000)
+    }
+
+    /// Returns the time after the warm-up by which every round and transaction has met its deadline.
+    pub fn get_last_deadline_us(&self) -> i64 {
+        convert_to_us(self.duration_s) + self.deadline_ms as i64 * 1000
     }
 
     pub fn find_region(&self, name: &str) -> Option<usize> {
@@ -206,7 +223,7 @@ impl Scenario {
     /// Returns the one-way delay between the regions with indices `from` and `to`, without jitter.
     pub fn get_delay_ms(&self, from: usize, to: usize) -> f64 {
         let (from, to) = (&self.regions[from].name, &self.regions[to].name);
-        let link = self.network.links.iter().find(|link| link.connects(from, to));
+        let link = self.network.links.iter().find(|link| is_link_between(link, from, to));
         link.map(|link| link.delay_ms).or(self.network.local_delay_ms).unwrap_or(0.0)
     }
 

@@ -27,8 +27,8 @@ impl Scenario {
                 .map_err(|message| ScenarioError(format!("--set {assignment}: {message}")))?;
             overridden_keys.push((key, assignment));
         }
-        build_scenario(root).map_err(|KeyError { key, message }| {
-            let segments = split_key(&key);
+        build_scenario(root).map_err(|error| {
+            let segments = split_key(&error.key);
             let cause = overridden_keys
                 .iter()
                 .rfind(|(other, _)| segments.starts_with(other) || other.starts_with(&segments));
@@ -36,7 +36,7 @@ impl Scenario {
                 Some((_, assignment)) => format!("--set {assignment}: "),
                 None => find_line(text, &segments).map_or(String::new(), |line| format!("line {line}: ")),
             };
-            ScenarioError(format!("{origin}key `{key}`: {message}"))
+            ScenarioError(format!("{origin}{error}"))
         })
     }
 }

@@ -4,15 +4,17 @@ use std::ops::RangeInclusive;
 
 use tiercert_types::{MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS};
 
-use super::{Fault, FaultKind, Scenario};
+use super::{Fault, FaultKind, Role, Scenario, is_link_between};
 
 /// Each payload starts with a unique prefix of this size.
-pub const MIN_PAYLOAD_BYTES: usize = 16;
+const MIN_PAYLOAD_BYTES: usize = 16;
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 10_000.0;
 const MAX_RATE: f64 = 1e6;
 
-pub(super) struct KeyError {
+#[derive(Debug, thiserror::Error)]
+#[error("key `{key}`: {message}")]
+pub(crate) struct KeyError {
     pub key: String,
     pub message: String,
 }
@@ -37,7 +39,7 @@ fn check_range(key: &str, value: impl Into<Option<f64>>, range: RangeInclusive<f
 }
 
 impl Scenario {
-    pub(super) fn validate(&self) -> Result<(), KeyError> {
+    pub(crate) fn validate(&self) -> Result<(), KeyError> {
         check_range("validators", self.validators as f64, 4.0..=4000.0)?;
         check_range("block_interval_ms", self.block_interval_ms as f64, 10.0..=60_000.0)?;
         check_range("duration_s", self.duration_s, self.block_interval_ms as f64 / 1e3..=MAX_DURATION_S)?;
@@ -74,12 +76,14 @@ impl Scenario {
             let (key, [first, second]) = (format!("network.links[{index}].between"), &link.between);
             let are_distinct = self.check_region(&key, first)? != self.check_region(&key, second)?;
             require(are_distinct, &key, "must name two regions; set `network.local_delay_ms` for one")?;
-            let is_repeated = network.links[..index].iter().any(|other| other.connects(first, second));
+            let is_repeated =
+                network.links[..index].iter().any(|other| is_link_between(other, first, second));
             require(!is_repeated, &key, "repeats an earlier link")?;
         }
         for (index, second) in self.regions.iter().enumerate() {
             for first in &self.regions[..index] {
-                let is_linked = network.links.iter().any(|link| link.connects(&first.name, &second.name));
+                let is_linked =
+                    network.links.iter().any(|link| is_link_between(link, &first.name, &second.name));
                 let message = format!("has no link between {:?} and {:?}", first.name, second.name);
                 require(is_linked, "network.links", &message)?;
             }
@@ -137,6 +141,9 @@ impl Scenario {
         let has_run_time = fault.at_s.is_some_and(|at_s| at_s + self.warmup_s >= 6.0);
         let message = "must be at least 6 s after the start of the warm-up, so that an old copy exists";
         require(kind != FaultKind::RollbackDisk || has_run_time, &format!("{key}.at_s"), message)?;
+        let is_fixed = matches!(target.role, None | Some(Role::Observer));
+        let message = "must be known before the fault starts for kind `rollback_disk`";
+        require(kind != FaultKind::RollbackDisk || is_fixed, &format!("{key}.target.role"), message)?;
         let message = "is required for a target with a `role`";
         require(target.role.is_none() || fault.at_s.is_some(), &format!("{key}.at_s"), message)?;
 

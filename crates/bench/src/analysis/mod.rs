@@ -1,0 +1,111 @@
+//! Computes the summary of a recording.
+
+mod expectations;
+mod faults;
+mod latency;
+mod resources;
+
+use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Subscribers, Summary};
+
+use crate::{
+    Recording,
+    check::{check_promises, find_saved_disks},
+    history::Event,
+    scenario::Scenario,
+};
+
+/// Returns all results, with the violated promises and the outcome of each expectation.
+pub fn summarize(recording: &Recording) -> Summary {
+    let (scenario, genesis) = (&recording.plan.scenario, &recording.get_header().genesis);
+    let streams = latency::Streams::new(recording);
+    let round_rows = streams.list_rounds();
+    let iter_latencies = |level| round_rows.iter().map(move |round| *round.latency_ms.get(level));
+    let completed = round_rows.iter().filter(|round| round.latency_ms.saved.is_some()).count() as u64;
+    let usage = resources::ClusterUsage::new(recording, streams.count_full_blocks());
+    let hosts = resources::summarize_hosts(recording);
+    let mut summary = Summary {
+        name: scenario.name.clone(),
+        validators: scenario.validators,
+        threshold: genesis.threshold,
+        mode: scenario.combine.mode,
+        share_width: genesis.share_width,
+        serial_share_cost_ms: hosts
+            .iter()
+            .map(|host| host.serial_share_cost_ms)
+            .fold(f64::INFINITY, f64::min),
+        floor_ms: scenario.compute_floor_ms(),
+        rounds: RoundCounts {
+            scheduled: scenario.get_round_count(),
+            completed,
+            timed_out: round_rows.len() as u64 - completed,
+            missed_slots: round_rows.iter().filter(|round| round.is_missed).count() as u64,
+        },
+        latency_ms: PerLevel::from_fn(|level| Percentiles::compute(iter_latencies(level))),
+        p99_without_timeouts_ms: PerLevel::from_fn(|level| {
+            compute_p99_without_timeouts(iter_latencies(level))
+        }),
+        transactions: latency::summarize_transactions(recording),
+        subscribers: Subscribers::default(),
+        combine: usage.summarize_combining(streams.find_max_backlog()),
+        resources: usage.summarize_resources(hosts.iter().any(|host| host.is_saturated)),
+        saved_disk_count: find_saved_disks(recording).1.into_values().filter(|&holds| holds).count(),
+        violations: check_promises(recording),
+        expectations: Vec::new(),
+        stages: latency::summarize_stages(recording),
+        faults: faults::summarize_faults(recording),
+        outages: faults::summarize_outages(recording, &streams),
+        unexpected_exits: Vec::new(),
+        layout: describe_layout(scenario),
+        hosts,
+        incomplete_hosts: (0..recording.plan.get_host_count())
+            .filter(|&host| !recording.is_complete(host))
+            .collect(),
+        scenario: serde_json::json!(scenario),
+        round_rows,
+    };
+    for (_, event) in recording.iter_events() {
+        match event {
+            Event::Exit(exit) => summary.unexpected_exits.push((**exit).clone()),
+            Event::Subscribers(counts) => {
+                summary.subscribers.count += counts.count;
+                summary.subscribers.events += counts.events;
+                summary.subscribers.reconnections += counts.reconnections;
+            }
+            _ => {}
+        }
+    }
+    summary.expectations = expectations::evaluate_expectations(recording, &summary);
+    summary
+}
+
+fn compute_p99_without_timeouts(latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {
+    Percentiles::compute(latencies.filter(Option::is_some)).p99
+}
+
+/// Returns the largest value, or `None` if one of them is `None` or there is none.
+fn find_slowest<T: PartialOrd>(values: impl IntoIterator<Item = Option<T>>) -> Option<T> {
+    let values: Vec<T> = values.into_iter().collect::<Option<_>>()?;
+    values.into_iter().reduce(|left, right| if left < right { right } else { left })
+}
+
+fn describe_layout(scenario: &Scenario) -> Layout {
+    let (network, combine) = (&scenario.network, &scenario.combine);
+    let links =
+        network.links.iter().map(|link| (link.between[0].clone(), link.between[1].clone(), link.delay_ms));
+    Layout {
+        block_interval_ms: scenario.block_interval_ms,
+        deadline_ms: scenario.deadline_ms,
+        duration_s: scenario.duration_s,
+        regions: scenario
+            .regions
+            .iter()
+            .map(|region| region.name.clone())
+            .zip(scenario.get_region_sizes())
+            .collect(),
+        links: links.collect(),
+        is_delay_injected: network.inject,
+        local_delay_ms: network.local_delay_ms,
+        validator_mbit_s: network.validator_mbit_s,
+        target_share_cost_ms: combine.share_width.is_none().then_some(combine.share_cost_ms),
+    }
+}

@@ -1,0 +1,80 @@
+//! Reads the disks of stopped validators, and records what they hold.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::Context;
+use rayon::prelude::*;
+use tiercert_storage::{Error, Reader};
+use tiercert_types::{Hash, Height, ValidatorIndex};
+
+use crate::{
+    InputError,
+    history::{Event, Header, Recorder, find_histories, open_history},
+};
+
+const MAX_RECORDED_REPEATS: usize = 20;
+/// The number of heights between two sweeps of expired transaction ids.
+const SWEEP_INTERVAL: Height = 256;
+
+/// Audits the data that a run with its histories in `directory` left on this machine, reading every byte, and
+/// adds the findings to `directory` as another history. Returns the number of audited disks.
+pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
+    let paths = find_histories(directory).with_context(|| format!("cannot read {}", directory.display()))?;
+    let path = paths.first().ok_or_else(|| InputError(format!("{} has no history", directory.display())))?;
+    let (header, _) = open_history(path).with_context(|| format!("cannot read {}", path.display()))?;
+    if !header.data_directories.values().any(|path| path.exists()) {
+        return Err(
+            InputError("the run's data is not on this machine: run it with --keep-data".into()).into()
+        );
+    }
+    let (recorder, writer) = Recorder::start(directory, &header)?;
+    let result = audit_disks(&header, &recorder, true);
+    drop(recorder);
+    writer.join().expect("the writer does not panic")?;
+    result.map(|()| header.data_directories.len())
+}
+
+/// Records each disk's intact prefix, and the transactions that repeat on the longest one. Only with
+/// `reads_all` does it look for damage in the older parts of the other disks.
+pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool) -> anyhow::Result<()> {
+    let open_disk = |validator: ValidatorIndex| {
+        let path = &header.data_directories[&validator];
+        tiercert_storage::open(path, header.genesis.chain_id, validator).map(|(_, reader, _)| reader)
+    };
+    let audit_disk = |&validator: &ValidatorIndex| {
+        let (height, block_hash) = find_intact_tip(&open_disk(validator)?, reads_all)?;
+        recorder.record(Event::Disk { validator, height, block_hash });
+        Ok((height, validator))
+    };
+    let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(validator));
+    let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
+    let Some((tip_height, validator)) = tips.into_iter().max() else { return Ok(()) };
+
+    let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (Height, u64)>::new());
+    let mut repeat_count = 0;
+    for height in 1..=tip_height {
+        let block = reader.read_final(height)?.context("a block below the tip is missing")?.block;
+        for (id, expires_at_ms) in block.iter_expiries() {
+            if let Some((first_height, _)) = seen.insert(*id, (height, expires_at_ms))
+                && repeat_count < MAX_RECORDED_REPEATS
+            {
+                repeat_count += 1;
+                recorder.record(Event::RepeatedTransaction(*id, [first_height, height]));
+            }
+        }
+        if height % SWEEP_INTERVAL == 0 {
+            let slot_time_ms = header.genesis.get_slot_time_ms(block.header.slot);
+            seen.retain(|_, (_, expires_at_ms)| *expires_at_ms >= slot_time_ms);
+        }
+    }
+    Ok(())
+}
+
+fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(Height, Hash), Error> {
+    let mut scrub_height = 1;
+    while reads_all && scrub_height <= reader.get_tip_height() {
+        scrub_height = reader.scrub(scrub_height, 64 << 20)?;
+    }
+    let height = reader.get_damaged_heights().first().map_or(reader.get_tip_height(), |height| height - 1);
+    Ok((height, reader.read_finality(height)?.map(|finality| finality.block_hash).unwrap_or_default()))
+}

@@ -1,0 +1,181 @@
+//! The result files of a run, and its summary as text.
+
+use std::{fs, path::Path};
+
+use anyhow::Context;
+use tiercert_report::results::{Percentiles, Round, Summary};
+use tiercert_types::Level;
+
+pub(crate) const RESULT_FILES: [&str; 2] = ["rounds.csv", "summary.json"];
+const MAX_LISTED_EXITS: usize = 3;
+
+/// Writes `rounds.csv` and `summary.json` into `directory`, creating it if necessary.
+pub fn write_results(directory: &Path, summary: &Summary) -> anyhow::Result<()> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let contents = [format_rounds(&summary.round_rows), serde_json::to_string_pretty(summary)? + "\n"];
+    RESULT_FILES.iter().zip(contents).try_for_each(|(name, content)| {
+        let path = directory.join(name);
+        fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))
+    })
+}
+
+fn format_value(value: Option<f64>, placeholder: &str) -> String {
+    value.map_or(placeholder.into(), |value| format!("{value:.1}"))
+}
+
+fn format_rounds(rounds: &[Round]) -> String {
+    let mut text = String::from("slot,height,preliminary_ms,full_ms,saved_ms,late_full_ms\n");
+    for round in rounds {
+        let height = round.height.map(|height| height.to_string()).unwrap_or_default();
+        let latencies =
+            Level::ALL.map(|level| format_value(*round.latency_ms.get(level), "timeout")).join(",");
+        text += &format!("{},{height},{latencies},{}\n", round.slot, format_value(round.late_full_ms, ""));
+    }
+    text
+}
+
+fn format_percentiles(name: &str, percentiles: &Percentiles, p99_without_timeouts: Option<f64>) -> String {
+    let [p50, p99, max] =
+        [percentiles.p50, percentiles.p99, percentiles.max].map(|ms| format_value(ms, "timeout"));
+    let comparison = p99_without_timeouts.filter(|_| percentiles.p99.is_none());
+    let comparison = comparison.map(|ms| format!(" (a harness that drops timeouts would print p99 {ms:.1})"));
+    format!("{name:<12} p50 {p50:>7}  p99 {p99:>7}  max {max:>7} ms{}", comparison.unwrap_or_default())
+}
+
+/// Returns a few lines with the main results. The verdict is last, so that it ends a log.
+pub fn format_summary(summary: &Summary) -> String {
+    let mut lines = Vec::new();
+    for exit in summary.unexpected_exits.iter().take(MAX_LISTED_EXITS) {
+        let (validator, time_s) = (exit.validator, exit.time_s);
+        lines.push(format!(
+            "validator {validator} exited at {time_s:.1} s ({}):\n{}",
+            exit.status, exit.log_tail
+        ));
+    }
+    lines.push(format!(
+        "{}: {} validators, {} mode, share width {} ({:.1} ms), floor {:.0} ms",
+        summary.name,
+        summary.validators,
+        serde_json::json!(summary.mode).as_str().unwrap_or_default(),
+        summary.share_width,
+        summary.serial_share_cost_ms,
+        summary.floor_ms
+    ));
+    lines.extend(list_latency_lines(summary));
+    lines.extend(list_resource_lines(summary));
+    lines.extend(list_fault_lines(summary));
+    lines.join("\n")
+}
+
+fn list_latency_lines(summary: &Summary) -> Vec<String> {
+    let (rounds, transactions) = (&summary.rounds, &summary.transactions);
+    let mut lines = Vec::from(Level::ALL.map(|level| {
+        format_percentiles(
+            level.as_str(),
+            summary.latency_ms.get(level),
+            *summary.p99_without_timeouts_ms.get(level),
+        )
+    }));
+    if transactions.scheduled > 0 {
+        lines.push(format_percentiles(
+            "transaction",
+            &transactions.latency_ms,
+            transactions.p99_without_timeouts_ms,
+        ));
+    }
+    let late_ms = summary.round_rows.iter().filter_map(|round| round.late_full_ms).reduce(f64::max);
+    lines.push(format!(
+        "rounds: {} scheduled, {} completed, {} timed out, {} missed slots{}",
+        rounds.scheduled,
+        rounds.completed,
+        rounds.timed_out,
+        rounds.missed_slots,
+        late_ms.map(|ms| format!(", full up to {:.1} s late", ms / 1e3)).unwrap_or_default()
+    ));
+    lines.push(format!(
+        "transactions: {} scheduled, {} completed, {} refused, {} timed out; {} subscribers got {} events",
+        transactions.scheduled,
+        transactions.completed,
+        transactions.refused,
+        transactions.timed_out,
+        summary.subscribers.count,
+        summary.subscribers.events
+    ));
+    let stages = summary.stages.iter().filter_map(|stage| {
+        Some(format!("{} {:.0}/{:.0}", stage.name, stage.since_slot_ms.p50?, stage.since_slot_ms.p99?))
+    });
+    lines.push(format!("stages (p50/p99 ms since the slot): {}", stages.collect::<Vec<_>>().join(", ")));
+    lines
+}
+
+fn list_resource_lines(summary: &Summary) -> [String; 4] {
+    let (combine, resources) = (&summary.combine, &summary.resources);
+    let busiest =
+        summary.hosts.iter().max_by(|left, right| left.cpu_utilization.total_cmp(&right.cpu_utilization));
+    [
+        format!(
+            "combine: {:.1} ms a block, backlog {}, share fraction {:.2}, bad shares {} sent {} rejected, {} honest blamed",
+            combine.cpu_ms_per_block,
+            combine.max_backlog,
+            combine.max_share_fraction,
+            combine.bad_shares_sent,
+            combine.bad_shares_rejected,
+            combine.honest_blamed.len()
+        ),
+        format!(
+            "a validator and block: CPU {:.2} ms ({:.2} without combining), run queue {:.1} ms, {:.1} syncs of {:.1} ms",
+            resources.cpu_ms_per_validator_block,
+            resources.cpu_ms_per_validator_block_without_combine,
+            resources.run_queue_wait_ms_per_validator_block,
+            resources.syncs_per_validator_block,
+            resources.sync_wait_ms
+        ),
+        format!(
+            "cluster: {:.1} cores, max RSS {:.0} MB, amplification {:.1}, {} view timeouts, {} hedges",
+            resources.cpu_cores,
+            resources.max_validator_rss_mb,
+            resources.max_block_amplification,
+            resources.view_timeouts,
+            resources.hedges
+        ),
+        format!(
+            "busiest host: {:.0}% CPU{}, harness {:.2} cores; largest clock offset {:.1} ms",
+            busiest.map_or(0.0, |host| host.cpu_utilization * 100.0),
+            if resources.host_saturated { " (saturated)" } else { "" },
+            busiest.map_or(0.0, |host| host.harness_cpu_cores),
+            summary.hosts.iter().map(|host| host.clock_offset_ms.abs()).fold(0.0, f64::max)
+        ),
+    ]
+}
+
+fn list_fault_lines(summary: &Summary) -> Vec<String> {
+    let format_time = |time_s: Option<f64>| time_s.map_or("never".into(), |time_s| format!("{time_s:.2} s"));
+    let mut lines = Vec::new();
+    for fault in summary.faults.iter().filter(|fault| fault.catch_up_s.is_some()) {
+        let (kind, count) = (&fault.kind, fault.target_count);
+        lines.push(format!("{kind} of {count} validators: catch-up {}", format_time(fault.catch_up_s)));
+    }
+    for outage in &summary.outages {
+        let (refusal, recovery) = (format_time(outage.refusal_s), format_time(outage.recovery_s));
+        lines.push(format!("no quorum at {:.1} s: refusal {refusal}, recovery {recovery}", outage.start_s));
+    }
+    for expectation in &summary.expectations {
+        let (verdict, measured) = (if expectation.is_met { "met" } else { "MISSED" }, expectation.measured);
+        let (key, limit) = (&expectation.key, expectation.limit);
+        lines.push(format!(
+            "expect.{key} = {limit}: {verdict}, measured {}",
+            format_value(measured, "timeout")
+        ));
+    }
+    lines.extend(
+        summary.violations.iter().map(|entry| format!("VIOLATION of {}: {}", entry.promise, entry.message)),
+    );
+    lines.push(format!(
+        "{} violations, {} unexpected exits, {} incomplete hosts; the last saved block is on {} disks",
+        summary.violations.len(),
+        summary.unexpected_exits.len(),
+        summary.incomplete_hosts.len(),
+        summary.saved_disk_count
+    ));
+    lines
+}

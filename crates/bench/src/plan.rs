@@ -1,0 +1,256 @@
+//! What follows from a scenario and its hosts alone: where validators and clients run, and whom faults hit.
+//!
+//! Every host and every later analysis computes the same plan, so hosts need not coordinate.
+
+use std::{collections::HashMap, ops::Range};
+
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use tiercert_types::{Hash, ValidatorIndex, get_threshold};
+
+use crate::{
+    Host, InputError, convert_to_us,
+    scenario::{Fault, FaultKind, Role, Scenario},
+};
+
+const OBSERVERS_PER_REGION: usize = 2;
+/// The most validators of its own region, and of each other region, to which an observer fails over.
+const LOCAL_ENDPOINT_COUNT: usize = 16;
+const REMOTE_ENDPOINT_COUNT: usize = 3;
+
+pub(crate) struct Plan {
+    pub scenario: Scenario,
+    /// Empty for a run on one machine.
+    pub hosts: Vec<Host>,
+    /// The validators of each region.
+    pub regions: Vec<Range<ValidatorIndex>>,
+    pub placements: Vec<Placement>,
+    pub observers: Vec<Observer>,
+    /// One for each of the scenario's faults.
+    pub faults: Vec<PlannedFault>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Placement {
+    pub region: usize,
+    pub host: usize,
+    /// The host that runs the validator's clients. It is in the same region.
+    pub client_host: usize,
+}
+
+pub(crate) struct Observer {
+    pub region: usize,
+    pub host: usize,
+    /// The validators to follow, in order of preference: those of its own region, then the nearest.
+    pub validators: Vec<ValidatorIndex>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct PlannedFault {
+    /// `None` stands for the cluster's start.
+    pub start_us: Option<i64>,
+    pub end_us: Option<i64>,
+    /// Empty for a protocol role, which is resolved when the fault starts.
+    pub targets: Vec<ValidatorIndex>,
+}
+
+impl PlannedFault {
+    /// Whether the fault is in force at `time_us`, where `None` stands for the cluster's start.
+    pub fn is_active_at(&self, time_us: Option<i64>) -> bool {
+        self.start_us <= time_us && (self.end_us.is_none() || time_us < self.end_us)
+    }
+}
+
+impl Plan {
+    pub fn new(scenario: Scenario, hosts: Vec<Host>) -> Result<Self, InputError> {
+        let mut first_index = 0;
+        let regions = scenario.get_region_sizes().into_iter().map(|size| {
+            first_index += size as ValidatorIndex;
+            first_index - size as ValidatorIndex..first_index
+        });
+        let regions = regions.collect();
+        let mut plan =
+            Self { scenario, hosts, regions, placements: vec![], observers: vec![], faults: vec![] };
+        plan.place_validators()?;
+        plan.draw_observers();
+        plan.draw_targets()?;
+        Ok(plan)
+    }
+
+    pub fn get_host_count(&self) -> usize {
+        self.hosts.len().max(1)
+    }
+
+    pub fn get_placement(&self, validator: ValidatorIndex) -> Placement {
+        self.placements[validator as usize]
+    }
+
+    pub fn list_host_validators(&self, host: usize) -> Vec<ValidatorIndex> {
+        self.iter_validators().filter(|&validator| self.get_placement(validator).host == host).collect()
+    }
+
+    pub fn iter_validators(&self) -> Range<ValidatorIndex> {
+        0..self.scenario.validators as ValidatorIndex
+    }
+
+    /// Returns the validator `step` indices after `validator`, wrapping around within its region.
+    pub fn find_neighbor(&self, validator: ValidatorIndex, step: usize) -> ValidatorIndex {
+        let region = &self.regions[self.get_placement(validator).region];
+        region.start + (((validator - region.start) as usize + step) % region.len()) as ValidatorIndex
+    }
+
+    /// Returns the other regions, nearest first.
+    pub fn list_remote_regions(&self, region: usize) -> Vec<usize> {
+        let mut others: Vec<usize> = (0..self.regions.len()).filter(|&other| other != region).collect();
+        others.sort_by_key(|&other| convert_to_us(self.scenario.get_delay_ms(region, other)));
+        others
+    }
+
+    /// Returns the one-way delay that a client in `region` must add itself when it uses `validator`.
+    pub fn get_client_delay_us(&self, region: usize, validator: ValidatorIndex) -> i64 {
+        let other = self.get_placement(validator).region;
+        let is_injected = self.scenario.network.inject && other != region;
+        if is_injected { convert_to_us(self.scenario.get_delay_ms(region, other) / 1e3) } else { 0 }
+    }
+
+    /// Returns a generator that depends only on the scenario's seed, `purpose` and `index`.
+    pub fn create_generator(&self, purpose: &str, index: usize) -> ChaCha8Rng {
+        let (seed, index) = (self.scenario.seed.to_be_bytes(), (index as u64).to_be_bytes());
+        ChaCha8Rng::from_seed(Hash::compute(&[&seed, &index, purpose.as_bytes()]).0)
+    }
+
+    /// Whether t validators run and can reach each other, given the `active` faults and their targets.
+    pub fn has_quorum<'a>(&self, active: impl IntoIterator<Item = (usize, &'a [ValidatorIndex])>) -> bool {
+        // A running validator has the list of the partitions that cut it off. Equal lists reach each other.
+        let mut sides = vec![Some(Vec::new()); self.scenario.validators];
+        for (fault, targets) in active {
+            let kind = self.scenario.faults[fault].kind;
+            for &target in targets {
+                match &mut sides[target as usize] {
+                    side if kind.halts_process() => *side = None,
+                    Some(side) if kind == FaultKind::Partition => side.push(fault),
+                    _ => {}
+                }
+            }
+        }
+        let mut side_sizes = HashMap::<Vec<usize>, usize>::new();
+        sides.into_iter().flatten().for_each(|side| *side_sizes.entry(side).or_default() += 1);
+        side_sizes.into_values().any(|size| size >= get_threshold(self.scenario.validators))
+    }
+
+    fn place_validators(&mut self) -> Result<(), InputError> {
+        if let Some(host) = self.hosts.iter().find(|host| self.scenario.find_region(&host.region).is_none()) {
+            return Err(InputError(format!("host {}: no region is named {:?}", host.address, host.region)));
+        }
+        for (region, validators) in self.regions.iter().enumerate() {
+            let name = &self.scenario.regions[region].name;
+            let select_hosts = |needs_clients: bool| -> Vec<usize> {
+                let is_selected = |host: &Host| host.region == *name && (host.clients || !needs_clients);
+                (0..self.get_host_count())
+                    .filter(|&host| self.hosts.get(host).is_none_or(is_selected))
+                    .collect()
+            };
+            let (hosts, client_hosts) = (select_hosts(false), select_hosts(true));
+            if client_hosts.is_empty() || hosts.len() > validators.len() {
+                return Err(InputError(format!(
+                    "region {name:?} needs from 1 to {} hosts, at least one with `clients = true`",
+                    validators.len()
+                )));
+            }
+            for offset in 0..validators.len() {
+                let host = hosts[offset * hosts.len() / validators.len()];
+                let has_clients = client_hosts.contains(&host);
+                let client_host = if has_clients { host } else { client_hosts[offset % client_hosts.len()] };
+                self.placements.push(Placement { region, host, client_host });
+            }
+        }
+        Ok(())
+    }
+
+    fn draw_observers(&mut self) {
+        for index in 0..self.regions.len() * OBSERVERS_PER_REGION {
+            let (region, mut generator) =
+                (index / OBSERVERS_PER_REGION, self.create_generator("observer", index));
+            let mut draw_validators = |region: usize| {
+                let mut validators: Vec<ValidatorIndex> = self.regions[region].clone().collect();
+                validators.shuffle(&mut generator);
+                validators
+            };
+            let mut validators = draw_validators(region);
+            // The first choice is on a client host, and apart from the region's other observer.
+            let others = &self.observers[region * OBSERVERS_PER_REGION..];
+            let rank_validator = |validator: ValidatorIndex| {
+                let Placement { host, client_host, .. } = self.get_placement(validator);
+                let is_followed = others.iter().any(|other| other.validators[0] == validator);
+                (host != client_host, is_followed, others.iter().any(|other| other.host == host))
+            };
+            let best_index = (0..validators.len()).min_by_key(|&index| rank_validator(validators[index]));
+            validators.swap(0, best_index.expect("every region has a validator"));
+            validators.truncate(LOCAL_ENDPOINT_COUNT);
+            for other in self.list_remote_regions(region) {
+                validators.extend(draw_validators(other).into_iter().take(REMOTE_ENDPOINT_COUNT));
+            }
+            let host = self.get_placement(validators[0]).client_host;
+            self.observers.push(Observer { region, host, validators });
+        }
+    }
+
+    fn draw_targets(&mut self) -> Result<(), InputError> {
+        self.faults = self.scenario.faults.iter().map(|fault| self.schedule_fault(fault)).collect();
+        let mut order: Vec<usize> = (0..self.faults.len()).collect();
+        order.sort_by_key(|&index| self.faults[index].start_us);
+        for index in order {
+            let Fault { kind, target, .. } = &self.scenario.faults[index];
+            if let Some(host) = target.host.filter(|&host| host >= self.get_host_count()) {
+                return Err(InputError(format!(
+                    "key `faults[{index}].target.host`: there is no host {host}"
+                )));
+            }
+            let region = target.region.as_ref().and_then(|name| self.scenario.find_region(name));
+            let mut candidates: Vec<ValidatorIndex> = match target.role {
+                None => self.iter_validators().collect(),
+                Some(Role::Observer) => {
+                    self.observers.iter().map(|observer| observer.validators[0]).collect()
+                }
+                Some(_) => continue,
+            };
+            candidates.dedup();
+            candidates.retain(|&validator| {
+                let placement = self.get_placement(validator);
+                region.is_none_or(|region| region == placement.region)
+                    && target.host.is_none_or(|host| host == placement.host)
+            });
+            let size = target.get_size(candidates.len(), self.scenario.validators);
+            if kind.halts_process() {
+                candidates.retain(|&validator| !self.is_halted_at(validator, self.faults[index].start_us));
+            }
+            candidates.shuffle(&mut self.create_generator("fault", index));
+            candidates.truncate(size);
+            candidates.sort_unstable();
+            self.faults[index].targets = candidates;
+        }
+        Ok(())
+    }
+
+    fn schedule_fault(&self, fault: &Fault) -> PlannedFault {
+        let interval_us = self.scenario.block_interval_ms as i64 * 1000;
+        let mut start_us = fault.at_s.map(convert_to_us);
+        if fault.target.role == Some(Role::Leader) {
+            // Shortly before a slot the previous view is over, and the next proposal is not yet sent.
+            let lead_us = (interval_us / 4).min(60_000);
+            start_us = start_us.map(|time_us| time_us + (-time_us).rem_euclid(interval_us) - lead_us);
+        }
+        let origin_us = start_us.unwrap_or(-convert_to_us(self.scenario.warmup_s));
+        let end_us = fault.duration_s.map(|duration_s| origin_us + convert_to_us(duration_s));
+        PlannedFault { start_us, end_us, targets: Vec::new() }
+    }
+
+    /// Whether a fault with drawn targets keeps `validator` dead or paused at `time_us`.
+    pub fn is_halted_at(&self, validator: ValidatorIndex, time_us: Option<i64>) -> bool {
+        self.faults.iter().zip(&self.scenario.faults).any(|(planned, fault)| {
+            fault.kind.halts_process()
+                && planned.is_active_at(time_us)
+                && planned.targets.binary_search(&validator).is_ok()
+        })
+    }
+}

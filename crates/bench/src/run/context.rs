@@ -1,0 +1,69 @@
+//! What all tasks of a run share.
+
+use std::{sync::Arc, time::Duration};
+
+use tiercert_client::{Client, EndpointError, Failure, Options};
+use tiercert_types::{Genesis, ValidatorIndex};
+use tokio::runtime::{Builder, Runtime};
+
+use super::clock::Clock;
+use crate::{
+    history::{Event, Recorder},
+    plan::Plan,
+};
+
+pub(super) struct Context {
+    pub plan: Arc<Plan>,
+    pub host: usize,
+    pub genesis: Arc<Genesis>,
+    /// The `host:port` of each validator's API.
+    pub api_addresses: Vec<String>,
+    pub clock: Arc<Clock>,
+    /// The Unix time of the end of the warm-up.
+    pub origin_us: i64,
+    pub recorder: Recorder,
+}
+
+impl Context {
+    pub fn get_time_us(&self) -> i64 {
+        self.clock.get_unix_time_us() - self.origin_us
+    }
+
+    pub fn get_slot_time_us(&self, slot: u64) -> i64 {
+        (self.genesis.get_slot_time_ms(slot) as i64).saturating_mul(1000).saturating_sub(self.origin_us)
+    }
+
+    /// Returns the time left until `time_us`, or zero.
+    pub fn get_duration_until(&self, time_us: i64) -> Duration {
+        Duration::from_micros(time_us.saturating_sub(self.get_time_us()).max(0) as u64)
+    }
+
+    pub async fn sleep_until(&self, time_us: i64) {
+        while self.get_time_us() < time_us {
+            tokio::time::sleep(self.get_duration_until(time_us)).await;
+        }
+    }
+
+    /// Returns a client with a certificate cache and connections of its own.
+    pub fn create_client(&self, options: Options) -> anyhow::Result<Client> {
+        Ok(Client::new(self.genesis.clone(), &self.api_addresses, options)?)
+    }
+
+    /// Returns a client that shares the cache and connections of `client`, and uses only `validators`.
+    pub fn select_endpoints(&self, client: &Client, validators: &[ValidatorIndex]) -> Client {
+        let addresses = validators.iter().map(|&validator| &self.api_addresses[validator as usize]);
+        client.with_endpoints(addresses).expect("create_client has accepted every address")
+    }
+
+    /// Records `error` if a validator sent an invalid answer. No injected fault makes an API do that.
+    pub fn record_invalid_response(&self, error: &EndpointError) {
+        if matches!(error.failure, Failure::Invalid(_)) {
+            self.recorder.record(Event::InvalidResponse(error.to_string()));
+        }
+    }
+}
+
+/// Starts threads that run nothing but the tasks spawned on the result. Dropping it cancels those.
+pub(super) fn start_runtime(name: &str, thread_count: usize) -> anyhow::Result<Runtime> {
+    Ok(Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build()?)
+}

@@ -1,0 +1,194 @@
+//! The load generator. It is open loop: no transaction waits for another, and latency counts from the
+//! scheduled time, so a stall of the cluster or of the harness itself shows in the results.
+
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rand::Rng;
+use tiercert_client::{Client, EndpointError, Error, Failure, Options};
+use tiercert_types::{Hash, Height, Level, Transaction, TransactionProof, ValidatorIndex};
+use tokio::{
+    runtime::Runtime,
+    time::{sleep, timeout},
+};
+
+use super::context::{Context, start_runtime};
+use crate::{
+    convert_to_us,
+    history::{Event, Outcome},
+    schedule::{Schedule, ScheduledTransaction},
+};
+
+/// The number of validators that a sender's client knows, its entry validator included.
+const ENDPOINT_COUNT: usize = 3;
+const TRANSACTIONS_PER_THREAD_SECOND: f64 = 2500.0;
+
+pub(super) struct Load {
+    generator: Arc<Generator>,
+    _runtime: Runtime,
+}
+
+struct Generator {
+    context: Arc<Context>,
+    /// For each entry validator, the client of its senders.
+    clients: Vec<Client>,
+    proven_blocks: Mutex<HashSet<(Height, Hash)>>,
+    /// The measured transactions without an outcome, plus one until the last of them is dispatched.
+    pending_count: AtomicUsize,
+}
+
+impl Load {
+    /// Sends this host's transactions that are scheduled from `first_time_us` on.
+    pub fn start(context: &Arc<Context>, first_time_us: i64) -> anyhow::Result<Self> {
+        let (plan, load) = (&context.plan, &context.plan.scenario.load);
+        let request_timeout = Duration::from_millis(plan.scenario.deadline_ms);
+        let options = Options { request_timeout, http2_prior_knowledge: true, ..Options::default() };
+        let client = context.create_client(options)?;
+        let clients = plan.iter_validators().map(|entry| {
+            let region_size = plan.regions[plan.get_placement(entry).region].len();
+            let endpoint_count = ENDPOINT_COUNT.min(region_size);
+            let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
+            let validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
+            context.select_endpoints(&client, &validators)
+        });
+        let generator = Arc::new(Generator {
+            context: context.clone(),
+            clients: clients.collect(),
+            proven_blocks: Mutex::default(),
+            pending_count: AtomicUsize::new(1),
+        });
+        let burst_rates = load.bursts.iter().map(|burst| burst.transactions_per_second);
+        let own_count =
+            plan.placements.iter().filter(|placement| placement.client_host == context.host).count();
+        let peak_rate = burst_rates.fold(load.transactions_per_second, f64::max);
+        let own_rate = peak_rate * own_count as f64 / plan.scenario.validators as f64;
+        let runtime =
+            start_runtime("load", (2 + (own_rate / TRANSACTIONS_PER_THREAD_SECOND) as usize).min(16))?;
+        runtime.spawn(generator.clone().dispatch_transactions(first_time_us));
+        Ok(Self { generator, _runtime: runtime })
+    }
+
+    /// Whether every transaction of the measured window has an outcome.
+    pub fn is_resolved(&self) -> bool {
+        self.generator.pending_count.load(Ordering::Acquire) == 0
+    }
+}
+
+impl Generator {
+    async fn dispatch_transactions(self: Arc<Self>, first_time_us: i64) {
+        let context = &self.context;
+        let end_us = convert_to_us(context.plan.scenario.duration_s);
+        let is_own = |scheduled: &ScheduledTransaction| {
+            scheduled.host == context.host && scheduled.time_us >= first_time_us
+        };
+        let mut schedule = Schedule::new(&context.plan).filter(is_own).peekable();
+        while let Some(scheduled) = schedule.next_if(|scheduled| scheduled.time_us < end_us) {
+            context.sleep_until(scheduled.time_us).await;
+            self.pending_count.fetch_add(1, Ordering::Relaxed);
+            let generator = self.clone();
+            tokio::spawn(async move {
+                generator.clone().send_transaction(scheduled).await;
+                generator.pending_count.fetch_sub(1, Ordering::Release);
+            });
+        }
+        self.pending_count.fetch_sub(1, Ordering::Release);
+        for scheduled in schedule {
+            context.sleep_until(scheduled.time_us).await;
+            tokio::spawn(self.clone().send_transaction(scheduled));
+        }
+    }
+
+    async fn send_transaction(self: Arc<Self>, scheduled: ScheduledTransaction) {
+        let ScheduledTransaction { time_us, host, ordinal, entry, payload_bytes, duplicate } = scheduled;
+        let context = &self.context;
+        let mut payload = vec![0; payload_bytes];
+        rand::rng().fill_bytes(&mut payload);
+        payload[..16].copy_from_slice([host as u64, ordinal].map(u64::to_be_bytes).as_flattened());
+        let expiry_us = context.origin_us + time_us + convert_to_us(context.plan.scenario.load.expiry_s);
+        let transaction = Transaction { payload: payload.into(), expires_at_ms: expiry_us as u64 / 1000 };
+        if let Some((other_entry, delay_us)) = duplicate {
+            let (generator, transaction) = (self.clone(), transaction.clone());
+            tokio::spawn(async move {
+                generator.context.sleep_until(time_us + delay_us).await;
+                let outcome = generator.resolve_outcome(&transaction, other_entry, time_us + delay_us).await;
+                generator.context.recorder.record(Event::Duplicate(ordinal, outcome));
+            });
+        }
+        let outcome = self.resolve_outcome(&transaction, entry, time_us).await;
+        context.recorder.record(Event::Transaction(ordinal, outcome));
+    }
+
+    async fn resolve_outcome(
+        &self,
+        transaction: &Transaction,
+        entry: ValidatorIndex,
+        time_us: i64,
+    ) -> Outcome {
+        let context = &self.context;
+        let time_left = context.get_duration_until(time_us + context.plan.scenario.deadline_ms as i64 * 1000);
+        if time_left.is_zero() {
+            return Outcome::TimedOut;
+        }
+        match timeout(time_left, self.submit_with_failover(transaction, entry)).await {
+            Ok(Ok(TransactionProof { index, finality, .. })) => {
+                let latency =
+                    u32::try_from((context.get_time_us() - time_us).max(0) / 100).unwrap_or(u32::MAX);
+                let height = finality.header.height;
+                if self.proven_blocks.lock().insert((height, finality.block_hash)) {
+                    context.recorder.record(Event::ProvenBlock(height, finality.block_hash));
+                }
+                Outcome::Proven(latency, height, index)
+            }
+            Ok(Err(errors)) if !errors.iter().any(is_timeout) => Outcome::Refused,
+            Ok(Err(_)) | Err(_) => Outcome::TimedOut,
+        }
+    }
+
+    /// Tries the client of `entry`. While every validator tried is down or catching up, it moves on to other
+    /// validators of the region and then to the other regions, paying the link's delay each way.
+    async fn submit_with_failover(
+        &self,
+        transaction: &Transaction,
+        entry: ValidatorIndex,
+    ) -> Result<TransactionProof, Vec<EndpointError>> {
+        let plan = &self.context.plan;
+        let region = plan.get_placement(entry).region;
+        let remote_entries = std::iter::once_with(|| plan.list_remote_regions(region))
+            .flatten()
+            .map(|other| plan.find_neighbor(plan.regions[other].start, entry as usize));
+        let mut last_errors = Vec::new();
+        for validator in (0..3).map(|step| plan.find_neighbor(entry, step)).chain(remote_entries) {
+            let delay = Duration::from_micros(plan.get_client_delay_us(region, validator) as u64);
+            let pay_delay = async || {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+            };
+            pay_delay().await;
+            let result = self.clients[validator as usize].try_submit_and_wait(transaction, Level::Full).await;
+            pay_delay().await;
+            last_errors = match result {
+                Ok(served) => return Ok(served.value),
+                Err(Error::Endpoints(errors)) => errors,
+                Err(error) => unreachable!("the scenario limits the payload size: {error}"),
+            };
+            last_errors.iter().for_each(|error| self.context.record_invalid_response(error));
+            if last_errors.iter().any(|error| error.failure.get_code().is_some_and(|code| code != "syncing"))
+            {
+                break;
+            }
+        }
+        Err(last_errors)
+    }
+}
+
+fn is_timeout(error: &EndpointError) -> bool {
+    error.failure == Failure::Timeout || error.failure.get_code() == Some("timeout")
+}

@@ -1,0 +1,184 @@
+//! Prepares this host's part of the cluster: addresses, the clock, the resource check and the files.
+
+use std::{
+    fs::{self, File},
+    net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resources, prepare};
+use tiercert_types::Hash;
+
+use super::{Distribution, clock::Clock};
+use crate::{Host, InputError, convert_to_seconds, plan::Plan};
+
+/// On several hosts the genesis time is this long before the warm-up, and no validator starts earlier.
+const MAX_STARTUP_MS: u64 = 90_000;
+/// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
+const BLOCK_OVERHEAD_BYTES: f64 = 8192.0;
+const TRANSACTION_OVERHEAD_BYTES: f64 = 12.0;
+/// Descriptors for everything but the connections to validators.
+const SPARE_DESCRIPTORS: usize = 512;
+/// Exists in the cluster's directory once its files are complete and durable.
+const PREPARED_FILE: &str = "prepared";
+
+pub(super) struct Endpoints {
+    pub spec: ClusterSpec,
+    /// The `host:port` of each validator's API.
+    pub api_addresses: Vec<String>,
+    pub clock: Arc<Clock>,
+    _ports: Option<PortRange>,
+}
+
+impl Endpoints {
+    pub fn reserve_local(plan: &Plan) -> anyhow::Result<Self> {
+        let ports = PortRange::reserve(2 * plan.scenario.validators, None)?;
+        let spec =
+            plan.scenario.configure_cluster(ClusterSpec::new_local(plan.scenario.assign_regions(), &ports));
+        let api_addresses =
+            spec.validators.iter().map(|validator| validator.api_address.to_string()).collect();
+        Ok(Self { spec, api_addresses, clock: Arc::default(), _ports: Some(ports) })
+    }
+
+    pub fn assign_distributed(plan: &Plan, distribution: &Distribution) -> anyhow::Result<Self> {
+        let Distribution { ref hosts, host: own_host, start_time_ms } = *distribution;
+        let addresses: Vec<IpAddr> = hosts.iter().map(resolve_host).collect::<Result<_, _>>()?;
+        // Validators of a development network accept faults from anyone, so they stay on loopback if they can.
+        let is_loopback = addresses.iter().all(IpAddr::is_loopback);
+        let get_bind_address =
+            |host: usize| if is_loopback { addresses[host] } else { Ipv4Addr::UNSPECIFIED.into() };
+        let (mut validators, mut api_addresses) = (Vec::new(), Vec::new());
+        let mut last_ports: Vec<u16> = hosts.iter().map(|host| host.base_port).collect();
+        for placement in &plan.placements {
+            let (index, host) = (placement.host, &hosts[placement.host]);
+            let peer_port = last_ports[index].checked_add(2).ok_or_else(|| {
+                InputError(format!("key `hosts[{index}].base_port`: {} leaves too few ports", host.base_port))
+            })?;
+            last_ports[index] = peer_port;
+            api_addresses.push(SocketAddr::new(addresses[index], peer_port - 1).to_string());
+            validators.push(ValidatorSpec {
+                region: host.region.clone(),
+                peer_address: format!("{}:{peer_port}", host.address),
+                listen_address: SocketAddr::new(get_bind_address(index), peer_port),
+                api_address: SocketAddr::new(get_bind_address(index), peer_port - 1),
+                faults: Default::default(),
+            });
+        }
+        let digest = Hash::compute(&[&plan.scenario.seed.to_be_bytes(), &start_time_ms.to_be_bytes()]);
+        let seed = u64::from_be_bytes(digest.0.as_chunks().0[0]);
+        let spec = ClusterSpec {
+            genesis_time_ms: start_time_ms.saturating_sub(MAX_STARTUP_MS),
+            block_interval_ms: plan.scenario.block_interval_ms,
+            share_width: 1,
+            parameters: plan.scenario.parameters.clone(),
+            network: plan.scenario.get_network_spec(),
+            api_limits: Default::default(),
+            seed: Some(seed),
+            validators,
+        };
+        let echo_address = SocketAddr::new(get_bind_address(own_host), hosts[own_host].base_port);
+        let socket =
+            UdpSocket::bind(echo_address).with_context(|| format!("cannot bind UDP {echo_address}"))?;
+        let clock = match own_host {
+            0 => Clock::serve(socket, seed as i64)?,
+            _ => Clock::follow(socket, SocketAddr::new(addresses[0], hosts[0].base_port), seed as i64)?,
+        };
+        Ok(Self { spec, api_addresses, clock, _ports: None })
+    }
+}
+
+fn resolve_host(host: &Host) -> Result<IpAddr, InputError> {
+    let addresses = (host.address.as_str(), 0).to_socket_addrs().into_iter().flatten();
+    let address = addresses.map(|address| address.ip()).find(IpAddr::is_ipv4);
+    address.ok_or_else(|| InputError(format!("host {:?} has no IPv4 address", host.address)))
+}
+
+/// The validators' files. Dropping it deletes them, unless they are to be kept.
+pub(super) struct ClusterDirectory {
+    path: PathBuf,
+    is_kept: bool,
+}
+
+impl ClusterDirectory {
+    /// The name is the same for each start of one host in one run, and differs between runs.
+    pub fn new(parent: &Path, spec: &ClusterSpec, host: usize, is_kept: bool) -> Self {
+        let run_id = spec.seed.unwrap_or_else(rand::random);
+        Self { path: parent.join(format!("cluster-{run_id:016x}-{host}")), is_kept }
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.path.join(PREPARED_FILE).exists()
+    }
+
+    /// Refuses a run that this machine cannot hold. Each validator stores every block.
+    pub fn check_capacity(&self, plan: &Plan, host: usize) -> anyhow::Result<()> {
+        let (scenario, load) = (&plan.scenario, &plan.scenario.load);
+        let run_s = scenario.warmup_s + convert_to_seconds(scenario.get_last_deadline_us());
+        let burst_counts =
+            load.bursts.iter().map(|burst| burst.transactions_per_second * burst.duration_s.min(run_s));
+        let transaction_count = load.transactions_per_second * run_s + burst_counts.sum::<f64>();
+        let mean_bytes =
+            load.transaction_bytes.iter().sum::<usize>() as f64 / 2.0 + TRANSACTION_OVERHEAD_BYTES;
+        let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
+        let chain_bytes = transaction_count * mean_bytes + block_count * BLOCK_OVERHEAD_BYTES;
+        let local_count = plan.list_host_validators(host).len();
+        let disk_bytes = if self.is_prepared() { 0.0 } else { chain_bytes * local_count as f64 };
+        check_resources(&self.path, scenario.validators, local_count, disk_bytes as u64).context(
+            "cannot run the scenario (disk space grows with duration_s and load; --data-dir moves it)",
+        )?;
+
+        let client_count = plan.placements.iter().filter(|placement| placement.client_host == host).count();
+        let subscriber_count = load.subscribers * client_count / scenario.validators;
+        let required_count = (subscriber_count + 2 * scenario.validators + SPARE_DESCRIPTORS) as u64;
+        let limit = tiercert_devnet::raise_descriptor_limit();
+        ensure!(
+            required_count <= limit,
+            "the harness needs {required_count} file descriptors, and may open {limit}: raise `ulimit -Hn` or \
+             lower load.subscribers"
+        );
+        Ok(())
+    }
+
+    /// Writes the files of `host`, or reads those that an earlier start in the same run has written.
+    ///
+    /// With `has_run_before`, a new directory replaces a lost one, so its validators get no first vote log.
+    pub fn open_layout(
+        &self,
+        plan: &Plan,
+        spec: &ClusterSpec,
+        host: usize,
+        has_run_before: bool,
+    ) -> anyhow::Result<Layout> {
+        let validators = plan.list_host_validators(host);
+        if self.is_prepared() {
+            tracing::info!("resuming from {}", self.path.display());
+            return Ok(Layout::read(&self.path, spec, &validators)?);
+        }
+        let write_layout = || {
+            fs::create_dir_all(&self.path)?;
+            super::timeline::empty_directory(&self.path)?;
+            let layout = prepare(&self.path, spec, &validators)?;
+            for local in layout.validators.values().filter(|_| has_run_before) {
+                super::timeline::empty_directory(&local.data_dir)?;
+            }
+            let directory = File::open(&self.path)?;
+            rustix::fs::syncfs(&directory)?;
+            File::create(self.path.join(PREPARED_FILE))?;
+            directory.sync_all()?;
+            anyhow::Ok(layout)
+        };
+        write_layout().with_context(|| format!("cannot prepare {}", self.path.display()))
+    }
+}
+
+impl Drop for ClusterDirectory {
+    fn drop(&mut self) {
+        if self.is_kept {
+            tracing::info!("the validators' data and logs are kept in {}", self.path.display());
+        } else if let Some(error) = fs::remove_dir_all(&self.path).err().filter(|_| self.path.exists()) {
+            tracing::warn!("cannot delete {}: {error}", self.path.display());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Readings from `/proc`.
+
+use std::{fs, time::Instant};
+
+use tiercert_report::results::Hardware;
+
+use crate::history::HostUsage;
+
+/// Totals since the start of a process.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ProcessReading {
+    pub cpu_us: u64,
+    /// The time for which its threads were runnable but had no core.
+    pub run_queue_wait_us: u64,
+    pub peak_rss_bytes: u64,
+}
+
+/// Returns the text after the colon on the first line of the file at `path` that starts with `name`.
+fn read_field(path: &str, name: &str) -> Option<String> {
+    let text = fs::read_to_string(path).ok()?;
+    Some(text.lines().find(|line| line.starts_with(name))?.split_once(':')?.1.trim().to_owned())
+}
+
+fn read_size_bytes(path: &str, name: &str) -> Option<u64> {
+    Some(read_field(path, name)?.strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+}
+
+fn parse_numbers(text: &str) -> Vec<u64> {
+    text.split_whitespace().map(|field| field.parse().unwrap_or(0)).collect()
+}
+
+pub(super) fn read_process(pid: u32) -> Option<ProcessReading> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let cpu_ticks: u64 = parse_numbers(stat.rsplit_once(')')?.1).get(11..13)?.iter().sum();
+    let wait_times_ns = fs::read_dir(format!("/proc/{pid}/task")).ok()?.filter_map(|task| {
+        parse_numbers(&fs::read_to_string(task.ok()?.path().join("schedstat")).ok()?).get(1).copied()
+    });
+    Some(ProcessReading {
+        cpu_us: cpu_ticks * 1_000_000 / rustix::param::clock_ticks_per_second(),
+        run_queue_wait_us: wait_times_ns.sum::<u64>() / 1000,
+        peak_rss_bytes: read_size_bytes(&format!("/proc/{pid}/status"), "VmHWM").unwrap_or(0),
+    })
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct HostReading {
+    time: Instant,
+    total_ticks: u64,
+    idle_ticks: u64,
+    harness_cpu_us: u64,
+}
+
+impl HostReading {
+    pub fn read() -> Self {
+        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        // The fields after the label: user, nice, system, idle, iowait, irq, softirq and steal.
+        let ticks = parse_numbers(stat.lines().next().unwrap_or_default());
+        let sum_fields = |range| ticks.get(range).map_or(0, |fields: &[u64]| fields.iter().sum());
+        Self {
+            time: Instant::now(),
+            total_ticks: sum_fields(1..9),
+            idle_ticks: sum_fields(4..6),
+            harness_cpu_us: read_process(std::process::id()).unwrap_or_default().cpu_us,
+        }
+    }
+
+    pub fn compute_usage_since(self, start: Self) -> HostUsage {
+        let span_s = (self.time - start.time).as_secs_f64();
+        let total_ticks = self.total_ticks.saturating_sub(start.total_ticks);
+        let busy_ticks = total_ticks.saturating_sub(self.idle_ticks.saturating_sub(start.idle_ticks));
+        HostUsage {
+            span_s,
+            cpu_utilization: busy_ticks as f64 / total_ticks.max(1) as f64,
+            harness_cpu_cores: self.harness_cpu_us.saturating_sub(start.harness_cpu_us) as f64 / 1e6 / span_s,
+        }
+    }
+}
+
+pub(super) fn read_hardware() -> Hardware {
+    Hardware {
+        cpu_model: read_field("/proc/cpuinfo", "model name").unwrap_or_else(|| std::env::consts::ARCH.into()),
+        core_count: std::thread::available_parallelism().map_or(1, usize::from),
+        memory_mb: read_size_bytes("/proc/meminfo", "MemTotal").unwrap_or(0) / 1_000_000,
+        kernel: rustix::system::uname().release().to_string_lossy().into_owned(),
+    }
+}

@@ -1,0 +1,323 @@
+//! The main loop of a run: it starts and ends faults and takes readings, each at its scheduled time.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context as _;
+use tiercert_devnet::LocalValidator;
+use tiercert_report::results::UnexpectedExit;
+use tiercert_types::{Height, ValidatorIndex, development::Diagnostics};
+
+use super::{context::Context, monitor::Monitor, system::HostReading, validators::Validators};
+use crate::{
+    convert_to_seconds, convert_to_us,
+    history::Event,
+    plan::Plan,
+    scenario::{FaultKind, Role},
+};
+
+/// The time between the readings of two validators at each end of the window, which keeps them from
+/// disturbing a round.
+const READING_SPACING: Duration = Duration::from_millis(1);
+const BACKUP_AGE_US: i64 = 5_500_000;
+/// Diagnostics hold 64 heights. They are read every 20 slots, and a trace is given up after 32 heights.
+const TRACE_INTERVAL_SLOTS: i64 = 20;
+const MAX_TRACE_AGE: Height = 32;
+/// The least change of the clock correction that is passed on to the validators.
+const MIN_OFFSET_CHANGE_US: i64 = 500;
+const LOG_TAIL_LINE_COUNT: usize = 12;
+
+/// Steps of equal time run in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    EndFault(usize),
+    StartFault(usize),
+    BackUpDisks(usize),
+    StartMeasuring,
+    StopMeasuring,
+    CollectTraces,
+}
+
+pub(super) struct Timeline<'a> {
+    context: Arc<Context>,
+    validators: &'a mut Validators,
+    monitor: Monitor,
+    /// The remaining steps, the next one last.
+    steps: Vec<(i64, Step)>,
+    first_host_reading: HostReading,
+    /// For each traced validator of this host, the height of the last recorded trace.
+    traced_heights: BTreeMap<ValidatorIndex, Height>,
+}
+
+/// Returns how long before each end of the window the readings of `validator_count` validators begin.
+pub(super) fn get_reading_lead_us(validator_count: usize) -> i64 {
+    READING_SPACING.as_micros() as i64 * validator_count as i64 + 100_000
+}
+
+impl<'a> Timeline<'a> {
+    /// `join_time_us` is `None` unless this host joins a run in progress, and then earlier faults are skipped.
+    pub fn new(
+        context: &Arc<Context>,
+        validators: &'a mut Validators,
+        join_time_us: Option<i64>,
+    ) -> anyhow::Result<Self> {
+        let (plan, scenario) = (&context.plan, &context.plan.scenario);
+        let mut steps = Vec::new();
+        for (fault, planned) in plan.faults.iter().enumerate() {
+            steps.extend(planned.start_us.map(|time_us| (time_us, Step::StartFault(fault))));
+            let earliest_end_us = planned.start_us.map_or(i64::MIN, |time_us| time_us + 1);
+            steps.extend(planned.end_us.map(|time_us| (time_us.max(earliest_end_us), Step::EndFault(fault))));
+            if scenario.faults[fault].kind == FaultKind::RollbackDisk {
+                steps.extend(
+                    planned.start_us.map(|time_us| (time_us - BACKUP_AGE_US, Step::BackUpDisks(fault))),
+                );
+            }
+        }
+        let interval_us = scenario.block_interval_ms as usize * 1000;
+        let trace_times =
+            (0..scenario.get_last_deadline_us()).step_by(TRACE_INTERVAL_SLOTS as usize * interval_us);
+        steps.extend(trace_times.map(|time_us| (time_us + interval_us as i64 / 2, Step::CollectTraces)));
+        steps.retain(|(time_us, _)| Some(*time_us) > join_time_us);
+        let lead_us = get_reading_lead_us(validators.cluster.get_layout().validators.len());
+        steps.push((-lead_us, Step::StartMeasuring));
+        steps.push((convert_to_us(scenario.duration_s) - lead_us, Step::StopMeasuring));
+        steps.sort_by(|left, right| right.cmp(left));
+
+        for (&fault, targets) in &validators.active_faults {
+            let (time_us, targets) = (plan.faults[fault].start_us, targets.clone());
+            context.recorder.record(Event::FaultStarted { fault, time_us, targets });
+        }
+        let traced =
+            list_traced_validators(plan).filter(|&validator| validators.get_local(validator).is_some());
+        let mut timeline = Self {
+            traced_heights: traced.map(|validator| (validator, 0)).collect(),
+            context: context.clone(),
+            validators,
+            monitor: Monitor::start(context)?,
+            steps,
+            first_host_reading: HostReading::read(),
+        };
+        timeline.update_probes();
+        Ok(timeline)
+    }
+
+    pub fn get_next_time_us(&self) -> i64 {
+        self.steps.last().map_or(i64::MAX, |(time_us, _)| *time_us)
+    }
+
+    /// Whether the readings are complete, and no target of a fault is still expected to catch up.
+    pub fn is_settled(&self) -> bool {
+        let last_deadline_us = self.context.plan.scenario.get_last_deadline_us();
+        let is_optional =
+            |&(time_us, step): &(i64, Step)| step == Step::CollectTraces || time_us > last_deadline_us;
+        self.steps.iter().all(is_optional) && self.monitor.is_caught_up()
+    }
+
+    pub fn run_due_steps(&mut self) -> anyhow::Result<()> {
+        while let Some((_, step)) = self.steps.pop_if(|(time_us, _)| *time_us <= self.context.get_time_us()) {
+            match step {
+                Step::StartFault(fault) => self.start_fault(fault)?,
+                Step::EndFault(fault) => self.end_fault(fault)?,
+                Step::BackUpDisks(fault) => {
+                    let targets = &self.context.plan.faults[fault].targets;
+                    self.change_disks(targets, |local| {
+                        copy_files(&local.data_dir, &get_backup_path(local, fault))
+                    })?
+                }
+                Step::StartMeasuring => {
+                    self.first_host_reading = self.read_all_validators();
+                    self.validators.sampler.is_measuring = true;
+                }
+                Step::StopMeasuring => {
+                    let usage = self.read_all_validators().compute_usage_since(self.first_host_reading);
+                    self.context.recorder.record(Event::HostUsage(usage));
+                    for total in self.validators.sampler.take_totals() {
+                        self.context.recorder.record(Event::ValidatorUsage(Box::new(total)));
+                    }
+                }
+                Step::CollectTraces => self.collect_traces(false),
+            }
+        }
+        Ok(())
+    }
+
+    /// Records processes that have exited, passes the clock correction on, and repeats failed requests.
+    pub fn supervise_validators(&mut self) -> anyhow::Result<()> {
+        while let Some(exit) = self.validators.cluster.poll_exit() {
+            tracing::warn!("{exit}");
+            let log = String::from_utf8_lossy(&fs::read(&exit.log).unwrap_or_default()).into_owned();
+            let lines: Vec<&str> = log.lines().collect();
+            self.context.recorder.record(Event::Exit(Box::new(UnexpectedExit {
+                validator: exit.index,
+                time_s: convert_to_seconds(self.context.get_time_us()),
+                status: exit.status.to_string(),
+                log_tail: lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"),
+            })));
+        }
+        let offset_us = self.context.clock.get_offset_us();
+        if (offset_us - self.validators.clock_offset_us).abs() >= MIN_OFFSET_CHANGE_US {
+            self.validators.clock_offset_us = offset_us;
+        } else if !self.validators.has_unconfirmed_faults {
+            return Ok(());
+        }
+        self.validators.apply_faults()
+    }
+
+    /// Records the new traces that are complete or too old to become so, or with `is_last` all new ones.
+    pub fn collect_traces(&mut self, is_last: bool) {
+        let traced: Vec<ValidatorIndex> = self.traced_heights.keys().copied().collect();
+        for (validator, Diagnostics { mut traces, .. }) in
+            self.validators.take_readings(&traced, Duration::ZERO)
+        {
+            traces.sort_by_key(|trace| trace.height);
+            let newest_height = traces.last().map_or(0, |trace| trace.height);
+            let traced_height = self.traced_heights.entry(validator).or_default();
+            for trace in traces {
+                let is_due =
+                    is_last || trace.saved_us.is_some() || trace.height + MAX_TRACE_AGE < newest_height;
+                if is_due && trace.height > *traced_height {
+                    *traced_height = trace.height;
+                    self.context.recorder.record(Event::Trace(Box::new(trace)));
+                }
+            }
+        }
+    }
+
+    fn read_all_validators(&mut self) -> HostReading {
+        let (host_reading, running) = (HostReading::read(), self.validators.cluster.get_running_indices());
+        let mut readings = self.validators.take_readings(&running, READING_SPACING);
+        let missing_count = self.validators.list_responsive().len() - readings.len();
+        if missing_count > 0 {
+            tracing::warn!("{missing_count} validators sent no diagnostics, so their counters are inexact");
+        }
+        if let Some((_, diagnostics)) = readings.pop() {
+            self.context.recorder.record(Event::Roles(Box::new(diagnostics.roles)));
+        }
+        host_reading
+    }
+
+    fn start_fault(&mut self, fault: usize) -> anyhow::Result<()> {
+        let context = self.context.clone();
+        let (kind, target) =
+            (context.plan.scenario.faults[fault].kind, &context.plan.scenario.faults[fault].target);
+        let targets = match target.role {
+            None | Some(Role::Observer) => context.plan.faults[fault].targets.clone(),
+            Some(role) => self.find_role_holders(role, target.get_size(0, context.plan.scenario.validators)),
+        };
+        self.validators.active_faults.insert(fault, targets.clone());
+        self.validators.apply_faults()?;
+        let time_us = context.get_time_us();
+        tracing::info!("{:.1} s: {kind} starts on {} validators", convert_to_seconds(time_us), targets.len());
+        context.recorder.record(Event::FaultStarted { fault, time_us: Some(time_us), targets });
+        self.update_probes();
+        Ok(())
+    }
+
+    fn end_fault(&mut self, fault: usize) -> anyhow::Result<()> {
+        let mut targets = self.validators.active_faults.remove(&fault).unwrap_or_default();
+        let kind = self.context.plan.scenario.faults[fault].kind;
+        self.change_disks(&targets, |local| match (kind, get_backup_path(local, fault)) {
+            (FaultKind::WipeDisk, _) => empty_directory(&local.data_dir),
+            (FaultKind::RollbackDisk, backup_path) if backup_path.exists() => {
+                fs::remove_dir_all(&local.data_dir).and_then(|()| fs::rename(backup_path, &local.data_dir))
+            }
+            _ => Ok(()),
+        })?;
+        let time_us = self.context.get_time_us();
+        tracing::info!("{:.1} s: {kind} ends", convert_to_seconds(time_us));
+        self.context.recorder.record(Event::FaultEnded { fault, time_us });
+        self.validators.apply_faults()?;
+        self.update_probes();
+        if kind.requires_catch_up() {
+            targets.retain(|&validator| self.validators.is_responsive(validator));
+            self.monitor.await_catch_up(fault, &targets, time_us);
+        }
+        Ok(())
+    }
+
+    fn update_probes(&mut self) {
+        let probed =
+            if self.validators.has_quorum() { Vec::new() } else { self.validators.list_responsive() };
+        self.monitor.probe_refusals(&probed);
+    }
+
+    fn change_disks(
+        &self,
+        targets: &[ValidatorIndex],
+        change_disk: impl Fn(&LocalValidator) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        targets.iter().filter_map(|&validator| self.validators.get_local(validator)).try_for_each(|local| {
+            change_disk(local)
+                .with_context(|| format!("cannot apply a disk fault to {}", local.data_dir.display()))
+        })
+    }
+
+    /// Returns up to `count` validators that hold `role`, sorted, as the most advanced of a few local
+    /// validators sees them.
+    fn find_role_holders(&mut self, role: Role, count: usize) -> Vec<ValidatorIndex> {
+        let responsive = self.validators.list_responsive();
+        let sample: Vec<_> =
+            responsive.iter().copied().step_by(responsive.len().div_ceil(3).max(1)).collect();
+        let readings = self.validators.take_readings(&sample, Duration::ZERO).into_iter();
+        let Some((_, Diagnostics { roles, traces, .. })) =
+            readings.max_by_key(|(_, reading)| reading.roles.view)
+        else {
+            tracing::warn!("no validator reported its roles, so the fault has no target");
+            return Vec::new();
+        };
+        let candidates = match role {
+            Role::Leader => {
+                // A proposer whose block is received but not yet prepared has had its turn.
+                let has_proposed = traces.iter().max_by_key(|trace| trace.height).is_some_and(|trace| {
+                    trace.prepared_us.is_none() && roles.proposers.first() == Some(&trace.proposer)
+                });
+                roles.proposers[usize::from(has_proposed)..].to_vec()
+            }
+            Role::Combiner => roles.combiners,
+            Role::Aggregator => roles.aggregators,
+            Role::Merger => roles.mergers,
+            Role::Observer => unreachable!("the plan draws these targets"),
+        };
+        let mut holders = Vec::new();
+        for validator in candidates {
+            let is_halted = self.context.plan.is_halted_at(validator, Some(self.context.get_time_us()));
+            if holders.len() < count && !is_halted && !holders.contains(&validator) {
+                holders.push(validator);
+            }
+        }
+        holders.sort_unstable();
+        holders
+    }
+}
+
+/// Returns, for each observer, the validator that it follows when the window starts.
+fn list_traced_validators(plan: &Plan) -> impl Iterator<Item = ValidatorIndex> {
+    let is_running = |validator: &ValidatorIndex| !plan.is_halted_at(*validator, Some(0));
+    plan.observers.iter().filter_map(move |observer| observer.validators.iter().copied().find(is_running))
+}
+
+fn get_backup_path(local: &LocalValidator, fault: usize) -> PathBuf {
+    local.data_dir.with_extension(format!("backup-{fault}"))
+}
+
+pub(super) fn empty_directory(path: &Path) -> io::Result<()> {
+    fs::remove_dir_all(path).and_then(|()| fs::create_dir(path))
+}
+
+/// Copies the files of a running validator, as a backup tool would. One that is renamed meanwhile is left out.
+fn copy_files(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    fs::read_dir(source)?.try_for_each(|entry| {
+        let entry = entry?;
+        match fs::copy(entry.path(), destination.join(entry.file_name())) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    })
+}

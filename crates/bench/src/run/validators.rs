@@ -1,0 +1,214 @@
+//! This host's validator processes, kept in the state that the active faults demand.
+//!
+//! That state is recomputed from all active faults after each change, so faults may overlap in any way and
+//! survive restarts. Counters are read before a process is killed or paused.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io::Write,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use tiercert_devnet::{Cluster, LocalValidator, fetch_diagnostics, put_faults};
+use tiercert_types::{
+    ValidatorIndex,
+    development::{Diagnostics, Faults},
+};
+
+use super::{concurrency::map_concurrently, sampler::Sampler, system::read_process};
+use crate::{
+    plan::Plan,
+    scenario::{Direction, Fault, FaultKind},
+};
+
+pub(super) struct Validators {
+    pub cluster: Cluster,
+    pub sampler: Sampler,
+    /// The sorted targets of each active fault, by its index in the scenario.
+    pub active_faults: BTreeMap<usize, Vec<ValidatorIndex>>,
+    /// The correction of this host's clock that the validators apply.
+    pub clock_offset_us: i64,
+    plan: Arc<Plan>,
+    /// Validators to spawn once no fault keeps them dead. One that exits by itself is not among them.
+    killed: BTreeSet<ValidatorIndex>,
+    paused: BTreeSet<ValidatorIndex>,
+    /// The faults that each process is known to have.
+    applied_faults: BTreeMap<ValidatorIndex, Faults>,
+    /// Whether a running process has not confirmed its faults.
+    pub has_unconfirmed_faults: bool,
+}
+
+impl Validators {
+    /// `cluster` has no process yet. The first [`Self::apply_faults`] spawns them.
+    pub fn new(plan: Arc<Plan>, cluster: Cluster) -> Self {
+        Self {
+            killed: cluster.get_layout().validators.keys().copied().collect(),
+            cluster,
+            sampler: Sampler::default(),
+            active_faults: BTreeMap::new(),
+            clock_offset_us: 0,
+            plan,
+            paused: BTreeSet::new(),
+            applied_faults: BTreeMap::new(),
+            has_unconfirmed_faults: false,
+        }
+    }
+
+    pub fn get_local(&self, validator: ValidatorIndex) -> Option<&LocalValidator> {
+        self.cluster.get_layout().validators.get(&validator)
+    }
+
+    pub fn is_responsive(&self, validator: ValidatorIndex) -> bool {
+        self.cluster.get_pid(validator).is_some() && !self.paused.contains(&validator)
+    }
+
+    pub fn list_responsive(&self) -> Vec<ValidatorIndex> {
+        self.select_local(|validator| self.is_responsive(validator))
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.plan.has_quorum(self.active_faults.iter().map(|(&fault, targets)| (fault, &targets[..])))
+    }
+
+    pub fn apply_faults(&mut self) -> anyhow::Result<()> {
+        let is_dead = |validator| self.has_fault(validator, FaultKind::kills_process);
+        let is_paused = |validator| self.has_fault(validator, |kind| kind == FaultKind::Pause);
+        let to_kill = self.select_local(|validator| is_dead(validator) && !self.killed.contains(&validator));
+        let to_spawn = self.select_local(|validator| !is_dead(validator) && self.killed.contains(&validator));
+        let to_pause = self.select_local(|validator| !is_dead(validator) && is_paused(validator));
+        let to_resume =
+            self.select_local(|validator| self.paused.contains(&validator) && !is_paused(validator));
+
+        if self.sampler.is_measuring {
+            self.take_readings(&[&to_kill[..], &to_pause].concat(), Duration::ZERO);
+        }
+        self.cluster.kill(&to_kill);
+        self.killed.extend(to_kill);
+        let configured_faults = map_concurrently(&to_spawn, Duration::ZERO, |&validator| {
+            let (path, faults) =
+                (&self.cluster.get_layout().validators[&validator].config, self.compute_faults(validator));
+            write_faults(path, &faults).with_context(|| format!("cannot update {}", path.display()))?;
+            anyhow::Ok((validator, faults))
+        });
+        for result in configured_faults {
+            let (validator, faults) = result?;
+            self.cluster.spawn(validator)?;
+            self.sampler.reset_readings(validator);
+            self.applied_faults.insert(validator, faults);
+            self.killed.remove(&validator);
+        }
+        self.cluster.pause(&to_pause);
+        self.cluster.resume(&to_resume);
+        self.paused = to_pause.into_iter().collect();
+        self.send_changed_faults();
+        Ok(())
+    }
+
+    /// Reads the counters of those of `validators` that have a process here, and returns their diagnostics.
+    pub fn take_readings(
+        &mut self,
+        validators: &[ValidatorIndex],
+        spacing: Duration,
+    ) -> Vec<(ValidatorIndex, Diagnostics)> {
+        let readings = map_concurrently(validators, spacing, |&validator| {
+            let (pid, local) = (self.cluster.get_pid(validator)?, self.get_local(validator)?);
+            let diagnostics =
+                self.is_responsive(validator).then(|| fetch_diagnostics(&local.api_url)).flatten();
+            Some((validator, Instant::now(), read_process(pid)?, diagnostics))
+        });
+        let mut results = Vec::new();
+        for (validator, time, process, diagnostics) in readings.into_iter().flatten() {
+            self.sampler.add_process_reading(validator, time, process);
+            if let Some(diagnostics) = diagnostics {
+                self.sampler.add_statistics(validator, &diagnostics.statistics);
+                results.push((validator, diagnostics));
+            }
+        }
+        results
+    }
+
+    fn send_changed_faults(&mut self) {
+        let responsive = self.list_responsive().into_iter();
+        let mut changes: Vec<_> =
+            responsive.map(|validator| (validator, self.compute_faults(validator))).collect();
+        changes.retain(|(validator, faults)| self.applied_faults.get(validator) != Some(faults));
+        let confirmed = map_concurrently(&changes, Duration::ZERO, |change @ (validator, faults)| {
+            put_faults(&self.cluster.get_layout().validators[validator].api_url, faults)
+                .then(|| change.clone())
+        });
+        self.has_unconfirmed_faults = confirmed.contains(&None);
+        for (validator, _) in &changes {
+            self.applied_faults.remove(validator);
+        }
+        self.applied_faults.extend(confirmed.into_iter().flatten());
+    }
+
+    fn select_local(&self, is_selected: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
+        self.cluster
+            .get_layout()
+            .validators
+            .keys()
+            .copied()
+            .filter(|&validator| is_selected(validator))
+            .collect()
+    }
+
+    fn iter_active(&self) -> impl Iterator<Item = (&Fault, &[ValidatorIndex])> {
+        self.active_faults.iter().map(|(&fault, targets)| (&self.plan.scenario.faults[fault], &targets[..]))
+    }
+
+    fn has_fault(&self, validator: ValidatorIndex, has_kind: impl Fn(FaultKind) -> bool) -> bool {
+        self.iter_active()
+            .any(|(fault, targets)| has_kind(fault.kind) && targets.binary_search(&validator).is_ok())
+    }
+
+    fn compute_faults(&self, validator: ValidatorIndex) -> Faults {
+        let mut faults = Faults { clock_offset_us: self.clock_offset_us, ..Faults::default() };
+        for (fault, targets) in self.iter_active() {
+            let is_target = |validator: &ValidatorIndex| targets.binary_search(validator).is_ok();
+            let (direction, probability) =
+                (fault.direction.unwrap_or_default(), fault.probability.unwrap_or(1.0));
+            match (fault.kind, is_target(&validator)) {
+                (FaultKind::Partition, false) if direction != Direction::Outbound => {
+                    faults.blocked_peers.extend(targets)
+                }
+                (FaultKind::Partition, true) if direction != Direction::Inbound => {
+                    faults.blocked_peers.extend(self.plan.iter_validators().filter(|peer| !is_target(peer)))
+                }
+                (FaultKind::Slow, true) => faults.delay_ms += fault.delay_ms.unwrap_or(0),
+                (FaultKind::ClockSkew, true) => faults.clock_offset_us += fault.offset_ms.unwrap_or(0) * 1000,
+                (FaultKind::ForgeShares, true) => {
+                    faults.forge_probability = faults.forge_probability.max(probability)
+                }
+                (FaultKind::StaleShares, true) => {
+                    faults.stale_probability = faults.stale_probability.max(probability)
+                }
+                (FaultKind::Equivocate, true) => faults.equivocate = true,
+                (FaultKind::CorruptCombine, true) => faults.corrupt_combine = true,
+                (FaultKind::Withhold, true) => faults.withhold = true,
+                _ => {}
+            }
+        }
+        faults.blocked_peers.sort_unstable();
+        faults.blocked_peers.dedup();
+        faults
+    }
+}
+
+/// Sets `development.faults` in the configuration at `path`, atomically and durably.
+fn write_faults(path: &Path, faults: &Faults) -> anyhow::Result<()> {
+    let mut config: tiercert_config::NodeConfig = tiercert_config::read_toml(path)?;
+    if config.development.faults != *faults {
+        config.development.faults = faults.clone();
+        let temporary_path = path.with_extension("new");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(toml::to_string(&config)?.as_bytes())?;
+        file.sync_data()?;
+        fs::rename(temporary_path, path)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! `bench`: runs scenarios, and judges their histories.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use anyhow::ensure;
+use clap::{Args, Subcommand};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tiercert_bench::{
+    Distribution, InputError, Recording, RunOptions, audit_run, check_promises, format_summary, read_hosts,
+    run_scenario, scenario::Scenario, summarize, write_results,
+};
+use tracing::info;
+
+use crate::{
+    exit::BadInput,
+    output::{print_json, print_line},
+};
+
+#[derive(Subcommand)]
+pub enum BenchCommand {
+    /// Run one scenario on real validator processes. Exits with 1 if a promise or an [expect] limit is broken.
+    Run(RunArguments),
+    /// Join the histories of a run's hosts, and write its results.
+    Merge {
+        #[command(flatten)]
+        histories: Histories,
+        /// The directory for the results.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Check recorded histories against the promises P1 to P5.
+    Check(Histories),
+    /// Read the disks that a run with --keep-data left on this machine, and add the findings to its history.
+    Audit {
+        /// The --out directory of the run.
+        directory: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Histories {
+    /// History files, or directories to search for them.
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Print JSON instead of text.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// The scenario, a TOML file.
+    scenario: PathBuf,
+    /// The directory for the history and the results. Those of an earlier run are replaced.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Override a key of the scenario, as in validators=500, combine.mode=serial or faults.0.at_s=10.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+    /// Where to store the validators' blocks during the run [default: the --out directory].
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Keep the validators' data and logs after the run.
+    #[arg(long)]
+    keep_data: bool,
+    /// Run over the machines in this TOML file. Start the same command on each, with its own --host.
+    #[arg(long, value_name = "FILE", requires_all = ["host", "start_at"])]
+    hosts: Option<PathBuf>,
+    /// This machine's index in the hosts file.
+    #[arg(long, value_name = "INDEX", requires = "hosts")]
+    host: Option<usize>,
+    /// When the warm-up starts on all hosts: Unix seconds, or a UTC time such as 2030-01-31T12:00:00Z.
+    #[arg(long, value_name = "TIME", requires = "hosts", value_parser = parse_time_ms)]
+    start_at: Option<u64>,
+    /// Print summary.json instead of text.
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
+    let seconds = match text.parse::<f64>() {
+        Ok(seconds) => seconds,
+        Err(_) => humantime::parse_rfc3339(text)?.duration_since(std::time::UNIX_EPOCH)?.as_secs_f64(),
+    };
+    ensure!((0.0..1e10).contains(&seconds), "a Unix time must be in seconds");
+    Ok((seconds * 1e3).round() as u64)
+}
+
+pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
+    let result = match command {
+        BenchCommand::Run(arguments) => run_once(arguments),
+        BenchCommand::Merge { histories, out } => report_results(&histories.paths, &out, histories.json),
+        BenchCommand::Check(histories) => check_histories(&histories),
+        BenchCommand::Audit { directory } => audit_run(&directory).and_then(|count| {
+            print_line(format_args!("audited {count} disks; `bench check` judges the findings"))
+        }),
+    };
+    result.map_err(|error| if error.is::<InputError>() { BadInput::wrap(error) } else { error })
+}
+
+fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
+    let scenario = Scenario::read(&arguments.scenario, &arguments.overrides).map_err(BadInput::wrap)?;
+    let hosts = arguments.hosts.as_deref().map(read_hosts).transpose()?;
+    let distribution = hosts.zip(arguments.host).zip(arguments.start_at);
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    let options = RunOptions {
+        executable: &std::env::current_exe()?,
+        output_directory: &arguments.out,
+        data_directory: arguments.data_dir.as_ref().unwrap_or(&arguments.out),
+        keeps_data: arguments.keep_data,
+        distribution: distribution.map(|((hosts, host), start_time_ms)| Distribution {
+            hosts,
+            host,
+            start_time_ms,
+        }),
+        is_interrupted: &is_interrupted,
+    };
+    let history_path = run_scenario(&scenario, &options)?;
+    if options.distribution.is_some() {
+        info!("collect the history files of all hosts, and pass them to `tiercert bench merge`");
+        return print_line(history_path.display());
+    }
+    report_results(&[history_path], &arguments.out, arguments.json)
+}
+
+fn report_results(paths: &[PathBuf], output_directory: &Path, json: bool) -> anyhow::Result<()> {
+    let summary = summarize(&Recording::read(paths).map_err(BadInput::wrap)?);
+    write_results(output_directory, &summary)?;
+    let printed = if json { print_json(&summary) } else { print_line(format_summary(&summary)) };
+    ensure!(summary.violations.is_empty(), "a promise is broken");
+    ensure!(summary.expectations.iter().all(|expectation| expectation.is_met), "an [expect] limit is missed");
+    printed
+}
+
+fn check_histories(histories: &Histories) -> anyhow::Result<()> {
+    let violations = check_promises(&Recording::read(&histories.paths).map_err(BadInput::wrap)?);
+    let printed = match &violations[..] {
+        _ if histories.json => print_json(&serde_json::json!({ "violations": violations })),
+        [] => print_line("no violation of P1 to P5"),
+        _ => violations
+            .iter()
+            .try_for_each(|entry| print_line(format_args!("{}: {}", entry.promise, entry.message))),
+    };
+    ensure!(violations.is_empty(), "a promise is broken");
+    printed
+}
