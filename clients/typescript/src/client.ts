@@ -36,8 +36,8 @@ export interface Served<T> {
   endpoint: string;
 }
 
-function waitBeforeRetry(): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+function sleep(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
 }
 
 export class Client {
@@ -135,6 +135,8 @@ export class Client {
           );
           nextHeight = height + 1;
           yield { value: finality, endpoint };
+          // Buffered events resolve as microtasks, which would block the event loop for a whole replay.
+          await sleep(0);
           signal?.throwIfAborted();
         }
       } catch (error) {
@@ -142,7 +144,7 @@ export class Client {
       } finally {
         attempt.close();
       }
-      await waitBeforeRetry();
+      await sleep(RETRY_DELAY_MS);
     }
   }
 
@@ -180,7 +182,7 @@ export class Client {
       if (attemptCount % this.#endpoints.length > 0) continue;
       const refusals = [...errors.values()].filter((error) => error instanceof ApiError);
       if (refusals.length > 0 && refusals.every(({ code }) => PERMANENT_CODES.includes(code))) break;
-      await waitBeforeRetry();
+      await sleep(RETRY_DELAY_MS);
     }
     const details = [...errors].map(([endpoint, error]) => `; ${endpoint}: ${error}`).join("");
     throw new AggregateError(errors.values(), `no endpoint gave a verified answer${details}`);

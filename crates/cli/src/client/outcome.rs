@@ -33,6 +33,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.create_client()?;
     let payload = arguments.payload.read_payload()?.unwrap_or_default();
     let id = arguments.id.unwrap_or_else(|| compute_transaction_id(&payload, arguments.expires_at_ms));
+    if arguments.expires_at_ms < client.get_genesis().genesis_time_ms {
+        tracing::warn!("--expires-at-ms is before the genesis time; its unit is milliseconds, not seconds");
+    }
     let outcome = client.get_outcome(&id, arguments.expires_at_ms, arguments.level).await?;
     if arguments.json {
         return print_json(&outcome);

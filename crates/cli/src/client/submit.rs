@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use serde_json::json;
@@ -65,15 +65,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         writeln!(io::stdout(), "id {id}\nexpires_at_ms {expires_at_ms}")
             .context("the transaction was not sent")?;
     }
-    let describe_failure = || {
-        format!(
-            "the outcome is unknown (retry with --expires-at-ms {expires_at_ms}, or run `tiercert outcome \
-             --id {id} --expires-at-ms {expires_at_ms}`)"
+    let describe_failure = |error| {
+        anyhow!(
+            "{error}\nNo error proves that the transaction was left out. Run `tiercert outcome` with \
+             --id {id} --expires-at-ms {expires_at_ms}"
         )
     };
 
     if arguments.no_wait {
-        let accepted = client.submit(&transaction).await.with_context(describe_failure)?;
+        let accepted = client.submit(&transaction).await.map_err(describe_failure)?;
         let endpoint = client.get_endpoints().get_url(accepted.endpoint_index);
         return if arguments.json {
             print_json(&identity)
@@ -82,10 +82,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         };
     }
     let timeout = Duration::from_millis(arguments.timeout_ms);
-    let served = client
-        .submit_and_wait(&transaction, arguments.level, timeout)
-        .await
-        .with_context(describe_failure)?;
+    let served =
+        client.submit_and_wait(&transaction, arguments.level, timeout).await.map_err(describe_failure)?;
     let (proof, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));
     if arguments.json {
         return print_json(&Output { proof, expires_at_ms, endpoint });

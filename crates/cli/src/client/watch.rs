@@ -172,7 +172,7 @@ fn print_block(
     }
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i128;
     print_line(format!(
-        "height {}  {level:<11}  block {:.16}  {} transactions  {} of {} signers  {} ms after its slot",
+        "height {}  {level:<11}  block {:.16}  transactions {}  signers {}/{}  {} ms after its slot",
         header.height,
         finality.block_hash,
         header.transaction_count,

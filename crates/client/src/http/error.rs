@@ -101,10 +101,16 @@ pub enum Error {
     ParentMismatch { height: Height, expected: Hash, actual: Hash },
 }
 
+/// Lists the errors, and counts consecutive endpoints with the same failure instead of repeating it.
 fn format_errors(errors: &[EndpointError]) -> String {
-    let mut text: String = errors.iter().take(MAX_LISTED_ERRORS).map(|error| format!("; {error}")).collect();
-    if errors.len() > MAX_LISTED_ERRORS {
-        text += &format!("; and {} more", errors.len() - MAX_LISTED_ERRORS);
+    let mut groups = errors.chunk_by(|left, right| left.failure == right.failure);
+    let mut text = String::new();
+    for group in groups.by_ref().take(MAX_LISTED_ERRORS) {
+        let others = if group.len() > 1 { format!(" and {} more", group.len() - 1) } else { String::new() };
+        text += &format!("; {}{others}: {}", group[0].url, group[0].failure);
     }
-    text
+    match groups.flatten().count() {
+        0 => text,
+        omitted_count => format!("{text}; and {omitted_count} more"),
+    }
 }

@@ -1,0 +1,52 @@
+# Clients: failover, caching and the outcome search
+
+All figures are from a devnet of 4 validators on loopback, in the dev profile, on a 32-core machine that other work had
+loaded heavily (load average above 400). Thread CPU times are more dependable here than wall times. Each has three runs.
+
+## Telling a stalled endpoint from a stalled chain
+
+Heartbeats show that a connection is alive, not that the validator delivers. Three rules were considered.
+
+1. **Leave after a fixed time without a block.** It cannot tell a halted chain or a future height from a bad endpoint, so every
+   client would reconnect in circles during an outage. An endpoint that delivers just inside the timeout falls behind without
+   bound. Not built.
+2. **Accumulate the waiting time, less the chain time delivered.** Built first, and it passed the tests. The flaw was found on
+   paper: after a resume from an old height, an endpoint that replays at exactly the chain's rate never accumulates lag, and keeps
+   the client behind for good. The TypeScript client keeps a simple form of it, without probes.
+3. **Count from the schedule, and leave only on evidence** (kept). One second after the next slot, the follower asks the other
+   endpoints for the next height, and keeps the stream open. It leaves 250 ms after one proves that height. The delay is clamped
+   between 100 ms and one interval plus one second, so a wrong local clock causes only extra or later probes.
+
+After SIGSTOP of the serving validator, the next block arrived from another in 1.61, 1.59 and 1.61 s, by rule 3 and before the
+2 s heartbeat timeout. After SIGKILL the failure showed in 9 ms, and the next block arrived in 0.67 s (one run).
+
+## One verification for each block
+
+2,000 proofs of one or two blocks, thread CPU time: 1,154, 1,317 and 1,409 ms without the cache; 6.0, 8.6 and 7.8 ms with it.
+The key is a hash of the whole finality object. A key of `block_hash` alone would be cheaper, but it would return a proof with an
+unchecked, possibly forged certificate to a caller who passes it on to a contract.
+
+## HTTP/2
+
+2,000 concurrent `submit_and_wait` calls to one validator, alternately:
+
+| | Client's file descriptors | Client CPU, ms | Wall time, ms |
+|---|---|---|---|
+| HTTP/1.1 | 2,012 | 275, 265, 302 | 882, 513, 874 |
+| HTTP/2, prior knowledge | 13 | 108, 124, 156 | 660, 802, 658 |
+
+Wall time depends on the position within the slot, and shows no difference. The option is off by default because an HTTP/1.1
+proxy in front of a validator rejects the preface, and cleartext has no negotiation.
+
+## The outcome search
+
+The window has up to 251 blocks. Verifying each one's certificate would take two requests and a pairing check a block. Instead,
+the client bisects for the first header past the expiry, and walks down by parent hash with 16 requests in flight. A whole window
+of nearly empty blocks took 27, 42 and 45 ms, with 3 signature verifications. `pending` searches the blocks so far too, which
+costs more than trusting a 404, but an endpoint that hides a proof can then not delay the answer.
+
+## The EVM
+
+EthereumJS was chosen over revm without a comparison of the two: solc comes from npm anyway, and one package then serves the
+client, the contract and the bridge. Its precompiles use noble, while the signatures come from blst, so the check is independent.
+An invalid point makes a precompile consume all the gas that it was given, so the contract caps the gas of the pairing call.
