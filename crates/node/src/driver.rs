@@ -86,6 +86,7 @@ impl Driver {
     }
 
     fn advance(&mut self) {
+        self.handle_input(Input::Demand(self.ledger.has_demand()));
         while self.validator.advance(self.clock.read()) {
             self.execute_outputs();
         }

@@ -35,7 +35,9 @@ fn is_outstanding(chain: &Chain, statement: &Statement) -> bool {
             Statement::Commit { height, block_hash } => {
                 chain.final_hashes.get(&height).is_none_or(|hash| *hash == block_hash)
             }
-            Statement::Store { height } => height + 1 >= chain.get_tip_height(),
+            Statement::Store { height } => {
+                height > chain.claimed_saved_height && height + 1 >= chain.get_tip_height()
+            }
         }
 }
 
@@ -53,6 +55,10 @@ impl Ballots {
 
     pub fn get_first_sent_at_us(&self, statement: &Statement) -> Option<u64> {
         self.ballots.get(statement)?.first_sent_at_us
+    }
+
+    pub fn get_hedge_at_us(&self, statement: &Statement) -> Option<u64> {
+        self.ballots.get(statement).filter(|ballot| ballot.attempt > 0).map(|ballot| ballot.send_at_us)
     }
 
     pub fn handle_resend_request(&self, context: &mut Context, sender: ValidatorIndex, statement: Statement) {

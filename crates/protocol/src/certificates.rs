@@ -95,18 +95,36 @@ impl Validator {
     }
 
     pub(crate) fn handle_certificate(&mut self, sender: ValidatorIndex, certificate: Certificate) {
+        if self.is_needed(&certificate.statement)
+            && let Some(certificate) = self.try_defer(sender, certificate)
+        {
+            self.verify_certificate(sender, certificate, self.context.now.monotonic_us);
+        }
+    }
+
+    pub(crate) fn verify_certificate(
+        &mut self,
+        sender: ValidatorIndex,
+        certificate: Certificate,
+        received_at_us: u64,
+    ) {
         if !self.is_needed(&certificate.statement) {
             return;
         }
         if self.context.verify_certificates(&[&certificate], None) {
-            self.accept_certificate(certificate, sender);
+            self.accept_certificate(certificate, sender, received_at_us);
         } else {
             self.context.blame_relay(sender);
         }
     }
 
     /// Stores and forwards a verified certificate.
-    pub(crate) fn accept_certificate(&mut self, certificate: Certificate, sender: ValidatorIndex) {
+    pub(crate) fn accept_certificate(
+        &mut self,
+        certificate: Certificate,
+        sender: ValidatorIndex,
+        received_at_us: u64,
+    ) {
         let statement = certificate.statement;
         let roles = self.get_roles(&statement);
         let mut recipients = roles.get_downstream(self.context.index);
@@ -122,7 +140,7 @@ impl Validator {
 
         let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
         if let Some(sent_at_us) = self.ballots.get_first_sent_at_us(&statement).filter(|_| is_primary) {
-            self.context.timeouts.observe_latency(self.context.now.monotonic_us - sent_at_us);
+            self.context.timeouts.observe_latency(received_at_us.saturating_sub(sent_at_us));
         }
         let is_progress = match statement {
             Statement::Commit { height, .. } => height > self.chain.highest_preliminary,
@@ -155,7 +173,7 @@ impl Validator {
         {
             return;
         }
-        if self.context.verify_certificates(&[], Some((subject, &certificate))) {
+        if self.verify_full(subject, &certificate) {
             self.accept_full(subject, certificate, sender);
         } else {
             self.context.blame_relay(sender);

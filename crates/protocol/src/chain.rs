@@ -73,6 +73,8 @@ pub struct Chain {
     pub full: BTreeMap<Height, (Hash, FullCertificate)>,
     /// The highest verified saved certificate. It may be above the tip.
     pub saved: Option<SavedCertificate>,
+    /// The height of the saved certificate whose verification is deferred, if any.
+    pub claimed_saved_height: Height,
     /// The highest view that is proved prepared or skipped.
     pub highest_view: View,
     /// The highest heights of any verified preliminary and full certificate.
@@ -105,6 +107,7 @@ impl Chain {
             preliminary: BTreeMap::new(),
             full: BTreeMap::new(),
             saved,
+            claimed_saved_height: 0,
             transaction_index,
         }
     }

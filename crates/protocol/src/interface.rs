@@ -49,6 +49,8 @@ pub enum Input {
     },
     /// The stored heights that fail their checksum. They are fetched again, and store votes pause meanwhile.
     DamagedHeights(Vec<Height>),
+    /// Whether clients are waiting for certificates, which is assumed at the start.
+    Demand(bool),
     Faults(Faults),
 }
 

@@ -14,6 +14,7 @@ mod chain;
 mod combine;
 mod consensus;
 mod context;
+mod deferral;
 mod faults;
 mod finality;
 mod interface;

@@ -102,7 +102,7 @@ impl Validator {
                         self.context.reputation.failures.try_acquire(sender, self.context.now.monotonic_us);
                         break;
                     }
-                    self.accept_certificate(proof.clone(), sender);
+                    self.accept_certificate(proof.clone(), sender, self.context.now.monotonic_us);
                 }
             }
             let parent = self.chain.get_link(&header.parent_hash).unwrap_or(self.chain.get_latest_link());

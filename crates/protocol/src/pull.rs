@@ -129,7 +129,7 @@ impl Validator {
 
         // Between the three levels, the lowest height that lacks a certificate must keep moving.
         let top_height = self.chain.get_latest_link().header.height.max(self.chain.highest_preliminary);
-        let saved_height = self.chain.get_saved_height().min(tip_height);
+        let saved_height = self.chain.get_saved_height().max(self.chain.claimed_saved_height).min(tip_height);
         let goal = if self.context.is_serial_baseline() {
             (anchor_height < top_height).then_some((anchor_height, 0))
         } else {

@@ -14,6 +14,7 @@ use crate::{
     combine::Combine,
     consensus::Consensus,
     context::Context,
+    deferral::Deferral,
     finality::Finality,
     overlay::{activity::Activity, aggregation::Aggregation, stripes::Stripes},
     pool::Pool,
@@ -36,6 +37,7 @@ pub struct Validator {
     pub(crate) stripes: Stripes,
     pub(crate) activity: Activity,
     pub(crate) combine: Combine,
+    pub(crate) deferral: Deferral,
     pub(crate) finality: Finality,
     pub(crate) pool: Pool,
     pub(crate) pull: Pull,
@@ -51,6 +53,7 @@ pub struct Validator {
 const STEPS: &[fn(&mut Validator)] = &[
     Validator::handle_loopback,
     Validator::assemble_blocks,
+    Validator::verify_deferred,
     Validator::deliver_preliminary,
     Validator::deliver_full,
     Validator::deliver_saved,
@@ -95,6 +98,7 @@ impl Validator {
             stripes: Stripes::default(),
             activity: Activity::default(),
             combine: Combine::default(),
+            deferral: Deferral::default(),
             finality,
             pool: Pool::default(),
             pull: Pull::default(),
@@ -126,6 +130,7 @@ impl Validator {
             Input::Reachability { peer, is_reachable: true } => self.context.unreachable.remove(peer),
             Input::Reachability { peer, is_reachable: false } => self.context.unreachable.insert(peer),
             Input::DamagedHeights(heights) => self.pull.damaged_heights = heights.into_iter().collect(),
+            Input::Demand(has_demand) => self.deferral.is_enabled = !has_demand,
             Input::Faults(faults) => self.context.injector.faults = faults,
         }
     }
@@ -296,7 +301,7 @@ impl Validator {
     fn form_certificates(&mut self) {
         if let Some(certificate) = self.aggregation.advance(&mut self.context) {
             if self.is_needed(&certificate.statement) {
-                self.accept_certificate(certificate, self.context.index);
+                self.accept_certificate(certificate, self.context.index, self.context.now.monotonic_us);
             } else {
                 self.aggregation.close_tally(&certificate.statement);
             }

@@ -314,6 +314,10 @@ impl Aggregation {
         None
     }
 
+    pub fn has_tally(&self, statement: &Statement) -> bool {
+        self.tallies.contains_key(statement)
+    }
+
     /// Closes the tally of a certified statement, and returns the validators that wait for its certificate.
     pub fn close_tally(&mut self, statement: &Statement) -> BTreeSet<ValidatorIndex> {
         self.tallies.remove(statement).map(|tally| tally.senders).unwrap_or_default()

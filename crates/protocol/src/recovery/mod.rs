@@ -167,7 +167,7 @@ impl Validator {
             return;
         }
         if let Some(proof) = response.highest_proof.clone() {
-            self.handle_certificate(sender, proof);
+            self.verify_certificate(sender, proof, self.context.now.monotonic_us);
         }
         if let Some((header, aggregate)) =
             response.highest_final.filter(|(header, _)| header.view > self.get_proved_view())
@@ -179,7 +179,7 @@ impl Validator {
             }
             self.recovery.final_view = header.view;
             if self.is_needed(&statement) {
-                self.accept_certificate(certificate, sender);
+                self.accept_certificate(certificate, sender, self.context.now.monotonic_us);
             }
         }
         if let Some(evidence) = &response.evidence {
