@@ -147,7 +147,7 @@ impl Validator {
             _ => statement.get_view() > Some(self.chain.highest_view),
         };
         if is_progress {
-            self.last_progress_us = Some(self.context.now.monotonic_us);
+            self.quorum_watch.record_certificate(&self.context);
         }
         self.pull.source = Some(sender).filter(|&sender| sender != self.context.index).or(self.pull.source);
         match statement {

@@ -23,6 +23,7 @@ mod overlay;
 mod pool;
 mod proposer;
 mod pull;
+mod quorum_watch;
 mod recovery;
 mod reputation;
 mod schedule;

@@ -19,6 +19,7 @@ use crate::{
     overlay::{activity::Activity, aggregation::Aggregation, stripes::Stripes},
     pool::Pool,
     pull::Pull,
+    quorum_watch::QuorumWatch,
     recovery::Recovery,
 };
 
@@ -43,8 +44,7 @@ pub struct Validator {
     pub(crate) pull: Pull,
     pub(crate) proposed_view: View,
     pub(crate) completed_proposals: Vec<(View, ValidatorIndex)>,
-    /// When a certificate for a new view or height was last verified.
-    pub(crate) last_progress_us: Option<u64>,
+    pub(crate) quorum_watch: QuorumWatch,
     pub(crate) needs_view_upkeep: bool,
     peers: BTreeSet<ValidatorIndex>,
 }
@@ -104,7 +104,7 @@ impl Validator {
             pull: Pull::default(),
             proposed_view: 0,
             completed_proposals: Vec::new(),
-            last_progress_us: None,
+            quorum_watch: QuorumWatch::default(),
             needs_view_upkeep: true,
             peers: BTreeSet::new(),
         };
@@ -149,9 +149,7 @@ impl Validator {
                 return true;
             }
         }
-        if let Some(progress_us) = self.last_progress_us {
-            self.context.is_due(progress_us + self.context.timeouts.quorum_us);
-        }
+        self.context.is_due(self.quorum_watch.expires_at_us);
         false
     }
 
@@ -168,16 +166,11 @@ impl Validator {
         self.recovery.allows_vote(self.chain.get_view())
     }
 
-    pub(crate) fn has_recent_progress(&self) -> bool {
-        let (now_us, timeout_us) = (self.context.now.monotonic_us, self.context.timeouts.quorum_us);
-        self.last_progress_us.is_some_and(|progress_us| progress_us + timeout_us > now_us)
-    }
-
     pub fn get_state(&self) -> State {
         let known_height = self.chain.highest_preliminary.max(self.chain.highest_full);
         if !self.is_voting() || known_height > self.chain.anchor.header.height + MAX_READY_LAG {
             State::Syncing
-        } else if self.has_recent_progress() {
+        } else if self.context.now.monotonic_us < self.quorum_watch.expires_at_us {
             State::Ready
         } else {
             State::NoQuorum

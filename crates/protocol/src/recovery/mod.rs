@@ -89,7 +89,7 @@ impl Validator {
     }
 
     fn get_answer(&self) -> Answer {
-        let condition = match (self.is_voting(), self.has_recent_progress()) {
+        let condition = match (self.is_voting(), self.quorum_watch.has_recent_progress(&self.context)) {
             (false, _) => Condition::Recovering,
             (true, false) => Condition::Stalled,
             (true, true) => Condition::Running,
@@ -222,7 +222,7 @@ impl Validator {
             if self.recovery.is_lost || self.chain.highest_view >= floor {
                 return self.record_floor(floor);
             }
-            if self.has_recent_progress() {
+            if self.quorum_watch.has_recent_progress(&self.context) {
                 return;
             }
         }
