@@ -141,7 +141,9 @@ impl Validator {
         }
 
         let is_far_behind = self.chain.highest_full > tip_height + 2;
-        let missing_block = self.find_missing_block().filter(|_| !is_far_behind);
+        // No peer has the history if a height still lacks late votes, which need the blocks above it.
+        let expects_history = is_far_behind && self.pull.history.attempt <= 2;
+        let missing_block = self.find_missing_block().filter(|_| !expects_history);
         if let Some(attempt) = self.pull.block.poll(&mut self.context, missing_block, timeouts.pull_us / 2) {
             let peer = self.context.select_pull_peer(attempt);
             self.context
