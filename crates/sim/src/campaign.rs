@@ -25,8 +25,8 @@ use crate::{
     Traffic, Violation,
 };
 
-/// The time within which a validator without a quorum must refuse.
-const REFUSAL_TIMEOUT_US: u64 = 3 * SECOND;
+/// The 3 s until a refusal, after 2 s in which votes from before the partition may still form certificates.
+const REFUSAL_TIMEOUT_US: u64 = 5 * SECOND;
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
@@ -480,13 +480,15 @@ impl Campaign {
         let threshold = simulation.config.regions.len() - self.fault_bound;
         let group = &running[..self.rng.random_range(running.len() + 1 - threshold..threshold)];
         simulation.partition(group, false, u64::MAX);
-        simulation.run_for(REFUSAL_TIMEOUT_US + 2 * SECOND)?;
-        let block_count = simulation.get_chain().len();
-        for _ in 0..4 {
+        let last_slot = (simulation.get_time_us() / MILLISECOND + 50) / simulation.config.block_interval_ms;
+        simulation.run_for(REFUSAL_TIMEOUT_US)?;
+        for _ in 0..6 {
             let transaction = simulation.create_transaction(10, 60_000);
             let accepting =
                 running.iter().find(|&&process| simulation.submit(process, &transaction) == Some(Ok(())));
-            if accepting.is_some() || simulation.get_chain().len() > block_count {
+            if accepting.is_some()
+                || simulation.get_chain().last().is_some_and(|block| block.header.slot > last_slot)
+            {
                 simulation.checker.report(
                     Property::P5,
                     format!("process {accepting:?} serves, or the chain grows, without a quorum"),

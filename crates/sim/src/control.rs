@@ -40,7 +40,9 @@ impl Simulation {
         let Process { index, disk, faults, instance: None, .. } = &self.processes[process] else { return };
         let genesis = self.keys.genesis.clone();
         let mut transaction_index = TransactionIndex::default();
-        for stored in &disk.blocks {
+        for stored in
+            disk.blocks.iter().filter(|stored| !disk.damaged_heights.contains(&stored.block.header.height))
+        {
             transaction_index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot));
         }
         let setup = Setup {
@@ -127,7 +129,7 @@ impl Simulation {
     pub fn resume(&mut self, process: ProcessId) {
         let events =
             self.processes[process].instance.as_mut().and_then(|instance| instance.paused_events.take());
-        events.into_iter().flatten().for_each(|event| self.schedule(self.now_us, process, event));
+        events.into_iter().flatten().for_each(|event| self.dispatch(process, event));
     }
 
     /// Sets the faults of the protocol's injector and `delay_ms`. They outlast restarts.

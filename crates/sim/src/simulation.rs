@@ -181,7 +181,7 @@ impl Simulation {
         }
     }
 
-    fn dispatch(&mut self, process: ProcessId, event: Event) {
+    pub(crate) fn dispatch(&mut self, process: ProcessId, event: Event) {
         let (now_us, clocks) = (self.now_us, self.get_clocks(process));
         let Process { index, disk, instance: Some(instance), .. } = &mut self.processes[process] else {
             return;

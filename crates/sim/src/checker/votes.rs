@@ -55,7 +55,7 @@ impl Checker {
         match record {
             Record::Block(block) => drop(self.blocks.insert(block.hash, block.clone())),
             Record::Floor(view) => {
-                drop(self.restorations.entry(index).and_modify(|entry| entry.floor = Some(*view)))
+                self.restorations.entry(index).and_modify(|entry| entry.floor = Some(*view));
             }
             Record::Vote(Vote { kind: VoteKind::Prepare(hash), .. }) => {
                 let slot = self.blocks.get(hash).map_or(0, |block| block.header.slot);
