@@ -1,6 +1,6 @@
 //! Measures the thread CPU time of the primitives, and of the ways to handle invalid shares.
 //!
-//! `cargo run --release -p tiercert-crypto --example benchmark -- [primitives] [search] [order]`
+//! `cargo run --release -p tiercert-crypto --example benchmark -- [primitives] [search] [groups] [order]`
 
 use std::{hint::black_box, time::Instant};
 
@@ -31,8 +31,9 @@ fn get_median(mut samples: Vec<f64>) -> f64 {
 
 /// The operation receives a different number on each call.
 fn print_cost<T>(name: &str, mut operation: impl FnMut(u64) -> T) {
-    let samples = (0..101).map(|number| measure_once(|| operation(number)).0).collect();
-    println!("| {name} | {:.3} ms |", get_median(samples));
+    let samples: Vec<_> = (0..301).map(|number| measure_once(|| operation(number)).0).collect();
+    let fastest = samples.iter().copied().fold(f64::INFINITY, f64::min);
+    println!("| {name} | {fastest:.3} | {:.3} |", get_median(samples));
 }
 
 fn draw_validators(count: usize) -> Vec<ValidatorIndex> {
@@ -45,7 +46,7 @@ fn draw_validators(count: usize) -> Vec<ValidatorIndex> {
 fn measure_primitives() {
     let chain = TestChain::new(VALIDATOR_COUNT as usize, 4);
     let scheme = chain.get_scheme(0);
-    println!("| 1,000 validators, width 4 | CPU time |\n|---|---|");
+    println!("| 1,000 validators, width 4 | Fastest (ms) | Median (ms) |\n|---|---|---|");
     print_cost("sign_vote, new statement", |height| scheme.sign_vote(&Statement::Store { height }));
     print_cost("sign_share, new statement", |height| scheme.sign_share(&Statement::Store { height }));
     let proposal_signature = scheme.sign_proposal(&Hash::default());
@@ -76,6 +77,10 @@ fn measure_primitives() {
     print_cost("merge_shares, 56 of 667 random contributors", |_| {
         scheme.merge_shares(&contributors, &checked)
     });
+    let first_validators = chain.get_first_validators(667);
+    print_cost("merge_shares, 56 of 667 consecutive contributors", |_| {
+        scheme.merge_shares(&first_validators, &checked).unwrap()
+    });
     let sum = scheme.merge_shares(&contributors, &checked).unwrap();
     print_cost("verify_partial_sum", |_| {
         assert!(scheme.verify_partial_sum(&STATEMENT, &contributors, &part, &sum))
@@ -84,7 +89,7 @@ fn measure_primitives() {
     let verifier = Verifier::new(&chain.genesis).unwrap();
     print_cost("Verifier::new", |_| Verifier::new(&chain.genesis));
     let verify = || verifier.verify_finality(&finality, Level::Saved).unwrap();
-    println!("| verify_finality at level saved, first call | {:.1} ms |", measure_once(verify).0);
+    println!("| verify_finality at level saved, first call | | {:.1} |", measure_once(verify).0);
     print_cost("verify_finality at level saved, later calls", |_| verify());
     let entries = chain.genesis.validators.iter();
     let roster: Vec<_> = entries.map(|entry| (entry.vote_key, entry.proof_of_possession.unwrap())).collect();
@@ -116,12 +121,12 @@ fn check_in_groups(
 }
 
 /// Runs the `operations` alternately, and prints the median of each, divided by `divisor`.
-fn print_row(percent: u32, divisor: f64, operations: &[Box<dyn Fn() + '_>]) {
+fn print_row(label: &str, divisor: f64, operations: &[Box<dyn Fn() + '_>]) {
     let run_all = |_| operations.iter().map(|operation| measure_once(operation).0 / divisor).collect();
-    let rounds: Vec<Vec<f64>> = (0..3).map(run_all).collect();
+    let rounds: Vec<Vec<f64>> = (0..5).map(run_all).collect();
     let format_cell =
         |index| format!("{:.3}", get_median(rounds.iter().map(|round: &Vec<f64>| round[index]).collect()));
-    println!("| {percent}% | {} |", (0..operations.len()).map(format_cell).collect::<Vec<_>>().join(" | "));
+    println!("| {label} | {} |", (0..operations.len()).map(format_cell).collect::<Vec<_>>().join(" | "));
 }
 
 fn measure_share_search(share_width: usize) {
@@ -149,7 +154,31 @@ fn measure_share_search(share_width: usize) {
             let check = move |group: &[_]| scheme.check_shares(&STATEMENT, group, method);
             operations.push(Box::new(move || assert_result(check_in_groups(shares, check))));
         }
-        print_row(percent, VALIDATOR_COUNT.into(), &operations);
+        print_row(&format!("{percent}%"), VALIDATOR_COUNT.into(), &operations);
+    }
+}
+
+fn measure_group_sizes() {
+    println!("\nms per share with Batch, at 0% and at 2% invalid");
+    for share_width in [1, 4] {
+        let chain = TestChain::new(VALIDATOR_COUNT as usize, share_width);
+        let (scheme, inputs) = (&chain.get_scheme(0), [0, 2].map(|percent| create_shares(&chain, percent)));
+        for group_size in [4, 16, 32] {
+            let operations = inputs.each_ref().map(|(shares, invalid)| -> Box<dyn Fn()> {
+                let check = |group| scheme.check_shares(&STATEMENT, group, CheckMethod::Batch);
+                Box::new(move || {
+                    assert_eq!(
+                        shares.chunks(group_size).flat_map(check).filter(Option::is_none).count(),
+                        invalid.count()
+                    )
+                })
+            });
+            print_row(
+                &format!("width {share_width}, groups of {group_size}"),
+                VALIDATOR_COUNT.into(),
+                &operations,
+            );
+        }
     }
 }
 
@@ -169,7 +198,7 @@ fn measure_vote_search() {
                 move |shard| scheme.aggregate_with_search(&STATEMENT, shard, method).invalid_parts.len();
             Box::new(move || assert_eq!(parts.chunks(32).map(count_invalid).sum::<usize>(), invalid.len()))
         });
-        print_row(percent, f64::from(VALIDATOR_COUNT) / 32.0, &operations);
+        print_row(&format!("{percent}%"), f64::from(VALIDATOR_COUNT) / 32.0, &operations);
     }
 }
 
@@ -226,7 +255,7 @@ fn measure_order() {
     for percent in [0, 2, 10, 30] {
         let (shares, _) = &create_shares(&chain, percent);
         print_row(
-            percent,
+            &format!("{percent}%"),
             1.0,
             &[Box::new(|| check_then_merge(Vec::new(), shares)), Box::new(|| merge_then_check(shares))],
         );
@@ -244,9 +273,10 @@ fn main() {
                 measure_share_search(1);
                 measure_share_search(4);
             }
+            "groups" => measure_group_sizes(),
             "order" => measure_order(),
             _ => {
-                eprintln!("unknown section {section:?}: expected primitives, search or order");
+                eprintln!("unknown section {section:?}: expected primitives, search, groups or order");
                 std::process::exit(2);
             }
         }
