@@ -12,6 +12,8 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
     },
+    thread,
+    time::{Duration, Instant},
 };
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
@@ -22,6 +24,8 @@ const BLOCK_SIZE: usize = 32;
 /// Lower ports are left to well-known services.
 const LOWEST_AUTOMATIC_PORT: usize = 10_240;
 const PORT_LIMIT: usize = 1 << 16;
+/// How long the validators of a cluster that was just killed get to release their ports.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Consecutive ports. Keep the value for as long as the cluster runs.
 #[derive(Debug)]
@@ -66,7 +70,14 @@ impl PortRange {
         }
         // Two chosen ranges may share a block without sharing a port, so only a bound port is an error.
         let block_sockets = get_blocks(&ports).filter_map(|block| bind_block(block).ok()).collect();
-        ports.clone().try_for_each(check_port).map_err(|cause| {
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        let wait_for_port = |port| {
+            while check_port(port).is_err() && Instant::now() < deadline {
+                thread::sleep(RELEASE_TIMEOUT / 100);
+            }
+            check_port(port)
+        };
+        ports.clone().try_for_each(wait_for_port).map_err(|cause| {
             Error::Resource(format!(
                 "the cluster needs the ports {first_port} to {last_port}, but {cause}: stop the process \
                  that uses it, or choose another --base-port for a new cluster"
