@@ -254,3 +254,56 @@ impl Plan {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_plan(text: &str, hosts: &[(&str, bool)]) -> Result<Plan, InputError> {
+        let hosts = hosts.iter().map(|&(region, clients)| Host {
+            address: "localhost".into(),
+            region: region.into(),
+            clients,
+            base_port: 8000,
+        });
+        Plan::new(Scenario::parse(text, &[]).unwrap(), hosts.collect())
+    }
+
+    #[test]
+    fn regions_are_spread_contiguously_and_clients_stay_on_client_hosts() {
+        let hosts = [("a", false), ("b", true), ("c", true), ("a", true), ("c", true)];
+        let plan = create_plan("validators = 12", &hosts).unwrap();
+        let list_hosts =
+            |get_host: fn(&Placement) -> usize| plan.placements.iter().map(get_host).collect::<Vec<_>>();
+        assert_eq!(list_hosts(|placement| placement.host), [0, 0, 3, 3, 1, 1, 1, 1, 2, 2, 4, 4]);
+        assert_eq!(list_hosts(|placement| placement.client_host), [3, 3, 3, 3, 1, 1, 1, 1, 2, 2, 4, 4]);
+        let mut observer_hosts: Vec<_> = plan.observers.iter().map(|observer| observer.host).collect();
+        observer_hosts.sort_unstable();
+        assert_eq!(observer_hosts, [1, 1, 2, 3, 3, 4]);
+        assert!(create_plan("validators = 12", &hosts[..3]).err().unwrap().0.contains("region \"a\""));
+    }
+
+    #[test]
+    fn process_faults_draw_validators_that_are_up() {
+        let text = r#"validators = 10
+            faults = [
+                { kind = "pause", target.fraction = 1.0, at_s = 2 },
+                { kind = "kill", target.count = "f", duration_s = 15 },
+                { kind = "wipe_disk", target.count = 3, at_s = 6 },
+            ]"#;
+        let plan = create_plan(text, &[]).unwrap();
+        let [paused, killed, wiped] = [0, 1, 2].map(|index| &plan.faults[index].targets);
+        assert_eq!((paused.len(), killed.len(), wiped), (7, 3, killed));
+        assert!(paused.iter().all(|validator| !killed.contains(validator)));
+    }
+
+    #[test]
+    fn quorum_needs_t_running_validators_on_one_side_of_every_partition() {
+        let text = r#"validators = 10
+            faults = [{ kind = "partition", target.count = 1 }, { kind = "kill", target.count = 1 }]"#;
+        let plan = create_plan(text, &[]).unwrap();
+        let has_quorum = |cut_off: &[u32], killed: &[u32]| plan.has_quorum([(0, cut_off), (1, killed)]);
+        assert!(has_quorum(&[0, 1, 2], &[2]) && has_quorum(&[0, 1, 2, 3, 4, 5, 6], &[9]));
+        assert!(!has_quorum(&[0, 1, 2], &[3]) && !has_quorum(&[0, 1, 2, 3], &[]));
+    }
+}

@@ -85,3 +85,30 @@ impl Iterator for Schedule<'_> {
         Some(ScheduledTransaction { time_us, host, ordinal, entry, payload_bytes, duplicate })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn bursts_replace_the_rate_and_senders_are_skewed() {
+        let text = "validators = 100\nwarmup_s = 0\nduration_s = 30\nload.bursts = [
+            { at_s = 10, duration_s = 5, transactions_per_second = 4000 },
+            { at_s = 20, duration_s = 5, transactions_per_second = 0 }]";
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), Vec::new()).unwrap();
+        let (mut period_counts, mut entry_counts, mut duplicate_count) = ([0.0_f64; 8], [0; 100], 0);
+        for scheduled in Schedule::new(&plan) {
+            period_counts[scheduled.time_us as usize / 5_000_000] += 1.0;
+            entry_counts[scheduled.entry as usize] += 1;
+            duplicate_count +=
+                scheduled.duplicate.iter().filter(|(other, _)| *other != scheduled.entry).count();
+        }
+        for (count, rate) in period_counts.iter().zip([1e3, 1e3, 4e3, 1e3, 0.0, 1e3, 1e3, 1e3]) {
+            assert!((count - 5.0 * rate).abs() <= 0.25 * rate, "{period_counts:?}");
+        }
+        // Of 50,000 transactions, the first sender has 13%, and 1% are duplicated.
+        assert!((6000..9000).contains(entry_counts.iter().max().unwrap()), "{entry_counts:?}");
+        assert!((400..600).contains(&duplicate_count), "{duplicate_count}");
+    }
+}

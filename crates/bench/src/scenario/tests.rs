@@ -75,3 +75,15 @@ fn floor_follows_shortest_paths_and_quorum_sizes() {
     // Region a alone is a quorum, so the worst case is from c to a and back.
     assert_eq!(parse("validators = 100", &["regions.0.weight=8"]).unwrap().compute_floor_ms(), 160.0);
 }
+
+#[test]
+fn every_shipped_scenario_is_valid_at_any_size() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let entries = ["", "failures", "faults"].into_iter().flat_map(|name| root.join(name).read_dir().unwrap());
+    let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
+    assert!(paths.len() > 20);
+    for (path, count) in paths.iter().flat_map(|path| [(path, 10), (path, 2000)]) {
+        let scenario = Scenario::read(path, &[format!("validators={count}")]).unwrap();
+        assert_eq!(path.file_stem().unwrap().to_str(), Some(&scenario.name[..]));
+    }
+}

@@ -1,0 +1,212 @@
+//! `bench`: every round and transaction is accounted for, whatever happens to the cluster or the harness.
+
+use std::{
+    fs, thread,
+    time::{Duration, SystemTime},
+};
+
+use rustix::process::Signal;
+use tiercert_bench::history::{Event, History};
+use tiercert_devnet::PortRange;
+use tiercert_report::results::Summary;
+
+use crate::support::{ClusterSlot, Process, Workspace, wait_for};
+
+/// The deadline is long, so that a slow machine causes no timeout.
+const BASE_SCENARIO: &str = r#"
+    validators = 4
+    duration_s = 3
+    warmup_s = 0.5
+    block_interval_ms = 250
+    deadline_ms = 60000
+    regions = [{ name = "a" }]
+    combine.share_width = 1
+    load = { transactions_per_second = 20, duplicate_fraction = 0.2, subscribers = 5, expiry_s = 90 }
+"#;
+
+struct Bench {
+    workspace: Workspace,
+    _slot: ClusterSlot,
+}
+
+impl Bench {
+    fn new(faults: &str) -> Self {
+        let workspace = Workspace::new();
+        fs::write(workspace.get_path("scenario.toml"), format!("{BASE_SCENARIO}faults = [{faults}]"))
+            .unwrap();
+        Self { workspace, _slot: ClusterSlot::acquire() }
+    }
+
+    fn start(&self, arguments: &str) -> Process {
+        self.workspace.spawn(&format!("bench run scenario.toml --out out {arguments}"))
+    }
+
+    fn read_events(&self, name: &str) -> Vec<Event> {
+        History::read(&self.workspace.get_path("out").join(name)).map_or(Vec::new(), |history| history.events)
+    }
+
+    /// Waits until an observer has recorded something from after the warm-up.
+    fn wait_until_measuring(&self, name: &str) {
+        let is_measured = |event: &Event| matches!(event, Event::Observation(other) if other.time_us > 0);
+        wait_for("an observation", || self.read_events(name).into_iter().find(is_measured));
+    }
+
+    /// Returns the summary, after checking that its counts add up and match `rounds.csv`.
+    fn read_summary(&self) -> Summary {
+        let read_output = |name| fs::read_to_string(self.workspace.get_path("out").join(name)).unwrap();
+        let summary: Summary = serde_json::from_str(&read_output("summary.json")).unwrap();
+        let (rounds, transactions, csv) = (&summary.rounds, &summary.transactions, read_output("rounds.csv"));
+        assert_eq!(csv.lines().count() as u64, 1 + rounds.scheduled);
+        let timeout_count =
+            csv.lines().filter(|line| line.split(',').nth(4) == Some("timeout")).count() as u64;
+        assert_eq!((rounds.timed_out, rounds.completed), (timeout_count, rounds.scheduled - timeout_count));
+        assert_eq!(
+            transactions.scheduled,
+            transactions.completed + transactions.refused + transactions.timed_out
+        );
+        assert_eq!(summary.violations, []);
+        summary
+    }
+
+    fn run(&self, arguments: &str) -> Summary {
+        self.start(arguments).assert_exit(0, "");
+        self.read_summary()
+    }
+
+    fn has_cluster_directory(&self) -> bool {
+        self.workspace.get_path("out").read_dir().unwrap().any(|entry| entry.unwrap().path().is_dir())
+    }
+}
+
+#[test]
+fn run_completes_every_round_and_deletes_its_data() {
+    let bench = Bench::new(r#"{ kind = "forge_shares", target.count = 1, at_s = 0 }"#);
+    let summary = bench.run("--set validators=7");
+    assert_eq!((summary.rounds.scheduled, summary.rounds.completed), (12, 12));
+    assert!(summary.transactions.completed > 0 && summary.resources.cpu_cores > 0.0, "{summary:?}");
+    assert!(summary.combine.bad_shares_sent > 0 && summary.combine.honest_blamed.is_empty(), "{summary:?}");
+    assert!(summary.saved_disk_count >= 3 && !bench.has_cluster_directory());
+    assert!(bench.workspace.run("bench check out").contains("no violation"));
+}
+
+#[test]
+fn stall_past_the_end_yields_timeouts_and_misses_the_limit() {
+    let bench = Bench::new(r#"{ kind = "kill", target.count = "f+1", at_s = 0.5 }"#);
+    let mut process = bench.start("--set deadline_ms=2000 --set duration_s=5 --set expect.max_timeouts=0");
+    process.assert_exit(1, "[expect] limit is missed");
+    let summary = bench.read_summary();
+    assert_eq!((summary.rounds.scheduled, summary.latency_ms.full.p99), (20, None));
+    assert!(summary.rounds.timed_out >= 10 && summary.transactions.refused > 0, "{summary:?}");
+    assert_eq!((summary.outages.len(), summary.outages[0].recovery_s), (1, None));
+}
+
+#[test]
+fn observer_fails_over_when_its_validator_dies() {
+    let bench = Bench::new(r#"{ kind = "kill", target.role = "observer", at_s = 1 }"#);
+    let summary = bench.run("");
+    assert_eq!((summary.rounds.completed, summary.faults[0].target_count), (12, 1));
+    assert_eq!(summary.resources.per_validator.validator_count, 4);
+}
+
+#[test]
+fn chain_continues_after_all_validators_restart_and_a_disk_is_wiped() {
+    let bench = Bench::new(
+        r#"{ kind = "kill", target.fraction = 1.0, at_s = 0.5, duration_s = 0.5 },
+           { kind = "wipe_disk", target.count = 1, at_s = 6, duration_s = 0 }"#,
+    );
+    let summary = bench.run("--set duration_s=7");
+    assert_eq!(summary.rounds.timed_out, 0);
+    assert!(summary.outages[0].recovery_s.is_some(), "{summary:?}");
+    assert!(summary.faults.iter().all(|fault| fault.catch_up_s.is_some()), "{summary:?}");
+}
+
+#[test]
+fn pause_of_the_harness_counts_against_the_latency() {
+    let bench = Bench::new("");
+    let mut process = bench.start("--set duration_s=10 --set deadline_ms=1500");
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    process.send_signal(Signal::STOP);
+    thread::sleep(Duration::from_secs(3));
+    process.send_signal(Signal::CONT);
+    process.assert_exit(0, "");
+    let summary = bench.read_summary();
+    assert_eq!(summary.rounds.scheduled, 40);
+    assert!(summary.rounds.timed_out >= 4 && summary.transactions.timed_out > 0, "{summary:?}");
+}
+
+#[test]
+fn interrupt_deletes_the_data_and_leaves_a_valid_history() {
+    let bench = Bench::new("");
+    let mut process = bench.start("--set duration_s=100");
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    process.send_signal(Signal::INT);
+    process.assert_exit(1, "interrupted");
+    assert!(!bench.has_cluster_directory());
+    bench.workspace.run("bench merge out --out out");
+    let summary = bench.read_summary();
+    assert_eq!((summary.rounds.scheduled, summary.incomplete_hosts), (400, vec![0]));
+}
+
+#[test]
+fn disks_hold_the_saved_blocks_after_the_harness_is_killed() {
+    let bench = Bench::new("");
+    let process = bench.start("--set duration_s=100");
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    drop(process);
+    // The audit fails while a dying validator still holds its lock.
+    wait_for("the audit", || {
+        let mut audit = bench.workspace.spawn("bench audit out");
+        wait_for("an exit", || audit.poll_exit()).success().then_some(())
+    });
+    bench.workspace.run("bench merge out --out out");
+    assert!(bench.read_summary().saved_disk_count >= 2);
+}
+
+#[test]
+fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
+    let (bench, ports) = (Bench::new(""), PortRange::reserve(3 * 8, None).unwrap());
+    let describe_host = |host: usize| {
+        let (port, clients) = (ports.get_port(8 * host), host != 1);
+        format!(
+            "[[hosts]]\naddress = \"127.0.0.1\"\nregion = \"a\"\nbase_port = {port}\nclients = {clients}\n"
+        )
+    };
+    fs::write(bench.workspace.get_path("hosts.toml"), [0, 1, 2].map(describe_host).concat()).unwrap();
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
+    let start_host = |host| {
+        let settings = "--set duration_s=8 --set deadline_ms=5000";
+        bench.start(&format!("{settings} --hosts hosts.toml --host {host} --start-at {start_time}"))
+    };
+    let mut processes = [0, 1, 2].map(start_host);
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    processes[1].send_signal(Signal::KILL);
+    wait_for("an exit", || processes[1].poll_exit());
+    processes[1] = start_host(1);
+    processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
+    assert!(processes[1].read_stderr().contains("resuming"));
+
+    bench.workspace.run("bench merge out --out out");
+    let summary = bench.read_summary();
+    assert!(summary.rounds.completed > 0 && summary.transactions.completed > 0, "{summary:?}");
+    assert_eq!((summary.hosts.len(), &summary.incomplete_hosts[..]), (3, &[1][..]));
+    assert!(summary.hosts[2].clock_round_trip_ms.is_some());
+    bench.workspace.run("bench merge out/history-0-0.jsonl.gz --out out");
+    assert_eq!(bench.read_summary().rounds.timed_out, 32);
+}
+
+#[test]
+fn bad_input_is_refused_before_anything_starts() {
+    let bench = Bench::new("");
+    fs::write(
+        bench.workspace.get_path("hosts.toml"),
+        "hosts = [{ address = \"127.0.0.1\", region = \"z\" }]",
+    )
+    .unwrap();
+    bench.start("--set load.rate=1").assert_exit(2, "key `load.rate`");
+    bench.start("--hosts hosts.toml --host 1 --start-at 0").assert_exit(2, "lists 1 hosts");
+    bench.start("--hosts hosts.toml --host 0 --start-at 0").assert_exit(2, "no region is named \"z\"");
+    let endless_burst = "load.bursts=[{at_s=0,duration_s=86400,transactions_per_second=1e6}]";
+    bench.start(&format!("--set duration_s=86400 --set {endless_burst}")).assert_exit(1, "MB of disk space");
+    bench.workspace.spawn("bench check scenario.toml").assert_exit(2, "it has no header");
+    assert!(!bench.workspace.get_path("out").exists());
+}
