@@ -170,8 +170,6 @@ fn measure_validator(
 fn measure_layout(arguments: &Arguments, layout: &str, blocks: &[[Vec<Record>; 4]]) -> Vec<Measurement> {
     let root = tempfile::tempdir_in(&arguments.directory).unwrap();
     let lengths = [arguments.transactions * 262 + 900, 448, 1024, 0];
-    let memory = vec![1; lengths[0] + (1 << 20)];
-    let source = &memory[memory.as_ptr().align_offset(PAGE_BYTES)..];
     let (barrier, start) = (Barrier::new(arguments.validators), OnceLock::new());
     let run_validator = |index: usize| {
         let directory = root.path().join(index.to_string());
@@ -182,6 +180,9 @@ fn measure_layout(arguments: &Arguments, layout: &str, blocks: &[[Vec<Record>; 4
             *start.get_or_init(Instant::now) + delay + Duration::from_micros(index as u64 * 7 % 3000)
         };
         if !layout.starts_with("log") {
+            let memory =
+                vec![1; lengths[0] + if layout.contains("chunk") { CHUNK_BYTES } else { 0 } + (96 << 10)];
+            let source = &memory[memory.as_ptr().align_offset(PAGE_BYTES)..];
             let total_bytes = blocks.len() * (lengths[0] + 3 * PAGE_BYTES);
             let mut file = BareFile::create(&directory, layout, source, total_bytes);
             let write_batch = |_, phase| file.write_batch(phase, lengths[phase], lengths[0]);

@@ -8,7 +8,8 @@ use borsh::BorshSerialize;
 use rustix::fs::{OFlags, fcntl_setfl};
 
 use crate::{
-    error::{Error, Result},
+    buffer::WriteBuffer,
+    error::{Error, IoContext, Result},
     file::NamedFile,
     format::{
         Entry, Extent, FIRST_FRAME_OFFSET, FRAME_HEADER_BYTES, FrameHeader, MAX_PAYLOAD_BYTES, SegmentHeader,
@@ -16,41 +17,12 @@ use crate::{
     scan::Scan,
 };
 
+const ALLOCATION: &str = "allocate the write buffer of";
 const PAGE_BYTES: usize = 4096;
 /// The zeros after a write that extends the file. The small records of one height fit in them.
 const SLACK_BYTES: usize = 2 * PAGE_BYTES;
-/// The most that stays buffered after an append, or allocated after a flush.
-const MAX_BUFFER_BYTES: usize = 4 << 20;
-
-/// Bytes at a page-aligned address, as direct I/O requires.
-#[derive(Default)]
-struct AlignedBuffer {
-    memory: Vec<u8>,
-    start: usize,
-}
-
-impl AlignedBuffer {
-    fn get_length(&self) -> usize {
-        self.memory.len() - self.start
-    }
-
-    fn get_bytes(&mut self) -> &mut [u8] {
-        &mut self.memory[self.start..]
-    }
-
-    /// Truncates the content, or extends it with zeros.
-    fn resize(&mut self, length: usize) {
-        let capacity = self.memory.capacity() - self.start;
-        if length > capacity || (length < PAGE_BYTES && capacity > MAX_BUFFER_BYTES) {
-            let mut memory = Vec::<u8>::with_capacity(length + length / 2 + PAGE_BYTES);
-            let start = memory.as_ptr().align_offset(PAGE_BYTES);
-            memory.resize(start, 0);
-            memory.extend(self.memory[self.start..].iter().take(length));
-            *self = Self { memory, start };
-        }
-        self.memory.resize(self.start + length, 0);
-    }
-}
+/// The most that stays buffered after an append.
+const MAX_BUFFER_BYTES: usize = 3 << 19;
 
 pub struct Appender {
     pub file: NamedFile,
@@ -58,7 +30,7 @@ pub struct Appender {
     /// The number of frames after the checkpoint.
     pub frame_count: usize,
     /// The segment from `buffer_offset`, which is page-aligned, to its end.
-    buffer: AlignedBuffer,
+    buffer: WriteBuffer,
     buffer_offset: usize,
     written_offset: u32,
     synced_offset: u32,
@@ -66,14 +38,12 @@ pub struct Appender {
 }
 
 impl Appender {
-    fn new(file: NamedFile, header: SegmentHeader, buffer_offset: usize, bytes: &[u8]) -> Self {
+    fn new(file: NamedFile, header: SegmentHeader, buffer_offset: usize, bytes: &[u8]) -> Result<Self> {
         if let Err(cause) = fcntl_setfl(&file.file, OFlags::DIRECT) {
             tracing::debug!("{} does not support direct I/O: {cause}", file.path.display());
         }
-        let mut buffer = AlignedBuffer::default();
-        buffer.resize(bytes.len());
-        buffer.get_bytes().copy_from_slice(bytes);
-        Self {
+        let buffer = WriteBuffer::new(bytes).add_context(ALLOCATION, &file.path)?;
+        Ok(Self {
             file,
             header,
             frame_count: 0,
@@ -82,11 +52,11 @@ impl Appender {
             written_offset: 0,
             synced_offset: 0,
             file_length: 0,
-        }
+        })
     }
 
     /// Begins a segment in the empty `file`. The first frames are its checkpoint.
-    pub fn create(file: NamedFile, header: SegmentHeader) -> Self {
+    pub fn create(file: NamedFile, header: SegmentHeader) -> Result<Self> {
         Self::new(file, header, 0, &[0; FIRST_FRAME_OFFSET as usize])
     }
 
@@ -103,7 +73,7 @@ impl Appender {
         let offset = scan.synced_offset as usize / PAGE_BYTES * PAGE_BYTES;
         let suffix = file.read_at(offset as u64, scan.end as usize - offset)?;
         file.set_length(scan.end.into())?;
-        let mut appender = Self::new(file, header, offset, &suffix);
+        let mut appender = Self::new(file, header, offset, &suffix)?;
         appender.frame_count =
             scan.entries.iter().filter(|(_, extent)| extent.offset > header.checkpoint_end).count();
         appender.sync()?;
@@ -122,7 +92,9 @@ impl Appender {
         if length > MAX_PAYLOAD_BYTES {
             return Err(Error::RecordTooLarge { length });
         }
-        self.buffer.resize(start + FRAME_HEADER_BYTES + length.next_multiple_of(FRAME_HEADER_BYTES));
+        self.buffer
+            .extend_to(start + FRAME_HEADER_BYTES + length.next_multiple_of(FRAME_HEADER_BYTES))
+            .add_context(ALLOCATION, &self.file.path)?;
         let (header_bytes, payload_bytes) = self.buffer.get_bytes()[start..].split_at_mut(FRAME_HEADER_BYTES);
         payload.serialize(&mut &mut *payload_bytes).expect("the buffer has the length of the payload");
         let header = FrameHeader::new(entry, &payload_bytes[..length], self.synced_offset);
@@ -143,14 +115,15 @@ impl Appender {
         }
         let is_extending = end as usize + zero_bytes > self.file_length;
         let padding = if is_extending { zero_bytes + SLACK_BYTES } else { 0 };
-        self.buffer.resize((length + padding).next_multiple_of(PAGE_BYTES));
+        self.buffer
+            .extend_to((length + padding).next_multiple_of(PAGE_BYTES))
+            .add_context(ALLOCATION, &self.file.path)?;
         self.file_length = self.file_length.max(self.buffer_offset + self.buffer.get_length());
-        let result = self.file.write_at(self.buffer_offset as u64, self.buffer.get_bytes());
+        self.file.write_at(self.buffer_offset as u64, self.buffer.get_bytes())?;
         let partial_length = length % PAGE_BYTES;
-        self.buffer.get_bytes().copy_within(length - partial_length..length, 0);
-        self.buffer.resize(partial_length);
+        self.buffer.retain_range(length - partial_length..length).add_context(ALLOCATION, &self.file.path)?;
         (self.buffer_offset, self.written_offset) = (end as usize - partial_length, end);
-        result
+        Ok(())
     }
 
     pub fn sync(&mut self) -> Result<()> {

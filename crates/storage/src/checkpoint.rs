@@ -39,7 +39,7 @@ impl Checkpoint {
             tip_height: state.get_tip_height(),
             tip_view: state.tip.as_ref().map_or(0, |tip| tip.block.header.view),
         };
-        let mut appender = Appender::create(NamedFile::create(directory.path.join(NEXT_NAME))?, header);
+        let mut appender = Appender::create(NamedFile::create(directory.path.join(NEXT_NAME))?, header)?;
         appender.push(Entry::Floor(state.floor), &())?;
         if state.is_lost {
             appender.push(Entry::StateLost, &())?;

@@ -4,6 +4,7 @@
 //! All calls block. `docs/storage.md` describes the format and the fault model.
 
 mod appender;
+mod buffer;
 mod checkpoint;
 mod directory;
 mod error;

@@ -1,0 +1,59 @@
+//! The write buffer: page-aligned, as direct I/O requires, and physically contiguous where possible.
+
+use std::io;
+
+use memmap2::{Advice, MmapMut};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Maps whole huge pages. A write from one is a single scatter-gather segment instead of one for each
+/// 4 KiB, so the device queue holds more writes at once. See `journal/storage-layout.md`.
+fn map_memory(length: usize) -> io::Result<MmapMut> {
+    let memory = MmapMut::map_anon(length.max(1).next_multiple_of(HUGE_PAGE_BYTES))?;
+    // Without transparent huge pages the buffer is slower, but correct.
+    let _ = memory.advise(Advice::HugePage);
+    Ok(memory)
+}
+
+pub struct WriteBuffer {
+    memory: MmapMut,
+    length: usize,
+}
+
+impl WriteBuffer {
+    pub fn new(bytes: &[u8]) -> io::Result<Self> {
+        let mut memory = map_memory(bytes.len())?;
+        memory[..bytes.len()].copy_from_slice(bytes);
+        Ok(Self { memory, length: bytes.len() })
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+
+    pub fn get_bytes(&mut self) -> &mut [u8] {
+        &mut self.memory[..self.length]
+    }
+
+    /// Extends the content with zeros to `length`.
+    pub fn extend_to(&mut self, length: usize) -> io::Result<()> {
+        if length > self.memory.len() {
+            let mut memory = map_memory(length)?;
+            memory[..self.length].copy_from_slice(self.get_bytes());
+            self.memory = memory;
+        }
+        self.memory[self.length..length].fill(0);
+        self.length = length;
+        Ok(())
+    }
+
+    /// Keeps only `range`, and releases the memory that an unusually large write needed.
+    pub fn retain_range(&mut self, range: std::ops::Range<usize>) -> io::Result<()> {
+        self.length = range.len();
+        self.memory.copy_within(range, 0);
+        if self.memory.len() > 2 * HUGE_PAGE_BYTES {
+            *self = Self::new(self.get_bytes())?;
+        }
+        Ok(())
+    }
+}
