@@ -52,9 +52,7 @@ impl Driver {
         loop {
             self.advance();
             let wake_instant = self.clock.get_wake_instant(self.validator.get_deadline_us()).into();
-            if timer.is_elapsed() || wake_instant < timer.deadline() {
-                timer.as_mut().reset(wake_instant);
-            }
+            timer.as_mut().reset(wake_instant);
             tokio::select! {
                 sync_id = self.log.wait_for_sync() => match sync_id {
                     Some(sync_id) => self.handle_input(Input::Synced(sync_id)),

@@ -84,8 +84,9 @@ impl LogWriter {
         self.send_batch(Some(sync_id));
     }
 
+    /// Makes buffered final blocks readable. Other records wait for the next sync, which saves a wake-up.
     pub fn flush(&mut self) {
-        if !self.records.is_empty() {
+        if self.records.iter().any(|record| matches!(record, Record::Final(_))) {
             self.send_batch(None);
         }
     }
@@ -109,7 +110,7 @@ impl LogWriter {
 
     /// Syncs what is queued, or returns the error that stopped the thread.
     pub fn close(mut self) -> Result<()> {
-        self.flush();
+        self.send_batch(None);
         drop(self.batches);
         self.thread
             .join()

@@ -10,10 +10,12 @@ pub const BATCH_DELAY_US: u64 = 8_000;
 pub const FORWARD_INTERVAL_US: u64 = 5_000;
 /// How long one set of fallback collectors and mergers serves.
 pub const FALLBACK_TERM_US: u64 = 2_000_000;
-/// From this attempt on, votes and shares also bypass the overlay.
+/// From this attempt on, votes and transactions also bypass the overlay.
 pub const DIRECT_ATTEMPT: u32 = 3;
 const MAX_BACKOFF_LEVEL: u64 = 6;
-const MAX_STRETCH: u64 = 3;
+const MAX_STRETCH: u64 = 8;
+/// About how many times the threads on the path of a vote and its certificate wait for a core.
+const SCHEDULING_DELAYS_PER_HEDGE: u64 = 24;
 
 #[derive(Clone, Copy)]
 pub struct Timeouts {
@@ -55,14 +57,27 @@ impl Timeouts {
     }
 
     /// Adapts to the time from a vote to a certificate that arrived on the primary path.
-    ///
-    /// Hedges and pulls that fire because a host is overloaded only add to its load, and would keep the
-    /// cluster overloaded for good.
     pub fn observe_latency(&mut self, latency_us: u64) {
+        self.stretch_towards(latency_us * 5 / 4);
+    }
+
+    /// Adapts to how late a timer fired, which shows whether this host is overloaded.
+    pub fn observe_timer_lateness(&mut self, lateness_us: u64) {
+        self.stretch_towards(lateness_us.saturating_mul(SCHEDULING_DELAYS_PER_HEDGE));
+    }
+
+    /// Hedges and pulls that fire because hosts are overloaded add to the load, and would sustain it for good.
+    /// So their intervals grow quickly and shrink slowly. See `journal/overload.md`.
+    fn stretch_towards(&mut self, target_us: u64) {
         let base_us = get_base_hedge_us(self.delay_us);
-        let target_us = (latency_us * 5 / 4).clamp(base_us, MAX_STRETCH * base_us);
-        self.hedge_us = (self.hedge_us + target_us) / 2;
+        let target_us = target_us.clamp(base_us, MAX_STRETCH * base_us);
+        let weight = if target_us > self.hedge_us { 2 } else { 4 };
+        self.hedge_us = (self.hedge_us * (weight - 1) + target_us) / weight;
         self.pull_us = self.delay_us * self.hedge_us / base_us;
+    }
+
+    pub fn is_stretched(&self) -> bool {
+        self.hedge_us > get_base_hedge_us(self.delay_us) * 3 / 2
     }
 }
 

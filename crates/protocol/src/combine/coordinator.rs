@@ -175,9 +175,12 @@ impl Coordinator {
         context: &mut Context,
         subject: Subject,
         roles: &Roles,
+        may_hedge: bool,
     ) -> Option<FullCertificate> {
         let Some(attempt) = self.attempt.take() else {
-            self.try_start(context, subject, roles);
+            if may_hedge || (self.attempt_count == 0 && roles.get_aggregator_rank(context.index) == Some(0)) {
+                self.try_start(context, subject, roles);
+            }
             return None;
         };
         let sums: Option<Vec<_>> = attempt.parts.values().map(|(_, sum)| *sum).collect();
@@ -197,7 +200,7 @@ impl Coordinator {
             }
             self.needs_recheck = true;
         } else if !attempt.is_refused {
-            if !context.is_due(attempt.timeout_at_us) {
+            if !may_hedge || !context.is_due(attempt.timeout_at_us) {
                 self.attempt = Some(attempt);
                 return None;
             }

@@ -151,11 +151,11 @@ impl Merger {
     }
 
     /// Tells the coordinators what is held after each change, and ever more coordinators on a timer.
-    pub fn report(&mut self, context: &mut Context, subject: Subject, roles: &Roles, is_preliminary: bool) {
+    pub fn report(&mut self, context: &mut Context, subject: Subject, roles: &Roles, may_hedge: bool) {
         if self.copies.is_empty() {
             return;
         }
-        if is_preliminary {
+        if may_hedge {
             let report_at_us =
                 *self.report_at_us.get_or_insert(context.now.monotonic_us + context.timeouts.hedge_us);
             if context.is_due(report_at_us) {
@@ -171,7 +171,7 @@ impl Merger {
         if self.hedge_count > 0 || coordinators.iter().all(|&peer| context.unreachable.contains(peer)) {
             coordinators.extend(aggregators);
         }
-        if self.hedge_count > 1 {
+        if self.hedge_count > 3 {
             coordinators.extend(context.get_fallback_peers(COLLECTOR_COUNT));
         }
         self.send_holdings(context, subject, coordinators);

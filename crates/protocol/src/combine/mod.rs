@@ -64,6 +64,12 @@ fn is_preliminary(chain: &Chain, subject: &Subject) -> bool {
     chain.preliminary.contains_key(&subject.height)
 }
 
+/// Whether work on `subject` may be repeated. An overloaded host repeats work only for the oldest height.
+fn may_hedge(context: &Context, chain: &Chain, subject: &Subject) -> bool {
+    is_preliminary(chain, subject)
+        && (subject.height == chain.get_tip_height() + 1 || !context.timeouts.is_stretched())
+}
+
 impl Combine {
     pub fn get_waiters(&self, subject: Subject) -> impl Iterator<Item = ValidatorIndex> + '_ {
         self.sessions.get(&subject).into_iter().flat_map(|session| session.waiters.iter().copied())
@@ -187,13 +193,14 @@ impl Validator {
         combine.own_shares.advance(context, chain);
         let mut certified = None;
         for (&subject, session) in &mut combine.sessions {
-            let is_preliminary = is_preliminary(chain, &subject);
+            let may_hedge = may_hedge(context, chain, &subject);
             let held = session.checker.mirror(context, subject, &session.roles);
             session.merger.insert_checked(context, held);
-            session.merger.report(context, subject, &session.roles, is_preliminary);
+            session.merger.report(context, subject, &session.roles, may_hedge);
             // P3: no merge starts before the preliminary certificate exists.
-            if is_preliminary
-                && let Some(certificate) = session.coordinator.advance(context, subject, &session.roles)
+            if is_preliminary(chain, &subject)
+                && let Some(certificate) =
+                    session.coordinator.advance(context, subject, &session.roles, may_hedge)
             {
                 certified = Some((subject, certificate));
                 break;

@@ -6,14 +6,15 @@ use tiercert_crypto::Share;
 use tiercert_types::{Statement, ValidatorIndex, View};
 
 use super::{
-    is_outstanding, is_preliminary,
+    is_outstanding,
     job::{Job, Task},
-    serial,
+    may_hedge, serial,
 };
-use crate::{
-    Message, Subject, SyncId, chain::Chain, context::Context, overlay::roles::MERGER_COUNT,
-    timeouts::DIRECT_ATTEMPT,
-};
+use crate::{Message, Subject, SyncId, chain::Chain, context::Context, overlay::roles::MERGER_COUNT};
+
+/// From this attempt on, a share also goes straight to a fallback merger. That is late, because a validator
+/// that checks a share for the first time must decode its keys, at several times the usual cost.
+const DIRECT_ATTEMPT: u32 = 6;
 
 struct OwnShare {
     view: View,
@@ -71,7 +72,7 @@ impl OwnShares {
             let attempt = own.attempt;
             if attempt > 0 {
                 // Before the preliminary certificate exists, it is the votes that are late.
-                if !is_preliminary(chain, &subject) || context.is_serial_baseline() {
+                if !may_hedge(context, chain, &subject) || context.is_serial_baseline() {
                     continue;
                 }
                 let hedge_at_us =

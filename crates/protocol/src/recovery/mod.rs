@@ -264,7 +264,10 @@ impl Validator {
             return survey.send_requests(context, has_enough_answers);
         }
         recovery.floor = recovery.floor.max(recovery.final_view);
-        tracing::info!(view = highest_view + 1, "the cluster is stalled: resuming from the vote log");
+        tracing::info!(
+            view = highest_view + 1,
+            "fewer than t peers are running: voting resumes from the log"
+        );
         self.recovery.finish(now_us);
     }
 
