@@ -123,7 +123,7 @@ fn missing_sealed_segment_is_found_by_scrub_and_repaired() {
     assert_eq!((state, reader.scrub(1, u64::MAX).unwrap()), (log.model.clone(), 8));
     assert_eq!(reader.get_damaged_heights(), [3, 4]);
     writer.append(&[3, 4].map(|height| Record::Final(CHAIN.build_final(height)))).unwrap();
-    assert_eq!(find_damaged_heights(&reader), []);
+    assert_eq!(find_damaged_heights(&reader), [0_u64; 0]);
     drop(writer);
 
     // The repair outlasts a change of segment and a rebuild of the index.

@@ -91,7 +91,7 @@ impl TestLog {
         let (_, reader, state) = self.open();
         assert_eq!(state, self.model);
         assert_eq!(reader.get_tip_height(), state.get_tip_height());
-        assert_eq!(find_damaged_heights(&reader), []);
+        assert_eq!(find_damaged_heights(&reader), [0_u64; 0]);
     }
 }
 
