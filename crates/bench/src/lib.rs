@@ -16,12 +16,13 @@ mod recording;
 mod run;
 pub mod scenario;
 mod schedule;
+pub mod sweep;
 
 pub use analysis::summarize;
 pub use audit::audit_run;
 pub use check::check_promises;
 pub use hosts::{Host, read_hosts};
-pub use output::{format_summary, write_results};
+pub use output::format_summary;
 pub use recording::Recording;
 pub use run::{Distribution, RunOptions, run_scenario};
 

@@ -1,37 +1,12 @@
-//! The result files of a run, and its summary as text.
+//! The summary of a run as text.
 
-use std::{fs, path::Path};
-
-use anyhow::Context;
-use tiercert_report::results::{Percentiles, Round, Summary};
+use tiercert_report::results::{Percentiles, Summary};
 use tiercert_types::Level;
 
-pub(crate) const RESULT_FILES: [&str; 2] = ["rounds.csv", "summary.json"];
 const MAX_LISTED_EXITS: usize = 3;
-
-/// Writes `rounds.csv` and `summary.json` into `directory`, creating it if necessary.
-pub fn write_results(directory: &Path, summary: &Summary) -> anyhow::Result<()> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let contents = [format_rounds(&summary.round_rows), serde_json::to_string_pretty(summary)? + "\n"];
-    RESULT_FILES.iter().zip(contents).try_for_each(|(name, content)| {
-        let path = directory.join(name);
-        fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))
-    })
-}
 
 fn format_value(value: Option<f64>, placeholder: &str) -> String {
     value.map_or(placeholder.into(), |value| format!("{value:.1}"))
-}
-
-fn format_rounds(rounds: &[Round]) -> String {
-    let mut text = String::from("slot,height,preliminary_ms,full_ms,saved_ms,late_full_ms\n");
-    for round in rounds {
-        let height = round.height.map(|height| height.to_string()).unwrap_or_default();
-        let latencies =
-            Level::ALL.map(|level| format_value(*round.latency_ms.get(level), "timeout")).join(",");
-        text += &format!("{},{height},{latencies},{}\n", round.slot, format_value(round.late_full_ms, ""));
-    }
-    text
 }
 
 fn format_percentiles(name: &str, percentiles: &Percentiles, p99_without_timeouts: Option<f64>) -> String {
@@ -56,7 +31,7 @@ pub fn format_summary(summary: &Summary) -> String {
         "{}: {} validators, {} mode, share width {} ({:.1} ms), floor {:.0} ms",
         summary.name,
         summary.validators,
-        serde_json::json!(summary.mode).as_str().unwrap_or_default(),
+        tiercert_report::get_mode_name(summary.mode),
         summary.share_width,
         summary.serial_share_cost_ms,
         summary.floor_ms

@@ -10,19 +10,24 @@ use clap::{Args, Subcommand};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tiercert_bench::{
     Distribution, InputError, Recording, RunOptions, audit_run, check_promises, format_summary, read_hosts,
-    run_scenario, scenario::Scenario, summarize, write_results,
+    run_scenario, scenario::Scenario, summarize,
 };
 use tracing::info;
 
 use crate::{
     exit::BadInput,
     output::{print_json, print_line},
+    report::{ReportArguments, SweepArguments, run_report, run_sweep},
 };
 
 #[derive(Subcommand)]
 pub enum BenchCommand {
     /// Run one scenario on real validator processes. Exits with 1 if a promise or an [expect] limit is broken.
     Run(RunArguments),
+    /// Run a scenario at each size and in each mode, and write the report. The same command resumes it.
+    Sweep(SweepArguments),
+    /// Write the report for any set of finished runs.
+    Report(ReportArguments),
     /// Join the histories of a run's hosts, and write its results.
     Merge {
         #[command(flatten)]
@@ -92,6 +97,8 @@ fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
 pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
     let result = match command {
         BenchCommand::Run(arguments) => run_once(arguments),
+        BenchCommand::Sweep(arguments) => run_sweep(arguments),
+        BenchCommand::Report(arguments) => run_report(arguments),
         BenchCommand::Merge { histories, out } => report_results(&histories.paths, &out, histories.json),
         BenchCommand::Check(histories) => check_histories(&histories),
         BenchCommand::Audit { directory } => audit_run(&directory).and_then(|count| {
@@ -101,14 +108,20 @@ pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
     result.map_err(|error| if error.is::<InputError>() { BadInput::wrap(error) } else { error })
 }
 
-fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
-    let scenario = Scenario::read(&arguments.scenario, &arguments.overrides).map_err(BadInput::wrap)?;
-    let hosts = arguments.hosts.as_deref().map(read_hosts).transpose()?;
-    let distribution = hosts.zip(arguments.host).zip(arguments.start_at);
+/// Returns a flag that SIGINT and SIGTERM set.
+pub fn register_interrupt_flag() -> anyhow::Result<Arc<AtomicBool>> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
     }
+    Ok(is_interrupted)
+}
+
+fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
+    let scenario = Scenario::read(&arguments.scenario, &arguments.overrides).map_err(BadInput::wrap)?;
+    let hosts = arguments.hosts.as_deref().map(read_hosts).transpose()?;
+    let distribution = hosts.zip(arguments.host).zip(arguments.start_at);
+    let is_interrupted = register_interrupt_flag()?;
     let options = RunOptions {
         executable: &std::env::current_exe()?,
         output_directory: &arguments.out,
@@ -131,7 +144,7 @@ fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
 
 fn report_results(paths: &[PathBuf], output_directory: &Path, json: bool) -> anyhow::Result<()> {
     let summary = summarize(&Recording::read(paths).map_err(BadInput::wrap)?);
-    write_results(output_directory, &summary)?;
+    tiercert_report::write_run(output_directory, &summary)?;
     let printed = if json { print_json(&summary) } else { print_line(format_summary(&summary)) };
     ensure!(summary.violations.is_empty(), "a promise is broken");
     ensure!(summary.expectations.iter().all(|expectation| expectation.is_met), "an [expect] limit is missed");

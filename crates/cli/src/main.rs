@@ -7,6 +7,7 @@ mod devnet;
 mod exit;
 mod node;
 mod output;
+mod report;
 mod setup;
 
 use std::process::ExitCode;

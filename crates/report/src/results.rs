@@ -45,7 +45,8 @@ pub struct Summary {
     pub incomplete_hosts: Vec<usize>,
     /// The scenario as it ran, with every default and override.
     pub scenario: serde_json::Value,
-    /// The rows of `rounds.csv`.
+    /// The rows of `rounds.csv`. They are not part of `summary.json`.
+    #[serde(skip)]
     pub round_rows: Vec<Round>,
 }
 

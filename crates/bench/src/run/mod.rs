@@ -9,7 +9,7 @@ mod observer;
 mod sampler;
 mod setup;
 mod subscriber;
-mod system;
+pub(crate) mod system;
 mod timeline;
 mod validators;
 
@@ -26,6 +26,7 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use tiercert_devnet::Cluster;
+use tiercert_report::RUN_FILES;
 use tiercert_types::{Genesis, Level};
 
 use self::{
@@ -43,7 +44,6 @@ use crate::{
     audit::audit_disks,
     convert_to_seconds, convert_to_us,
     history::{Event, Header, Recorder, get_history_path, open_history},
-    output::RESULT_FILES,
     plan::Plan,
     scenario::Scenario,
 };
@@ -179,7 +179,7 @@ fn check_distribution(scenario: &Scenario, hosts: &[Host], host: usize) -> Resul
 }
 
 /// Returns the share width and its serial cost in milliseconds.
-fn calibrate_shares(scenario: &Scenario) -> (usize, f64) {
+pub(crate) fn calibrate_shares(scenario: &Scenario) -> (usize, f64) {
     if let Some(share_width) = scenario.combine.share_width {
         return (share_width, tiercert_crypto::measure_share_cost(share_width));
     }
@@ -203,8 +203,7 @@ fn clear_output(directory: &Path, host: usize, genesis: &Genesis) -> anyhow::Res
         |path: &PathBuf| open_history(path).is_ok_and(|(header, _)| header.genesis == *genesis);
     let stale_histories =
         iter_histories().take_while(|path| path.exists()).filter(|path| !is_of_this_run(path));
-    for path in
-        stale_histories.chain(RESULT_FILES.map(|name| directory.join(name))).filter(|path| path.exists())
+    for path in stale_histories.chain(RUN_FILES.map(|name| directory.join(name))).filter(|path| path.exists())
     {
         fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
     }

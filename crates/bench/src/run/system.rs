@@ -76,7 +76,7 @@ impl HostReading {
     }
 }
 
-pub(super) fn read_hardware() -> Hardware {
+pub(crate) fn read_hardware() -> Hardware {
     Hardware {
         cpu_model: read_field("/proc/cpuinfo", "model name").unwrap_or_else(|| std::env::consts::ARCH.into()),
         core_count: std::thread::available_parallelism().map_or(1, usize::from),

@@ -54,7 +54,7 @@ impl Bench {
     /// Returns the summary, after checking that its counts add up and match `rounds.csv`.
     fn read_summary(&self) -> Summary {
         let read_output = |name| fs::read_to_string(self.workspace.get_path("out").join(name)).unwrap();
-        let summary: Summary = serde_json::from_str(&read_output("summary.json")).unwrap();
+        let summary = tiercert_report::read_run(&self.workspace.get_path("out")).unwrap();
         let (rounds, transactions, csv) = (&summary.rounds, &summary.transactions, read_output("rounds.csv"));
         assert_eq!(csv.lines().count() as u64, 1 + rounds.scheduled);
         let timeout_count =

@@ -5,3 +5,4 @@ mod devnet;
 mod recovery;
 mod setup;
 mod support;
+mod sweep;

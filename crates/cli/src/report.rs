@@ -1,0 +1,121 @@
+//! `bench sweep` and `bench report`.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use clap::{Args, value_parser};
+use serde::{Deserialize, de::value::StrDeserializer};
+use tiercert_bench::sweep::{self, SweepOptions, SweepRequest};
+use tiercert_report::{Criteria, RunSet, write_report};
+use tiercert_types::development::CombineMode;
+
+use crate::{
+    bench::register_interrupt_flag,
+    exit::BadInput,
+    output::{print_json, print_line},
+};
+
+#[derive(Args)]
+struct VerdictArguments {
+    /// The directory for report.html, with its CSV, JSON and SVG files.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The p99 time to the full certificate that the doubled validator set must meet.
+    #[arg(long, default_value_t = 1000.0, value_name = "MS", value_parser = parse_target)]
+    target_p99_ms: f64,
+    /// The size of the validator set today. The verdict is on twice as many.
+    #[arg(long, default_value_t = 500, value_name = "N", value_parser = value_parser!(u16).range(2..=2000))]
+    current_validators: u16,
+    /// Print the verdict as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct ReportArguments {
+    /// Directories to search for runs. A run needs only its summary.json and rounds.csv.
+    #[arg(required = true, value_name = "DIR")]
+    directories: Vec<PathBuf>,
+    #[command(flatten)]
+    verdict: VerdictArguments,
+}
+
+#[derive(Args)]
+pub struct SweepArguments {
+    /// The scenario, a TOML file [default: a built-in copy of scenarios/zaredo.toml].
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    verdict: VerdictArguments,
+    /// Validator counts [default: those of 10,50,100,250,500,750,1000 that fit this machine].
+    #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = value_parser!(u16).range(4..=4000))]
+    sizes: Vec<u16>,
+    /// Combine modes [default: batch,individual,serial].
+    #[arg(long, value_name = "MODE,...", value_delimiter = ',', value_parser = parse_mode)]
+    modes: Vec<CombineMode>,
+    /// Runs for each size and mode, each with another seed [default: 3, or 1 with --quick].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100))]
+    repeats: Option<u64>,
+    /// Four sizes and 8 s a run. It shows the curve, but has too few rounds for a verdict.
+    #[arg(long)]
+    quick: bool,
+    /// Override a key of the scenario, as in duration_s=60.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+    /// Where to store the validators' blocks during a run [default: the --out directory].
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+fn parse_target(text: &str) -> Result<f64, &'static str> {
+    let target_ms = text.parse().ok().filter(|target_ms| (1.0..=600_000.0).contains(target_ms));
+    target_ms.ok_or("expected a number of milliseconds from 1 to 600000")
+}
+
+fn parse_mode(text: &str) -> Result<CombineMode, serde::de::value::Error> {
+    CombineMode::deserialize(StrDeserializer::new(text))
+}
+
+pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
+    let request = SweepRequest {
+        scenario_path: arguments.scenario,
+        overrides: arguments.overrides,
+        sizes: arguments.sizes.into_iter().map(usize::from).collect(),
+        modes: arguments.modes,
+        repeat_count: arguments.repeats,
+        is_quick: arguments.quick,
+    };
+    let is_interrupted = register_interrupt_flag()?;
+    let options = SweepOptions {
+        executable: &std::env::current_exe()?,
+        output_directory: &arguments.verdict.out,
+        data_directory: arguments.data_dir.as_deref(),
+        is_interrupted: &is_interrupted,
+    };
+    let run_set = sweep::run_sweep(&request, &options)?;
+    let published = publish_report(&run_set, &arguments.verdict);
+    if let Some(failure) = run_set.failures.first() {
+        let failure_count = run_set.failures.len();
+        anyhow::bail!(
+            "{failure_count} runs failed, and the same command retries them. The first: {}",
+            failure.message
+        );
+    }
+    published
+}
+
+pub fn run_report(arguments: ReportArguments) -> anyhow::Result<()> {
+    publish_report(&RunSet::read(&arguments.directories).map_err(BadInput::wrap)?, &arguments.verdict)
+}
+
+fn publish_report(run_set: &RunSet, arguments: &VerdictArguments) -> anyhow::Result<()> {
+    let (current_validators, target_p99_ms) = (arguments.current_validators.into(), arguments.target_p99_ms);
+    let verdict = write_report(&arguments.out, run_set, Criteria { current_validators, target_p99_ms })?;
+    let printed = match arguments.json {
+        true => print_json(&verdict),
+        false => {
+            print_line(format_args!("{verdict}\nReport: {}", arguments.out.join("report.html").display()))
+        }
+    };
+    ensure!(run_set.runs.iter().all(|run| run.violations.is_empty()), "a promise is broken");
+    printed
+}

@@ -1,0 +1,71 @@
+//! `bench sweep` and `bench report`.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{ClusterSlot, Workspace, wait_for};
+
+const SCENARIO: &str = r#"
+    validators = 4
+    duration_s = 1
+    warmup_s = 0.25
+    block_interval_ms = 250
+    deadline_ms = 60000
+    regions = [{ name = "a" }]
+    combine.share_cost_ms = 0.1
+    load = { transactions_per_second = 0, subscribers = 0 }
+"#;
+const SWEEP: &str = "bench sweep scenario.toml --out out --sizes 4 --modes batch --repeats 2";
+
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("scenario.toml"), SCENARIO).unwrap();
+    workspace
+}
+
+#[test]
+fn an_interrupted_sweep_resumes_and_its_report_can_be_rebuilt() {
+    let (workspace, _slot) = (create_workspace(), ClusterSlot::acquire());
+    let read_file = |name: &str| fs::read_to_string(workspace.get_path(name)).unwrap();
+    let mut sweep = workspace.spawn(SWEEP);
+    wait_for("the second run", || sweep.read_stderr().contains("run 2 of 2").then_some(()));
+    sweep.send_signal(Signal::INT);
+    sweep.assert_exit(1, "the same command resumes");
+    let first_summary = read_file("out/runs/batch-0004-seed1/summary.json");
+
+    workspace.spawn(&format!("{SWEEP} --set duration_s=2")).assert_exit(2, "differs in `duration_s`");
+    workspace.spawn(SWEEP).assert_exit(0, "1 of 2 runs are already finished");
+    assert_eq!(read_file("out/runs/batch-0004-seed1/summary.json"), first_summary);
+    assert!(read_file("out/runs/batch-0004-seed2/report.html").contains("4 validators, batch mode"));
+    let report: Value = serde_json::from_str(&read_file("out/report.json")).unwrap();
+    assert_eq!(report["setups"][0]["points"][0]["rounds"], 8);
+
+    assert!(workspace.run("bench report out --out copy --json").contains(r#""answer":"inconclusive""#));
+    assert_eq!(read_file("copy/report.html"), read_file("out/report.html"));
+}
+
+#[test]
+fn a_failed_run_is_recorded_and_fails_the_sweep() {
+    let workspace = create_workspace();
+    workspace.spawn(&format!("{SWEEP} --data-dir scenario.toml")).assert_exit(1, "2 runs failed");
+    assert!(workspace.get_path("out/runs/batch-0004-seed2/failure.json").exists());
+}
+
+#[test]
+fn bad_input_is_refused_before_any_run() {
+    let workspace = create_workspace();
+    for (arguments, expected_message) in [
+        ("sweep --out out --set validators=5", "use --sizes"),
+        ("sweep --out out --set duration=5", "duration"),
+        ("sweep --out out --modes fast", "individual"),
+        ("sweep --out out --repeats 0", "--repeats"),
+        ("sweep absent.toml --out out", "absent.toml"),
+        ("report . --out out", "found no summary.json"),
+        ("report . --out out --target-p99-ms NaN", "milliseconds"),
+    ] {
+        workspace.spawn(&format!("bench {arguments}")).assert_exit(2, expected_message);
+    }
+    assert!(!workspace.get_path("out").exists());
+}

@@ -1,0 +1,164 @@
+//! The files in a run's directory.
+//!
+//! Reading refuses a `rounds.csv` that disagrees with its `summary.json`, so no round can be dropped unnoticed.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiercert_types::{Level, development::CombineMode};
+use walkdir::WalkDir;
+
+use crate::{
+    page,
+    results::{PerLevel, Round, Summary},
+};
+
+const SUMMARY_FILE: &str = "summary.json";
+const ROUNDS_FILE: &str = "rounds.csv";
+const PAGE_FILE: &str = "report.html";
+const FAILURE_FILE: &str = "failure.json";
+/// The files that [`write_run`] writes.
+pub const RUN_FILES: [&str; 3] = [ROUNDS_FILE, PAGE_FILE, SUMMARY_FILE];
+const ROUND_COLUMNS: [&str; 6] = ["slot", "height", "preliminary_ms", "full_ms", "saved_ms", "late_full_ms"];
+
+/// A run that was attempted and has no results.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub name: String,
+    pub validators: usize,
+    pub mode: CombineMode,
+    pub message: String,
+}
+
+impl Failure {
+    pub fn write(&self, directory: &Path) -> anyhow::Result<()> {
+        write_file(directory, FAILURE_FILE, serde_json::to_string_pretty(self)? + "\n")
+    }
+}
+
+#[derive(Default)]
+pub struct RunSet {
+    pub runs: Vec<Summary>,
+    pub failures: Vec<Failure>,
+}
+
+impl RunSet {
+    /// Searches each of `directories` recursively. A run that is found twice, even as a copy, counts once.
+    pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
+        let mut run_set = Self::default();
+        for root in directories {
+            let mut has_run = false;
+            for entry in WalkDir::new(root).sort_by_file_name() {
+                let entry = entry.with_context(|| format!("cannot search {}", root.display()))?;
+                let Some(directory) = entry.path().parent() else { continue };
+                if entry.file_name() == SUMMARY_FILE {
+                    add_unique(&mut run_set.runs, read_run(directory)?);
+                } else if entry.file_name() == FAILURE_FILE {
+                    add_unique(&mut run_set.failures, read_json(entry.path())?);
+                } else {
+                    continue;
+                }
+                has_run = true;
+            }
+            ensure!(
+                has_run,
+                "found no {SUMMARY_FILE} under {}: `bench run`, `bench sweep` and `bench merge` write one",
+                root.display()
+            );
+        }
+        Ok(run_set)
+    }
+}
+
+fn add_unique<T: PartialEq>(items: &mut Vec<T>, item: T) {
+    if !items.contains(&item) {
+        items.push(item);
+    }
+}
+
+/// Writes the results of one run. `summary.json` is last, so its presence means that the others are complete.
+pub fn write_run(directory: &Path, summary: &Summary) -> anyhow::Result<()> {
+    write_file(directory, ROUNDS_FILE, format_rounds(&summary.round_rows)?)?;
+    write_file(directory, PAGE_FILE, page::render_run(summary))?;
+    write_file(directory, SUMMARY_FILE, serde_json::to_string_pretty(summary)? + "\n")
+}
+
+pub fn read_run(directory: &Path) -> anyhow::Result<Summary> {
+    let mut summary: Summary = read_json(&directory.join(SUMMARY_FILE))?;
+    let path = directory.join(ROUNDS_FILE);
+    summary.round_rows =
+        read_rounds(&path, &summary).with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(summary)
+}
+
+pub(crate) fn write_file(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let path = directory.join(name);
+    let result = fs::create_dir_all(directory).and_then(|()| fs::write(&path, content));
+    result.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let parse_file =
+        || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
+    parse_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn format_rounds(rounds: &[Round]) -> anyhow::Result<Vec<u8>> {
+    let format_latency = |ms: Option<f64>, absent: &str| ms.map_or(absent.into(), |ms| format!("{ms:.1}"));
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(ROUND_COLUMNS)?;
+    for round in rounds {
+        let latencies = Level::ALL.map(|level| format_latency(*round.latency_ms.get(level), "timeout"));
+        writer.serialize((round.slot, round.height, latencies, format_latency(round.late_full_ms, "")))?;
+    }
+    Ok(writer.into_inner()?)
+}
+
+fn parse_latency(text: &str, absent: &str) -> anyhow::Result<Option<f64>> {
+    match text.parse::<f64>() {
+        Ok(latency_ms) if latency_ms.abs() < 1e12 => Ok(Some(latency_ms)),
+        _ if text == absent => Ok(None),
+        _ => bail!("expected a number of milliseconds or {absent:?}, not {text:?}"),
+    }
+}
+
+fn read_rounds(path: &Path, summary: &Summary) -> anyhow::Result<Vec<Round>> {
+    let mut reader = csv::Reader::from_path(path)?;
+    ensure!(*reader.headers()? == ROUND_COLUMNS[..], "the columns must be {}", ROUND_COLUMNS.join(","));
+    let mut rounds: Vec<Round> = Vec::new();
+    for (index, record) in reader.into_records().enumerate() {
+        let parse_row = || {
+            let record = record?;
+            let (slot, height, [preliminary, full, saved], late): (_, _, [&str; 3], _) =
+                record.deserialize(None)?;
+            let is_consecutive = rounds.last().is_none_or(|last| last.slot.checked_add(1) == Some(slot));
+            ensure!(is_consecutive, "slot {slot} does not follow the previous row's");
+            let latency_ms = PerLevel {
+                preliminary: parse_latency(preliminary, "timeout")?,
+                full: parse_latency(full, "timeout")?,
+                saved: parse_latency(saved, "timeout")?,
+            };
+            let time_s = index as f64 * summary.layout.block_interval_ms as f64 / 1e3;
+            let late_full_ms = parse_latency(late, "")?;
+            Ok(Round { slot, time_s, height, is_missed: height.is_none(), latency_ms, late_full_ms })
+        };
+        let round = parse_row().with_context(|| format!("line {}", index + 2))?;
+        if let Some(previous) = rounds.last_mut() {
+            previous.is_missed |= previous.height == round.height;
+        }
+        rounds.push(round);
+    }
+    let timeout_count = rounds.iter().filter(|round| round.latency_ms.saved.is_none()).count() as u64;
+    let (row_count, expected) = (rounds.len() as u64, summary.rounds);
+    ensure!(
+        row_count > 0 && (row_count, timeout_count) == (expected.scheduled, expected.timed_out),
+        "it has {row_count} rounds with {timeout_count} timeouts, but {SUMMARY_FILE} has {} with {}",
+        expected.scheduled,
+        expected.timed_out
+    );
+    Ok(rounds)
+}

@@ -1,0 +1,218 @@
+//! Sorts runs into groups of like runs, and pools the repeats of each size and mode.
+//!
+//! The runs of a group differ only in size, mode, seed and length. No curve spans two groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use serde_json::Value;
+use tiercert_types::{Level, development::CombineMode};
+
+use crate::{
+    format::{format_count, format_number, format_range, replace_control_characters},
+    results::{PerLevel, Percentiles, Summary},
+};
+
+/// The scenario keys that may differ within a group. The share width is compared as it ran.
+const VARIABLE_KEYS: [&str; 8] = [
+    "/validators",
+    "/seed",
+    "/duration_s",
+    "/warmup_s",
+    "/expect",
+    "/combine/mode",
+    "/combine/share_width",
+    "/parameters/combine_mode",
+];
+
+pub struct Group<'a> {
+    /// Counted from 1 in the order of the report, which calls a group a setup.
+    pub number: usize,
+    /// Ordered by mode, then by size. Never empty.
+    pub points: Vec<Point<'a>>,
+}
+
+/// The repeats of one size and mode.
+pub struct Point<'a> {
+    pub validators: usize,
+    pub mode: CombineMode,
+    pub runs: Vec<&'a Summary>,
+    pub round_count: usize,
+    pub latency_ms: PerLevel<PooledLatency>,
+}
+
+/// Percentiles over the rounds of all repeats.
+#[derive(Clone, Copy, Serialize)]
+pub struct PooledLatency {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+    /// The least and the greatest p99 of a single repeat.
+    pub p99_range: [f64; 2],
+    /// What a harness that drops timeouts would print. It is `None` if every round timed out.
+    pub p99_without_timeouts: Option<f64>,
+    pub timeout_count: usize,
+}
+
+pub fn convert_latency(latency_ms: Option<f64>) -> f64 {
+    latency_ms.unwrap_or(f64::INFINITY)
+}
+
+/// Returns the upper median, or NaN if `values` is empty.
+pub fn compute_median(values: impl IntoIterator<Item = f64>) -> f64 {
+    let mut values: Vec<f64> = values.into_iter().collect();
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(f64::NAN)
+}
+
+fn pool_latencies(runs: &[&Summary], level: Level) -> PooledLatency {
+    let list_samples =
+        |run: &&Summary| run.round_rows.iter().map(|round| *round.latency_ms.get(level)).collect();
+    let repeats: Vec<Vec<Option<f64>>> = runs.iter().map(list_samples).collect();
+    let iter_samples = || repeats.iter().flatten().copied();
+    let repeat_p99s =
+        repeats.iter().map(|samples| convert_latency(Percentiles::compute(samples.clone()).p99));
+    let pooled = Percentiles::compute(iter_samples());
+    PooledLatency {
+        p50: convert_latency(pooled.p50),
+        p99: convert_latency(pooled.p99),
+        max: convert_latency(pooled.max),
+        p99_range: repeat_p99s
+            .fold([f64::INFINITY, 0.0], |[least, greatest], p99| [least.min(p99), greatest.max(p99)]),
+        p99_without_timeouts: Percentiles::compute(iter_samples().filter(Option::is_some)).p99,
+        timeout_count: iter_samples().filter(Option::is_none).count(),
+    }
+}
+
+impl<'a> Point<'a> {
+    pub fn new(runs: Vec<&'a Summary>) -> Self {
+        Self {
+            validators: runs[0].validators,
+            mode: runs[0].mode,
+            round_count: runs.iter().map(|run| run.round_rows.len()).sum(),
+            latency_ms: PerLevel::from_fn(|level| pool_latencies(&runs, level)),
+            runs,
+        }
+    }
+
+    pub fn compute_mean(&self, get_value: impl Fn(&Summary) -> f64) -> f64 {
+        self.runs.iter().map(|run| get_value(run)).sum::<f64>() / self.runs.len() as f64
+    }
+
+    pub fn find_maximum(&self, get_value: impl Fn(&Summary) -> f64) -> f64 {
+        self.runs.iter().map(|run| get_value(run)).fold(0.0, f64::max)
+    }
+
+    pub fn compute_sum(&self, get_count: impl Fn(&Summary) -> u64) -> u64 {
+        self.runs.iter().map(|run| get_count(run)).sum()
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.runs.iter().any(|run| run.resources.host_saturated)
+    }
+
+    /// Returns the longest time that a round took to become full after its deadline, or 0.
+    pub fn find_longest_lag_ms(&self) -> f64 {
+        self.find_maximum(|run| {
+            run.round_rows.iter().filter_map(|round| round.late_full_ms).fold(0.0, f64::max)
+        })
+    }
+}
+
+/// Counts the hosts of the run, those without a record included.
+pub fn count_hosts(run: &Summary) -> usize {
+    let indices = run.hosts.iter().map(|host| &host.index).chain(&run.incomplete_hosts);
+    indices.collect::<BTreeSet<_>>().len()
+}
+
+/// Returns the distinct kinds of machine in the run.
+pub fn describe_machines(run: &Summary) -> String {
+    let hardware = run.hosts.iter().map(|host| &host.hardware);
+    let kinds: BTreeSet<_> =
+        hardware.map(|kind| format!("{} cores, {}", kind.core_count, kind.cpu_model)).collect();
+    Vec::from_iter(kinds).join("; ")
+}
+
+/// Returns a text that is equal for runs with equal scenarios and share widths, apart from `ignored_keys`.
+pub fn get_scenario_key(run: &Summary, ignored_keys: &[&str]) -> String {
+    let mut scenario = run.scenario.clone();
+    for key in VARIABLE_KEYS.iter().chain(ignored_keys) {
+        scenario.pointer_mut(key).map(Value::take);
+    }
+    format!("{} {scenario}", run.share_width)
+}
+
+pub fn group_runs(runs: &[Summary]) -> Vec<Group<'_>> {
+    let keys: Vec<_> = runs.iter().map(|run| (get_scenario_key(run, &[]), describe_machines(run))).collect();
+    let mut groups: BTreeMap<_, BTreeMap<_, Vec<_>>> = BTreeMap::new();
+    for (run, key) in runs.iter().zip(&keys) {
+        // A run with too few validators to occupy all hosts of a larger cluster belongs to that cluster's curve.
+        let like_counts =
+            runs.iter().zip(&keys).filter(|(_, other)| *other == key).map(|(run, _)| count_hosts(run));
+        let own_count = count_hosts(run);
+        let larger_count = like_counts.filter(|&count| own_count > 1 && count > run.validators).max();
+        let group = groups.entry((key, larger_count.unwrap_or(own_count))).or_default();
+        group.entry((run.mode, run.validators)).or_default().push(run);
+    }
+    let numbered = groups.into_values().zip(1..);
+    numbered
+        .map(|(points, number)| Group { number, points: points.into_values().map(Point::new).collect() })
+        .collect()
+}
+
+impl<'a> Group<'a> {
+    /// Returns one run, for the properties that all share.
+    pub fn get_first_run(&self) -> &'a Summary {
+        self.points[0].runs[0]
+    }
+
+    pub fn iter_runs(&self) -> impl Iterator<Item = &'a Summary> {
+        self.points.iter().flat_map(|point| point.runs.iter().copied())
+    }
+
+    /// Iterates over the points of each mode.
+    pub fn iter_curves(&self) -> impl Iterator<Item = &[Point<'a>]> {
+        self.points.chunk_by(|left, right| left.mode == right.mode)
+    }
+
+    pub fn find_point(&self, mode: CombineMode, validators: usize) -> Option<&Point<'a>> {
+        self.points.iter().find(|point| point.mode == mode && point.validators == validators)
+    }
+
+    /// Returns the distinct sizes in ascending order.
+    pub fn list_sizes(&self) -> Vec<usize> {
+        Vec::from_iter(self.points.iter().map(|point| point.validators).collect::<BTreeSet<_>>())
+    }
+
+    /// Returns the one or two sizes that stand for a doubling: `current` and twice that if both were run, else
+    /// the largest such pair, else the two largest sizes.
+    pub fn select_sizes(&self, current: usize) -> Vec<usize> {
+        let sizes = self.list_sizes();
+        let pairs = std::iter::once(&current).chain(sizes.iter().rev()).map(|size| vec![*size, 2 * size]);
+        let pair = pairs.into_iter().find(|pair| pair.iter().all(|size| sizes.contains(size)));
+        pair.unwrap_or_else(|| sizes[sizes.len().saturating_sub(2)..].to_vec())
+    }
+
+    pub fn count_hosts(&self) -> usize {
+        self.iter_runs().map(count_hosts).max().unwrap_or(0)
+    }
+
+    /// Returns a one-line label: the scenario, the number of machines and the network.
+    pub fn get_label(&self) -> String {
+        let (run, layout) = (self.get_first_run(), &self.get_first_run().layout);
+        let machines = match self.count_hosts() {
+            1 => "one machine".into(),
+            count => format!("{} machines", format_count(count)),
+        };
+        let delays = layout.links.iter().map(|link| link.2);
+        let network =
+            match (layout.links.len(), if layout.is_delay_injected { "injected" } else { "network" }) {
+                (0, _) => "one region".into(),
+                (1..=3, source) => {
+                    format!("{source} delay {} ms", Vec::from_iter(delays.map(format_number)).join("/"))
+                }
+                (_, source) => format!("{source} delay {} ms", format_range(delays, format_number)),
+            };
+        replace_control_characters(&format!("{} on {machines}, {network}", run.name))
+    }
+}

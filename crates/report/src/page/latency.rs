@@ -1,0 +1,223 @@
+//! Latency over time, by stage and for transactions, and the effect of timeouts on the p99.
+
+use std::collections::BTreeMap;
+
+use maud::{Markup, html};
+
+use super::{NEUTRAL_COLOR, describe_point, get_mode_color, render_charts, render_table};
+use crate::{
+    chart::{Chart, Series, Stroke},
+    format::{format_count, format_latency, get_mode_name},
+    group::{Group, Point, compute_median, convert_latency},
+    results::{Percentiles, Round, Stage},
+};
+
+/// A timeline with more rounds shows the slowest of each run of consecutive rounds.
+const MAX_TIMELINE_POINTS: usize = 240;
+/// The name in `summary.json`, the label and the color of each stage.
+const STAGES: [(&str, &str, &str); 8] = [
+    ("received", "Proposal arrives", "#9dc3ec"),
+    ("prepare_sent", "Prepare vote synced", "#b9bfc7"),
+    ("prepared", "Prepare quorum", "#5b9be0"),
+    ("commit_sent", "Commit vote synced", "#8f97a1"),
+    ("preliminary", "Preliminary certificate", "#2563b0"),
+    ("full", "Shares combined", "#d97a00"),
+    ("store_sent", "Block synced", "#636c76"),
+    ("saved", "Store quorum", "#4daf7c"),
+];
+
+/// Returns the slowest of the rounds at each time, over all repeats.
+pub fn trace_rounds(point: &Point, get_latency_ms: impl Fn(&Round) -> Option<f64>) -> Vec<(f64, f64)> {
+    let bucket_size =
+        (point.find_maximum(|run| run.round_rows.len() as f64) as usize).div_ceil(MAX_TIMELINE_POINTS);
+    let mut buckets = BTreeMap::new();
+    for (index, round) in point.runs.iter().flat_map(|run| run.round_rows.iter().enumerate()) {
+        let (_, slowest_ms) = buckets.entry(index / bucket_size).or_insert((round.time_s, 0.0));
+        *slowest_ms = convert_latency(get_latency_ms(round)).max(*slowest_ms);
+    }
+    buckets.into_values().collect()
+}
+
+/// Adds the deadline to `series` if a round passed it.
+pub fn build_timeline(title: String, mut series: Vec<Series>, deadline_ms: u64) -> Chart {
+    let deadline_ms = deadline_ms as f64;
+    if series.iter().flat_map(Series::iter_values).any(|latency_ms| latency_ms > deadline_ms) {
+        let end_s = series.iter().flat_map(|series| &series.points).map(|point| point.0).fold(0.0, f64::max);
+        series.push(Series::new(
+            "deadline",
+            NEUTRAL_COLOR,
+            Stroke::Reference,
+            [(0.0, deadline_ms), (end_s, deadline_ms)],
+        ));
+    }
+    Chart::new(title, "seconds after the warm-up", "ms after the slot", series)
+}
+
+pub fn list_timelines(group: &Group, sizes: &[usize]) -> Vec<Chart> {
+    let build_chart = |&size: &usize| {
+        let series = group.points.iter().filter(|point| point.validators == size).map(|point| {
+            let rounds = trace_rounds(point, |round| round.latency_ms.full.or(round.late_full_ms));
+            Series::new(get_mode_name(point.mode), get_mode_color(point.mode), Stroke::Primary, rounds)
+        });
+        let title = format!("{} validators, setup {}", format_count(size), group.number);
+        build_timeline(title, series.collect(), group.get_first_run().layout.deadline_ms)
+    };
+    sizes.iter().map(build_chart).collect()
+}
+
+/// Shows `sizes` of the first group, and the run with the longest lag wherever it is.
+pub fn render_timelines(groups: &[Group], sizes: &[usize]) -> Markup {
+    let mut charts = list_timelines(&groups[0], sizes);
+    let points = groups.iter().flat_map(|group| group.points.iter().map(move |point| (group, point)));
+    let lags = points.map(|(group, point)| (point.find_longest_lag_ms(), group, point));
+    let longest = lags.filter(|lag| lag.0 > 0.0).max_by(|left, right| left.0.total_cmp(&right.0));
+    if let Some((_, group, point)) =
+        longest.filter(|(_, group, point)| group.number > 1 || !sizes.contains(&point.validators))
+    {
+        charts.extend(list_timelines(group, &[point.validators]));
+    }
+    html! {
+        p {
+            "The time to the full certificate for each slot, in the slowest repeat. A flat line keeps up with the "
+            "blocks, and a rising one falls further behind with each. A round above the deadline counts as a timeout, "
+            "and a cross is a round that was still not full when the run ended."
+            @if let Some((lag_ms, _, point)) = longest {
+                " " strong {
+                    "In " (get_mode_name(point.mode)) " mode with " (format_count(point.validators))
+                    " validators, the lag reached " (format_latency(lag_ms)) "."
+                }
+            }
+        }
+        (render_charts(&charts))
+    }
+}
+
+/// Returns the median over the repeats of the time at which a stage ended, if any block reached it.
+fn find_stage_end_ms(point: &Point, name: &str, select: fn(&Percentiles) -> Option<f64>) -> Option<f64> {
+    let stages = point.runs.iter().flat_map(|run| &run.stages).filter(|stage| stage.name == name);
+    let median_ms = compute_median(stages.filter_map(|stage: &Stage| select(&stage.since_slot_ms)));
+    median_ms.is_finite().then_some(median_ms)
+}
+
+pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
+    let has_only_baselines = group.points.iter().all(|point| point.mode.is_baseline());
+    let is_shown = |point: &&Point| {
+        sizes.contains(&point.validators) && (has_only_baselines || !point.mode.is_baseline())
+    };
+    let points = Vec::from_iter(group.points.iter().filter(is_shown));
+    let list_ends = |point: &Point| {
+        let mut end_ms: f64 = 0.0;
+        STAGES.map(|(name, ..)| {
+            let start_ms = end_ms;
+            end_ms = find_stage_end_ms(point, name, |times| times.p50).map_or(end_ms, |ms| ms.max(end_ms));
+            (end_ms - start_ms, end_ms)
+        })
+    };
+    let longest_ms =
+        points.iter().flat_map(|point| list_ends(point)).map(|(_, end_ms)| end_ms).fold(0.0, f64::max);
+    let labels = Vec::from_iter(points.iter().map(|point| describe_point(point).join(", ")));
+    let rows = STAGES.map(|(name, label, _)| {
+        let cells = points.iter().map(|point| {
+            let selectors: [fn(&Percentiles) -> _; 2] = [|times| times.p50, |times| times.p99];
+            selectors
+                .map(|select| find_stage_end_ms(point, name, select).map_or("–".into(), format_latency))
+                .join(" / ")
+        });
+        std::iter::once(label.into()).chain(cells).collect()
+    });
+    html! {
+        @if longest_ms > 0.0 {
+            p {
+                "Each bar follows the median block from its slot until it is saved, on the slowest of the observed "
+                "validators. Only blocks that reached a stage count here, and the client's own verification comes on top."
+            }
+            div.bars { @for (point, label) in points.iter().zip(&labels) {
+                @let ends = list_ends(point);
+                span { (label) }
+                div.bar { @for ((duration_ms, _), (_, stage, color)) in ends.into_iter().zip(STAGES) {
+                    i style=(format!("width:{:.2}%;background:{color}", 100.0 * duration_ms / longest_ms))
+                        title={ (stage) ": " (format_latency(duration_ms)) } {}
+                } }
+                span { (format_latency(ends[STAGES.len() - 1].1)) }
+            } }
+            ul.legend { @for (_, label, color) in STAGES { li { i style={ "background:" (color) } {} (label) } } }
+            (render_table(&[vec!["Time since the slot, p50 / p99".to_owned()], labels].concat(), rows))
+        }
+    }
+}
+
+pub fn render_transactions(group: &Group) -> Markup {
+    let find_worst_ms = |point: &Point, select: fn(&Percentiles) -> Option<f64>| {
+        point.find_maximum(|run| convert_latency(select(&run.transactions.latency_ms)))
+    };
+    let describe_row = |point: &Point| {
+        let counts = [
+            point.compute_sum(|run| run.transactions.scheduled),
+            point.compute_sum(|run| run.transactions.completed),
+            point.compute_sum(|run| run.transactions.refused),
+            point.compute_sum(|run| run.transactions.timed_out),
+        ];
+        let latencies = [find_worst_ms(point, |times| times.p50), find_worst_ms(point, |times| times.p99)];
+        [describe_point(point), latencies.map(format_latency).into(), counts.map(format_count).into()]
+            .concat()
+    };
+    let build_chart = |title: &str, select| {
+        let series = group.iter_curves().map(|curve| {
+            let points = curve.iter().map(|point| (point.validators as f64, find_worst_ms(point, select)));
+            Series::new(get_mode_name(curve[0].mode), get_mode_color(curve[0].mode), Stroke::Primary, points)
+        });
+        Chart::new(title, "validators", "ms after submission", series.collect())
+    };
+    let mut charts = [build_chart("p50", |times| times.p50), build_chart("p99", |times| times.p99)];
+    Chart::share_y_axis(&mut charts);
+    let columns = ["Mode", "Validators", "p50", "p99", "Scheduled", "Completed", "Refused", "Timed out"];
+    let table = render_table(&columns, group.points.iter().map(describe_row));
+    html! {
+        @if group.iter_runs().all(|run| run.transactions.scheduled > 0) {
+            p {
+                "From a transaction's scheduled submission until its sender has verified the proof at level full. It "
+                "includes the wait for the next slot. Refusals and timeouts rank last, and the slowest repeat is shown."
+            }
+            @if group.list_sizes().len() > 1 {
+                (render_charts(&charts)) details { summary { "Latencies and counts" } (table) }
+            } @else {
+                (table)
+            }
+        }
+    }
+}
+
+pub fn render_timeouts(groups: &[Group]) -> Markup {
+    let mut rows = Vec::new();
+    for group in groups {
+        for point in group.points.iter().filter(|point| point.latency_ms.full.timeout_count > 0) {
+            let (latency, lag_ms) = (point.latency_ms.full, point.find_longest_lag_ms());
+            let cells = vec![
+                group.number.to_string(),
+                format!("{} of {}", format_count(latency.timeout_count), format_count(point.round_count)),
+                if lag_ms > 0.0 { format_latency(lag_ms) } else { "–".into() },
+                format_latency(latency.p99),
+                latency.p99_without_timeouts.map_or("no sample".into(), format_latency),
+            ];
+            rows.push([describe_point(point), cells].concat());
+        }
+    }
+    let columns = [
+        "Mode",
+        "Validators",
+        "Setup",
+        "Timeouts",
+        "Longest lag seen",
+        "Honest p99",
+        "Misleading p99 (timeouts dropped)",
+    ];
+    html! {
+        @if !rows.is_empty() {
+            p {
+                "In these runs some rounds had no full certificate by the deadline. A harness that drops such rounds "
+                "would print the last column. " strong { "That figure is wrong" } ", and is here only for comparison."
+            }
+            (render_table(&columns, rows))
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! How the figures were measured, and how much of them is due to shared machines.
+
+use maud::{Markup, html};
+use serde_json::Value;
+
+use super::{describe_point, render_table};
+use crate::{
+    format::{
+        format_count, format_latency, format_number, format_percent, format_range, format_ratio,
+        get_mode_name,
+    },
+    group::{Group, Point, describe_machines, get_scenario_key},
+    results::{HostSummary, Summary},
+    verdict::MIN_ROUND_COUNT,
+};
+
+/// The prepare vote and the commit vote are each synced before a full certificate can exist.
+const SYNCS_BEFORE_FULL: f64 = 2.0;
+/// The scenario keys that differ between an injected network and a real one with the same delays.
+const INJECTION_KEYS: [&str; 4] =
+    ["/name", "/network/inject", "/network/jitter_ms", "/network/local_delay_ms"];
+
+pub fn describe_faults(run: &Summary) -> String {
+    let describe_fault = |fault: &Value| {
+        let mut text = fault["kind"].as_str().unwrap_or_default().to_owned();
+        let targets = fault["target"].as_object().into_iter().flatten().filter(|(_, value)| !value.is_null());
+        for (key, value) in targets {
+            text += &match (key.as_str(), value.as_f64()) {
+                ("fraction", Some(fraction)) => format!(" of {}", format_percent(fraction)),
+                _ => format!(" {key} {}", value.as_str().map_or(value.to_string(), String::from)),
+            };
+        }
+        text.extend(
+            fault["probability"].as_f64().map(|probability| format!(" with probability {probability}")),
+        );
+        text.extend(fault["at_s"].as_f64().map(|at_s| format!(" at {at_s} s")));
+        text
+    };
+    let faults = Vec::from_iter(run.scenario["faults"].as_array().into_iter().flatten().map(describe_fault));
+    if faults.is_empty() { "no faults".into() } else { faults.join("; ") }
+}
+
+fn describe_network(run: &Summary) -> String {
+    let layout = &run.layout;
+    let links = layout
+        .links
+        .iter()
+        .map(|(from, to, delay_ms)| format!("{from}–{to} {} ms", format_number(*delay_ms)));
+    format!(
+        "One-way delays {}: {}. Delay within a region: {}. Bandwidth cap for each validator: {}.",
+        if layout.is_delay_injected {
+            "injected by the validators"
+        } else {
+            "applied by the network, as the scenario states them"
+        },
+        if layout.links.is_empty() { "none".into() } else { Vec::from_iter(links).join(", ") },
+        layout.local_delay_ms.map_or("not set".into(), format_latency),
+        layout.validator_mbit_s.map_or("not set".into(), |cap| format_number(cap) + " Mbit/s")
+    )
+}
+
+pub fn render_method(group: &Group) -> Markup {
+    let run = group.get_first_run();
+    let hosts = Vec::from_iter(group.iter_runs().flat_map(|run| &run.hosts));
+    let format_hosts = |get_value: fn(&HostSummary) -> f64| {
+        format_range(hosts.iter().map(|host| get_value(host)), format_number)
+    };
+    let find_maximum = |get_value: fn(&HostSummary) -> f64| {
+        format_number(hosts.iter().map(|host| get_value(host)).fold(0.0, f64::max))
+    };
+    let unsynchronized_count =
+        hosts.iter().filter(|host| host.index > 0 && host.clock_round_trip_ms.is_none()).count();
+    let get_setting =
+        |pointer| run.scenario.pointer(pointer).and_then(Value::as_f64).map_or("–".into(), format_number);
+    let round_counts = group.points.iter().map(|point| point.round_count as f64);
+    html! {
+        dl {
+            dt { "Setup" } dd { (group.get_label()) ". Every validator is a process with its own keys, connections and log." }
+            dt { "Hardware" } dd {
+                (group.count_hosts()) " × " (describe_machines(run)) ", with "
+                (format_hosts(|host| host.hardware.memory_mb as f64 / 1e3)) " GB of memory. Validators on a host: "
+                (format_hosts(|host| host.validator_count as f64)) ". The busiest host used "
+                (find_maximum(|host| host.cpu_utilization * 100.0)) "% of its CPU time, and above 85% it counts as saturated."
+            }
+            dt { "Network" } dd { (describe_network(run)) }
+            dt { "Load" } dd {
+                "A block every " (format_count(run.layout.block_interval_ms)) " ms, "
+                (get_setting("/load/transactions_per_second")) " transactions a second in an open loop, and "
+                (get_setting("/load/subscribers")) " subscribers."
+            }
+            dt { "Faults" } dd { (describe_faults(run)) }
+            dt { "Calibration" } dd {
+                "The share width is " (run.share_width) ". Checking and merging one share serially cost "
+                (format_hosts(|host| host.serial_share_cost_ms)) " ms on these hosts, where the scenario states "
+                (get_setting("/combine/share_cost_ms")) " ms."
+            }
+            dt { "Samples" } dd {
+                "Runs: " (format_count(group.iter_runs().count())) ". Rounds for each size and mode: "
+                (format_range(round_counts, format_number)) ", where a verdict needs " (MIN_ROUND_COUNT) ". Every slot "
+                "after the warm-up is a round, with or without a block, and is a timeout after "
+                (format_latency(run.layout.deadline_ms as f64)) ". Percentiles are nearest-rank."
+            }
+            dt { "Clocks" } dd {
+                @if group.count_hosts() > 1 {
+                    "Each host's clock is corrected to that of host 0. The largest offset was "
+                    (find_maximum(|host| host.clock_offset_ms.abs())) " ms, the largest drift "
+                    (find_maximum(|host| host.clock_drift_ms)) " ms, and half a round trip bounds the error by "
+                    (find_maximum(|host| host.clock_round_trip_ms.unwrap_or(0.0) / 2.0)) " ms."
+                    @if unsynchronized_count > 0 { " Hosts that never reached host 0: " (unsynchronized_count) "." }
+                } @else {
+                    "Validators and clients share one clock, so there is no offset."
+                }
+            }
+        }
+    }
+}
+
+/// Estimates how long a block waits for a core and for the disk on its way to the full certificate.
+fn estimate_queueing_ms(point: &Point) -> [f64; 2] {
+    let core_wait_ms = point.compute_mean(|run| run.resources.run_queue_wait_ms_per_validator_block);
+    [core_wait_ms, SYNCS_BEFORE_FULL * point.compute_mean(|run| run.resources.sync_wait_ms)]
+}
+
+fn describe_growth(curve: &[Point]) -> Option<String> {
+    let [smallest, .., largest] = curve else { return None };
+    let growth_ms = largest.latency_ms.full.p50 - smallest.latency_ms.full.p50;
+    let ([core_before, disk_before], [core_after, disk_after]) =
+        (estimate_queueing_ms(smallest), estimate_queueing_ms(largest));
+    let (core_ms, disk_ms) = (core_after - core_before, disk_after - disk_before);
+    let format_change = |ms: f64| format!("{ms:+.1} ms");
+    let share = (growth_ms >= 1.0).then(|| (100.0 * (core_ms + disk_ms) / growth_ms).clamp(0.0, 100.0));
+    growth_ms.is_finite().then(|| {
+        format!(
+            "In {} mode from {} to {} validators, the p50 to the full certificate changes by {}, the wait for a core by {} \
+             and the wait for the disk by {}.{}",
+            get_mode_name(smallest.mode),
+            format_count(smallest.validators),
+            format_count(largest.validators),
+            format_change(growth_ms),
+            format_change(core_ms),
+            format_change(disk_ms),
+            share.map(|share| format!(" Queueing explains about {share:.0}% of the growth.")).unwrap_or_default()
+        )
+    })
+}
+
+/// Returns a row for each point that ran both on one machine and on several.
+fn list_deployment_rows(groups: &[Group]) -> Vec<Vec<String>> {
+    let get_key = |group: &Group| get_scenario_key(group.get_first_run(), &INJECTION_KEYS);
+    let (local, distributed): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.count_hosts() == 1);
+    let mut rows = Vec::new();
+    for group in local {
+        for other in distributed.iter().filter(|other| get_key(other) == get_key(group)) {
+            for point in &other.points {
+                let Some(local_point) = group.find_point(point.mode, point.validators) else { continue };
+                let (one, several) = (local_point.latency_ms.full, point.latency_ms.full);
+                let mut row = describe_point(point);
+                row.push(format!("{} and {}", group.number, other.number));
+                for (one_ms, several_ms) in [(one.p50, several.p50), (one.p99, several.p99)] {
+                    row.extend([
+                        format_latency(one_ms),
+                        format_latency(several_ms),
+                        format_ratio(one_ms, several_ms),
+                    ]);
+                }
+                rows.push(row);
+            }
+        }
+    }
+    rows
+}
+
+pub fn render_queueing(groups: &[Group]) -> Markup {
+    let describe_row = |point: &Point| {
+        let utilization =
+            point.find_maximum(|run| run.hosts.iter().map(|host| host.cpu_utilization).fold(0.0, f64::max));
+        let density = point
+            .find_maximum(|run| run.hosts.iter().map(|host| host.validator_count as f64).fold(0.0, f64::max));
+        let [core_ms, disk_ms] = estimate_queueing_ms(point);
+        let latencies = [core_ms, disk_ms, point.latency_ms.full.p50].map(format_latency);
+        [describe_point(point), vec![format_number(density), format_percent(utilization)], latencies.into()]
+            .concat()
+    };
+    let columns = [
+        "Mode",
+        "Validators",
+        "On one host",
+        "Busiest host's CPU",
+        "Wait for a core",
+        "Wait for the disk",
+        "Full p50",
+    ];
+    let curves = groups[0].iter_curves().filter(|curve| !curve[0].mode.is_baseline());
+    let deployment_rows = list_deployment_rows(groups);
+    html! {
+        h3 { "Queueing for a shared CPU or disk" }
+        p {
+            "Validators that share a machine wait for each other, which validators with their own would not. The wait "
+            "for a core is the time that an average validator was runnable but not running, for each block. The wait for "
+            "the disk is two mean syncs, one for each vote. This is an estimate: combiners can wait longer than the "
+            "average validator, and not every wait delays a certificate."
+        }
+        ul { @for sentence in curves.filter_map(describe_growth) { li { (sentence) } } }
+        details open[groups[0].points.len() == 1] {
+            summary { "Waits at each size" } (render_table(&columns, groups[0].points.iter().map(describe_row)))
+        }
+        @if !deployment_rows.is_empty() {
+            p { "The direct measure is the same scenario on one machine and on several, at the full certificate:" }
+            @let columns = ["Mode", "Validators", "Setups", "p50, one", "p50, several", "Ratio", "p99, one", "p99, several", "Ratio"];
+            (render_table(&columns, deployment_rows))
+        }
+    }
+}

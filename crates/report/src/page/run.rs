@@ -1,0 +1,117 @@
+//! The page of a single run.
+
+use std::slice;
+
+use maud::{Markup, html};
+use tiercert_types::Level;
+
+use super::{
+    cost, finality, latency, method, quorum, render_charts, render_document, render_table, render_tile,
+    verdict,
+};
+use crate::{
+    chart::{Chart, Series, Stroke},
+    format::{format_count, format_latency, format_number, get_mode_name},
+    group::{Point, group_runs},
+    results::Summary,
+};
+
+const LEVEL_COLORS: [&str; 3] = ["#2b7bd6", "#d97a00", "#1a9850"];
+
+pub fn render_run(run: &Summary) -> String {
+    let groups = group_runs(slice::from_ref(run));
+    let (group, point, sizes) = (&groups[0], &groups[0].points[0], [run.validators]);
+    let full = point.latency_ms.full;
+    let header = html! {
+        div.tiles {
+            (render_tile("p99 to the full certificate", &format_latency(full.p99), &format!("p50 {}", format_latency(full.p50))))
+            (render_tile("Timeouts", &format_count(run.rounds.timed_out), &format!("in {} rounds", format_count(point.round_count))))
+            (render_tile("Missed slots", &format_count(run.rounds.missed_slots), "slots without a block"))
+            (render_tile("Broken promises", &format_count(run.violations.len()), "in the clients' history"))
+        }
+        (verdict::render_problems(&[point], &[]))
+        @if point.is_saturated() {
+            p { strong { "A host was saturated" } ", so these latencies mostly measure queueing for its cores." }
+        }
+    };
+    let sections = [
+        ("Finality", "finality", render_levels(point)),
+        ("Faults and limits", "faults", render_faults(run)),
+        ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
+        ("Transaction latency", "transactions", latency::render_transactions(group)),
+        ("What dropping timeouts would hide", "timeouts", latency::render_timeouts(&groups)),
+        ("Resources", "cost", cost::render_usage(group, &sizes)),
+        ("Losing a region", "quorum", quorum::render_quorum(group, &sizes)),
+        ("Method", "method", html! { (method::render_method(group)) (method::render_queueing(&groups)) }),
+    ];
+    let title = format!(
+        "{}: {} validators, {} mode",
+        run.name,
+        format_count(run.validators),
+        get_mode_name(run.mode)
+    );
+    render_document(&title, header, &sections)
+}
+
+fn render_levels(point: &Point) -> Markup {
+    let run = point.runs[0];
+    let charts = Level::ALL.into_iter().zip(LEVEL_COLORS).map(|(level, color)| {
+        let rounds = latency::trace_rounds(point, |round| {
+            round.latency_ms.get(level).or(round.late_full_ms.filter(|_| level == Level::Full))
+        });
+        let series = vec![Series::new("", color, Stroke::Primary, rounds)];
+        latency::build_timeline(finality::get_level_title(level).into(), series, run.layout.deadline_ms)
+    });
+    let mut charts = Vec::from_iter(charts);
+    Chart::share_y_axis(&mut charts);
+    let rows = Level::ALL.map(|level| {
+        let latency = point.latency_ms.get(level);
+        let latencies = [latency.p50, latency.p99, latency.max].map(format_latency);
+        [vec![level.to_string()], latencies.into(), vec![format_count(latency.timeout_count)]].concat()
+    });
+    html! {
+        p {
+            "The time from each scheduled slot until the slowest region has verified its block. A round above the "
+            "deadline counts as a timeout. The network floor is " (format_latency(run.floor_ms)) "."
+        }
+        (render_charts(&charts))
+        (render_table(&["Level", "p50", "p99", "Slowest", "Timeouts"], rows))
+    }
+}
+
+fn render_faults(run: &Summary) -> Markup {
+    let format_time = |time_s: Option<f64>, absent: &str| {
+        time_s.map_or(absent.into(), |time_s| format_number(time_s) + " s")
+    };
+    let faults = run.faults.iter().map(|fault| {
+        let times = [
+            format_time(fault.start_s, "the start"),
+            format_time(fault.end_s, "the end"),
+            format_time(fault.catch_up_s, "–"),
+        ];
+        [vec![fault.kind.clone(), format_count(fault.target_count)], times.into()].concat()
+    });
+    let outages = run.outages.iter().map(|outage| {
+        let times = [
+            (Some(outage.start_s), ""),
+            (outage.end_s, "the end"),
+            (outage.refusal_s, "never"),
+            (outage.recovery_s, "never"),
+        ];
+        times.map(|(time_s, absent)| format_time(time_s, absent)).into()
+    });
+    let limits = run.expectations.iter().map(|limit| {
+        let measured = limit.measured.map_or("timeout".into(), format_number);
+        vec![
+            limit.key.clone(),
+            format_number(limit.limit),
+            measured,
+            if limit.is_met { "met" } else { "missed" }.into(),
+        ]
+    });
+    html! {
+        (render_table(&["Fault", "Validators", "From", "Until", "Catch-up"], faults))
+        (render_table(&["No quorum from", "Until", "Refusals after", "Finality after healing"], outages))
+        (render_table(&["Limit", "Allowed", "Measured", "Result"], limits))
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides whether the validator set can double.
+//!
+//! A mode's result at the doubled size counts only if nothing casts doubt on it. The answer is "no" if such a
+//! result misses the target or any run broke a promise, "yes" if both required modes meet the target, and
+//! "inconclusive" otherwise. The group that decides is chosen by its evidence, never by its latency.
+
+use std::{cmp::Reverse, fmt};
+
+use serde::Serialize;
+use tiercert_types::development::CombineMode;
+
+use crate::{
+    Failure,
+    format::{format_count, format_latency, format_number, get_mode_name},
+    group::{Group, Point, compute_median},
+};
+
+pub const REQUIRED_MODES: [CombineMode; 2] = [CombineMode::Batch, CombineMode::Individual];
+/// With fewer rounds, even a run without a slow round does not bound their rate below 1% at 95% confidence.
+pub const MIN_ROUND_COUNT: usize = 300;
+/// The calibration accepts 90% of `combine.share_cost_ms`. This leaves room for the noise of a later measurement.
+const MIN_SHARE_COST_FRACTION: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Criteria {
+    /// The size of the validator set before it doubles.
+    pub current_validators: usize,
+    /// The limit on the p99 time to the full certificate.
+    pub target_p99_ms: f64,
+}
+
+impl Criteria {
+    pub fn get_doubled_size(self) -> usize {
+        2 * self.current_validators
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Yes,
+    No,
+    Inconclusive,
+}
+
+impl Answer {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Yes => "yes",
+            Self::No => "no",
+            Self::Inconclusive => "inconclusive",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    pub answer: Answer,
+    #[serde(flatten)]
+    pub criteria: Criteria,
+    /// The label of the group that the answer rests on.
+    pub setup: String,
+    /// Complete sentences.
+    pub reasons: Vec<String>,
+}
+
+impl Verdict {
+    pub(crate) fn format_question(&self) -> String {
+        let [current, doubled] =
+            [self.criteria.current_validators, self.criteria.get_doubled_size()].map(format_count);
+        format!("Can the validator set double from {current} to {doubled}?")
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{} {}", self.format_question(), self.answer.as_str())?;
+        self.reasons.iter().try_for_each(|reason| writeln!(formatter, "- {reason}"))?;
+        write!(formatter, "The answer rests on: {}", self.setup)
+    }
+}
+
+/// Returns what keeps the latency of `point` from counting as evidence.
+fn list_doubts(point: &Point) -> Vec<String> {
+    let share_cost_ms = compute_median(point.runs.iter().map(|run| run.serial_share_cost_ms));
+    let stated_cost_ms = point.runs[0].scenario["combine"]["share_cost_ms"].as_f64().unwrap_or(0.0);
+    let [measured, stated] = [share_cost_ms, stated_cost_ms].map(format_number);
+    let doubts = [
+        (
+            point.round_count < MIN_ROUND_COUNT,
+            format!("{} rounds are too few for a p99, which needs {MIN_ROUND_COUNT}", point.round_count),
+        ),
+        (point.is_saturated(), "a host was saturated, so the latency measures queueing for its cores".into()),
+        (
+            point.runs.iter().any(|run| !run.incomplete_hosts.is_empty()),
+            "a host's record is incomplete".into(),
+        ),
+        (
+            share_cost_ms < MIN_SHARE_COST_FRACTION * stated_cost_ms,
+            format!("a share cost {measured} ms, where the scenario states {stated} ms"),
+        ),
+    ];
+    doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).collect()
+}
+
+fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, String) {
+    let (name, size) = (get_mode_name(mode), format_count(criteria.get_doubled_size()));
+    let Some(point) = group.find_point(mode, criteria.get_doubled_size()) else {
+        return (Answer::Inconclusive, format!("There is no run in {name} mode with {size} validators."));
+    };
+    let (p99_ms, mut doubts) = (point.latency_ms.full.p99, list_doubts(point));
+    if p99_ms.is_infinite() && (point.runs[0].layout.deadline_ms as f64) < criteria.target_p99_ms {
+        doubts.push("rounds time out before they reach the target".into());
+    }
+    let is_met = p99_ms <= criteria.target_p99_ms;
+    if is_met && point.runs.iter().any(|run| !run.unexpected_exits.is_empty()) {
+        doubts.push("a validator exited by itself".into());
+    }
+    let finding = format!(
+        "In {name} mode with {size} validators, the p99 to the full certificate is {}{}, {} the target of {}",
+        if p99_ms.is_infinite() { "a " } else { "" },
+        format_latency(p99_ms),
+        if is_met { "within" } else { "above" },
+        format_latency(criteria.target_p99_ms)
+    );
+    match doubts.is_empty() {
+        true => (if is_met { Answer::Yes } else { Answer::No }, finding + "."),
+        false => (
+            Answer::Inconclusive,
+            format!("{finding}. That is no evidence, because {}.", doubts.join(", and ")),
+        ),
+    }
+}
+
+/// Returns the answer that the latencies of `group` give, and one reason for each required mode.
+pub fn judge_group(group: &Group, criteria: Criteria) -> (Answer, Vec<String>) {
+    let (answers, reasons): (Vec<_>, _) =
+        REQUIRED_MODES.map(|mode| judge_mode(group, mode, criteria)).into_iter().unzip();
+    let answer = [Answer::No, Answer::Inconclusive].into_iter().find(|answer| answers.contains(answer));
+    (answer.unwrap_or(Answer::Yes), reasons)
+}
+
+/// Returns a key that is greater for better evidence.
+fn rank_evidence(group: &Group, criteria: Criteria) -> impl Ord + use<> {
+    let points = REQUIRED_MODES.map(|mode| group.find_point(mode, criteria.get_doubled_size()));
+    let iter_points = || points.iter().flatten();
+    let has_timed_fault =
+        group.iter_runs().flat_map(|run| &run.faults).any(|fault| fault.start_s > Some(0.0));
+    (
+        iter_points().filter(|point| list_doubts(point).is_empty()).count(),
+        iter_points().count(),
+        !has_timed_fault,
+        group.count_hosts() > 1,
+        group.list_sizes().len(),
+        group.count_hosts(),
+        group.points.iter().map(|point| point.round_count).sum::<usize>(),
+    )
+}
+
+/// Orders and numbers `groups` by their evidence, and judges the first.
+pub fn decide_verdict(groups: &mut [Group], failures: &[Failure], criteria: Criteria) -> Verdict {
+    groups.sort_by_cached_key(|group| Reverse(rank_evidence(group, criteria)));
+    groups.iter_mut().zip(1..).for_each(|(group, number)| group.number = number);
+    let (mut answer, mut reasons) = judge_group(&groups[0], criteria);
+    let is_required = |failure: &&Failure| {
+        failure.validators == criteria.get_doubled_size() && REQUIRED_MODES.contains(&failure.mode)
+    };
+    if let Some(failure) = failures.iter().find(is_required).filter(|_| answer != Answer::No) {
+        answer = Answer::Inconclusive;
+        reasons.push(format!(
+            "A run in {} mode at that size failed, and has no results.",
+            get_mode_name(failure.mode)
+        ));
+    }
+    for group in groups.iter().skip(1).filter(|group| judge_group(group, criteria).0 == Answer::No) {
+        reasons.push(format!("Setup {} ({}) misses the target.", group.number, group.get_label()));
+    }
+    if let Some(violation) = groups.iter().flat_map(Group::iter_runs).flat_map(|run| &run.violations).next() {
+        answer = Answer::No;
+        reasons
+            .insert(0, format!("A run broke promise {}, which no latency makes up for.", violation.promise));
+    }
+    Verdict { answer, criteria, setup: groups[0].get_label(), reasons }
+}

@@ -1,0 +1,332 @@
+//! Reports built from synthetic runs, through the files that `bench report` reads.
+
+mod support;
+
+use std::{fs, path::Path};
+
+use serde_json::{Value, json};
+use support::{create_run, create_sweep};
+use tempfile::{TempDir, tempdir};
+use tiercert_report::{
+    Answer, Criteria, Failure, RunSet, Verdict, read_run,
+    results::{FaultOutcome, HostSummary, Summary, UnexpectedExit, Violation},
+    write_report, write_run,
+};
+use tiercert_types::development::CombineMode::{self, Batch, Individual, NaiveRetry, Serial};
+
+const CRITERIA: Criteria = Criteria { current_validators: 500, target_p99_ms: 1000.0 };
+const MARKUP_NAME: &str = "=1+1,\"<script>alert(1)</script>\u{1}&";
+
+struct Report {
+    directory: TempDir,
+    verdict: Verdict,
+}
+
+impl Report {
+    fn build(runs: &[Summary]) -> Self {
+        let directory = tempdir().unwrap();
+        write_runs(directory.path(), runs);
+        let verdict = build_report(directory.path());
+        Self { directory, verdict }
+    }
+
+    fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join(name)).unwrap()
+    }
+
+    fn read_setups(&self) -> Vec<Value> {
+        serde_json::from_str::<Value>(&self.read_file("report.json")).unwrap()["setups"]
+            .as_array()
+            .unwrap()
+            .clone()
+    }
+
+    #[track_caller]
+    fn assert_verdict(&self, expected_answer: Answer, expected_text: &str) {
+        assert_eq!(self.verdict.answer, expected_answer, "{}", self.verdict);
+        assert!(self.verdict.to_string().contains(expected_text), "{}", self.verdict);
+        self.assert_page_contains(&format!("<p class=\"answer\">{}</p>", expected_answer.as_str()));
+    }
+
+    #[track_caller]
+    fn assert_page_contains(&self, expected_text: &str) {
+        assert!(self.read_file("report.html").contains(expected_text), "the page lacks {expected_text:?}");
+    }
+}
+
+fn write_runs(directory: &Path, runs: &[Summary]) {
+    for (index, run) in runs.iter().enumerate() {
+        write_run(&directory.join(format!("run{index}")), run).unwrap();
+    }
+}
+
+fn build_report(directory: &Path) -> Verdict {
+    write_report(directory, &RunSet::read(&[directory.into()]).unwrap(), CRITERIA).unwrap()
+}
+
+fn create_steady_run(mode: CombineMode, full_ms: f64) -> Summary {
+    create_run(1000, mode, 1, 300, |_| full_ms)
+}
+
+/// Builds the report for a passing `batch` run, and an `individual` run that `change_run` has changed.
+fn build_pair(individual_ms: f64, change_run: impl FnOnce(&mut Summary)) -> Report {
+    let mut individual = create_steady_run(Individual, individual_ms);
+    change_run(&mut individual);
+    Report::build(&[create_steady_run(Batch, 400.0), individual])
+}
+
+fn distribute_run(mut run: Summary, host_count: usize) -> Summary {
+    let host = HostSummary {
+        validator_count: run.validators / host_count,
+        clock_round_trip_ms: Some(1.0),
+        ..run.hosts[0].clone()
+    };
+    run.hosts = (0..host_count).map(|index| HostSummary { index, ..host.clone() }).collect();
+    run
+}
+
+fn rename_run(mut run: Summary, name: &str) -> Summary {
+    (run.name, run.scenario["name"]) = (name.into(), name.into());
+    run
+}
+
+fn create_bad_share_runs() -> Vec<Summary> {
+    let mut runs = Vec::new();
+    for (mode, cost_ms, slope) in [(Batch, 300.0, 5.0), (Serial, 1700.0, 1.4), (NaiveRetry, 300.0, 160.0)] {
+        for (target_count, probability) in
+            [(0, 1.0), (10, 1.0), (50, 1.0), (150, 1.0), (500, 0.02), (500, 0.1), (500, 0.3)]
+        {
+            let mut run = rename_run(create_run(500, mode, 1, 60, |_| 400.0), "bad-shares");
+            let (kind, fraction) = ("forge_shares", target_count as f64 / 500.0);
+            run.scenario["faults"] =
+                json!([{ "kind": kind, "target": { "fraction": fraction }, "probability": probability }]);
+            run.scenario["load"]["transactions_per_second"] = 100.into();
+            run.faults = vec![FaultOutcome {
+                kind: kind.into(),
+                target_count,
+                start_s: None,
+                end_s: None,
+                catch_up_s: None,
+            }];
+            run.combine.cpu_ms_per_block = cost_ms * (1.0 + slope * fraction * probability);
+            runs.push(run);
+        }
+    }
+    runs
+}
+
+#[test]
+fn the_answer_is_yes_if_both_modes_meet_the_target() {
+    build_pair(1000.0, |_| {}).assert_verdict(Answer::Yes, "1,000 ms, within the target");
+}
+
+#[test]
+fn the_answer_is_no_if_either_mode_misses_the_target() {
+    build_pair(1001.0, |_| {}).assert_verdict(Answer::No, "1,001 ms, above the target");
+    Report::build(&[create_steady_run(Batch, 20_000.0)])
+        .assert_verdict(Answer::No, "a timeout, above the target");
+}
+
+#[test]
+fn the_answer_is_no_if_a_promise_is_broken() {
+    let report = build_pair(500.0, |run| {
+        run.violations.push(Violation { promise: "P1".into(), message: "two blocks".into() })
+    });
+    report.assert_verdict(Answer::No, "broke promise P1");
+    report.assert_page_contains("P1 is broken: two blocks");
+}
+
+#[test]
+fn the_answer_is_inconclusive_without_individual_mode_at_the_doubled_size() {
+    let runs = [create_steady_run(Batch, 400.0), create_run(750, Individual, 1, 300, |_| 500.0)];
+    Report::build(&runs).assert_verdict(Answer::Inconclusive, "no run in individual mode with 1,000");
+}
+
+#[test]
+fn doubtful_evidence_is_inconclusive_whether_it_meets_the_target_or_not() {
+    for full_ms in [500.0, 5000.0] {
+        let assert_doubt = |change_run: &dyn Fn(&mut Summary), expected_text| {
+            build_pair(full_ms, change_run).assert_verdict(Answer::Inconclusive, expected_text);
+        };
+        assert_doubt(
+            &|run| *run = create_run(1000, Individual, 1, 299, |_| full_ms),
+            "299 rounds are too few",
+        );
+        assert_doubt(&|run| run.resources.host_saturated = true, "saturated");
+        assert_doubt(&|run| run.incomplete_hosts = vec![0], "incomplete");
+        assert_doubt(&|run| run.serial_share_cost_ms = 1.3, "a share cost 1.3 ms");
+    }
+    build_pair(20_000.0, |run| run.layout.deadline_ms = 500)
+        .assert_verdict(Answer::Inconclusive, "before they reach");
+}
+
+#[test]
+fn a_crash_or_a_failed_run_prevents_a_yes() {
+    let exit =
+        UnexpectedExit { validator: 3, time_s: 1.0, status: "signal 6".into(), log_tail: String::new() };
+    build_pair(500.0, |run| run.unexpected_exits.push(exit)).assert_verdict(Answer::Inconclusive, "exited");
+
+    let mut report = build_pair(500.0, |_| {});
+    let failure =
+        Failure { name: "synthetic".into(), validators: 1000, mode: Batch, message: "no quorum".into() };
+    failure.write(&report.directory.path().join("failed")).unwrap();
+    report.verdict = build_report(report.directory.path());
+    report.assert_verdict(Answer::Inconclusive, "failed");
+    report.assert_page_contains("the run failed: no quorum");
+}
+
+#[test]
+fn percentiles_are_pooled_over_the_repeats_with_timeouts_last() {
+    for (timeout_count, expected_answer, expected_p99) in
+        [(4, Answer::Yes, json!(500.0)), (5, Answer::No, Value::Null)]
+    {
+        let report = Report::build(&[
+            create_steady_run(Batch, 400.0),
+            create_run(1000, Individual, 1, 200, |_| 500.0),
+            create_run(1000, Individual, 2, 200, |index| if index < timeout_count { 1e6 } else { 450.0 }),
+        ]);
+        assert_eq!(report.verdict.answer, expected_answer);
+        let latency = &report.read_setups()[0]["points"][1]["latency_ms"]["full"];
+        assert_eq!((&latency["p99"], &latency["p99_range"]), (&expected_p99, &json!([500.0, null])));
+        assert_eq!(
+            (&latency["p99_without_timeouts"], &latency["timeout_count"]),
+            (&json!(500.0), &json!(timeout_count))
+        );
+    }
+}
+
+#[test]
+fn unlike_runs_never_share_a_curve() {
+    let changes: [fn(&mut Summary); 5] = [
+        |run| run.share_width = 5,
+        |run| run.hosts[0].hardware.core_count = 8,
+        |run| run.scenario["network"] = json!({ "links": [44, 73, 118] }),
+        |run| run.scenario["load"]["subscribers"] = 0.into(),
+        |run| *run = distribute_run(run.clone(), 3),
+    ];
+    for change_run in changes {
+        let report = build_pair(500.0, change_run);
+        assert_eq!((report.read_setups().len(), report.verdict.answer), (2, Answer::Inconclusive));
+    }
+}
+
+#[test]
+fn a_run_too_small_for_all_hosts_joins_their_curve() {
+    let runs = [(10, 9), (1000, 24), (500, 3)]
+        .map(|(size, hosts)| distribute_run(create_run(size, Batch, 1, 9, |_| 400.0), hosts));
+    let setups = Report::build(&runs).read_setups();
+    assert_eq!(Vec::from_iter(setups.iter().map(|setup| setup["points"].as_array().unwrap().len())), [2, 1]);
+}
+
+#[test]
+fn the_best_evidence_decides_even_if_it_is_slower() {
+    let create_runs = |is_saturated| {
+        let local = [Batch, Individual].map(|mode| create_steady_run(mode, 400.0));
+        let mut distributed =
+            [Batch, Individual].map(|mode| distribute_run(create_steady_run(mode, 1200.0), 24));
+        distributed[0].resources.host_saturated = is_saturated;
+        [local, distributed].concat()
+    };
+    Report::build(&create_runs(false)).assert_verdict(Answer::No, "rests on: synthetic on 24 machines");
+    let report = Report::build(&create_runs(true));
+    report.assert_verdict(Answer::Yes, "rests on: synthetic on one machine");
+    report.assert_verdict(
+        Answer::Yes,
+        "Setup 2 (synthetic on 24 machines, injected delay 20/80/150 ms) misses",
+    );
+}
+
+#[test]
+fn a_copy_of_a_run_adds_no_rounds() {
+    let run = create_run(1000, Individual, 1, 200, |_| 500.0);
+    Report::build(&[run.clone(), run]).assert_verdict(Answer::Inconclusive, "200 rounds are too few");
+}
+
+#[test]
+fn rounds_are_read_back_and_must_match_the_summary() {
+    let (directory, run) =
+        (tempdir().unwrap(), create_run(10, Serial, 1, 3, |index| [400.0, 20_000.0, 1e6][index as usize]));
+    write_run(directory.path(), &run).unwrap();
+    let path = directory.path().join("rounds.csv");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(read_run(directory.path()).unwrap(), run);
+    for (changed_text, expected_message) in [
+        (text.replace("22,3,432.0,timeout,timeout,\n", ""), "it has 2 rounds with 1 timeouts"),
+        (text.replace("timeout", "5"), "it has 3 rounds with 0 timeouts"),
+        (text.replace("400.0", "NaN"), "line 2"),
+        (text.replace("21,2,", "20,2,"), "does not follow"),
+        (text.replace("slot", "round"), "columns"),
+    ] {
+        fs::write(&path, changed_text).unwrap();
+        let message = format!("{:#}", read_run(directory.path()).unwrap_err());
+        assert!(message.contains(expected_message) && message.contains("rounds.csv"), "{message}");
+    }
+}
+
+#[test]
+fn names_stay_text_in_every_file() {
+    let report = Report::build(&[rename_run(create_steady_run(Batch, 400.0), MARKUP_NAME)]);
+    for name in ["report.html", "run0/report.html"] {
+        assert!(!report.read_file(name).contains("<script") && report.read_file(name).contains("&lt;script"));
+    }
+    let curve = report.read_file("finality.svg");
+    let document = roxmltree::Document::parse(&curve).unwrap();
+    assert!(document.descendants().any(|node| node.text().is_some_and(|text| text.contains("<script>"))));
+    for name in ["report.csv", "runs.csv"] {
+        let record =
+            csv::Reader::from_reader(report.read_file(name).as_bytes()).records().next().unwrap().unwrap();
+        assert_eq!(record[1], format!("'{MARKUP_NAME}"));
+    }
+}
+
+#[test]
+fn a_sweep_shows_the_lag_the_misleading_p99_the_queueing_and_the_quorum_margin() {
+    let report = Report::build(&create_sweep(2, 240));
+    report.assert_verdict(Answer::Yes, "1,000 validators");
+    for expected_text in [
+        "the lag reached 89.",
+        "Misleading p99 (timeouts dropped)",
+        "the wait for a core by +24.8 ms and the wait for the disk by +19.8 ms. Queueing explains about 56%",
+        "Losing region a halts finality",
+        "4 regions of at most 250 would survive</strong>, with 83 validators to spare",
+        "<td>666</td><td>667</td><td class=\"alert\">halts, 1 short",
+        "<td>667</td><td>667</td><td>continues, 0 to spare",
+    ] {
+        report.assert_page_contains(expected_text);
+    }
+    assert!(!report.read_file("report.html").contains("bad-shares"));
+}
+
+#[test]
+fn four_equal_regions_survive_the_loss_of_one() {
+    let mut run = create_steady_run(Batch, 400.0);
+    run.layout.regions = ["a", "b", "c", "d"].map(|name| (name.into(), 250)).into();
+    let report = Report::build(&[run]);
+    report.assert_page_contains("This layout survives");
+    assert!(!report.read_file("report.html").contains("halts"));
+}
+
+#[test]
+fn bad_share_costs_are_compared_with_a_clean_run_and_with_serial() {
+    let report = Report::build(&create_bad_share_runs());
+    for source in ["fixed", "changing"] {
+        report.assert_page_contains(&format!("From {source} validators"));
+        report.assert_page_contains(&format!(
+            "batch</th><td>2%</td><td>{source}</td><td>330</td><td>1.10×</td><td>0.19×"
+        ));
+    }
+}
+
+#[test]
+#[ignore = "writes the pages for the browser test, which .ci/report runs"]
+fn a_report_with_every_section_is_written_for_the_browser_test() {
+    let directory = std::env::var("TIERCERT_REPORT_DIRECTORY").expect("TIERCERT_REPORT_DIRECTORY is set");
+    let distributed = [500, 1000].map(|size| distribute_run(create_run(size, Batch, 1, 3000, |_| 380.0), 24));
+    let renamed = rename_run(create_steady_run(Serial, 20_000.0), MARKUP_NAME);
+    write_runs(
+        directory.as_ref(),
+        &[vec![renamed], create_sweep(3, 240), create_bad_share_runs(), distributed.into()].concat(),
+    );
+    assert_eq!(build_report(directory.as_ref()).answer, Answer::Yes);
+}
