@@ -1,4 +1,4 @@
-//! Whether any client depends on the ledger being current.
+//! Whether any client depends on the preliminary or saved height being current. The full height always is.
 
 use std::{
     sync::{
@@ -18,6 +18,8 @@ const DEMAND_DURATION: Duration = Duration::from_secs(10);
 pub(crate) struct Demand {
     /// Open streams and waits.
     listener_count: Arc<AtomicUsize>,
+    /// Open streams and requests that concern a level other than full.
+    dependent_count: Arc<AtomicUsize>,
     last_request: Mutex<Option<Instant>>,
 }
 
@@ -30,7 +32,8 @@ impl Demand {
     }
 
     pub fn is_active(&self) -> bool {
-        self.has_listeners() || self.last_request.lock().is_some_and(|time| time.elapsed() < DEMAND_DURATION)
+        self.dependent_count.load(SeqCst) > 0
+            || self.last_request.lock().is_some_and(|time| time.elapsed() < DEMAND_DURATION)
     }
 
     /// Records a request, and returns whether there was demand before it.
@@ -41,8 +44,18 @@ impl Demand {
     }
 
     pub fn add_listener(&self) -> ListenerGuard {
-        self.listener_count.fetch_add(1, SeqCst);
-        ListenerGuard(self.listener_count.clone())
+        ListenerGuard::new(&self.listener_count)
+    }
+
+    pub fn add_dependent(&self) -> ListenerGuard {
+        ListenerGuard::new(&self.dependent_count)
+    }
+}
+
+impl ListenerGuard {
+    fn new(count: &Arc<AtomicUsize>) -> Self {
+        count.fetch_add(1, SeqCst);
+        Self(count.clone())
     }
 }
 
@@ -57,14 +70,15 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn demand_lasts_ten_seconds_after_a_request_and_while_a_listener_is_open() {
+    async fn demand_lasts_ten_seconds_after_a_request_and_while_a_dependent_is_open() {
         let demand = Demand::default();
         assert!(!demand.record_request());
         tokio::time::advance(Duration::from_millis(9999)).await;
         assert!(demand.is_active());
         tokio::time::advance(Duration::from_millis(1)).await;
         assert!(!demand.is_active());
-        let listener = demand.add_listener();
+        let _full_listener = demand.add_listener();
+        let listener = demand.add_dependent();
         assert!(demand.is_active());
         drop(listener);
         assert!(!demand.is_active());

@@ -211,7 +211,7 @@ impl Ledger {
         }
     }
 
-    /// Whether a stream or wait is open, or a client sent a request in the last 10 s.
+    /// Whether a request that concerns a level other than full is open, or was made in the last 10 s.
     pub fn has_demand(&self) -> bool {
         self.demand.is_active()
     }

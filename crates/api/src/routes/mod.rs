@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Router,
+    extract::Query,
     extract::{Request, State},
     http::{Method, Uri, header},
     middleware::{Next, from_fn_with_state},
@@ -16,6 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tiercert_types::Level;
 use utoipa::{
     OpenApi,
     openapi::{self, ContentBuilder, Ref, ResponseBuilder},
@@ -87,8 +89,26 @@ fn add_error_responses(document: &mut openapi::OpenApi) {
     }
 }
 
+/// The query keys by which a request names its level.
+#[derive(serde::Deserialize)]
+struct LevelSelection {
+    #[serde(default)]
+    level: Level,
+    wait: Option<String>,
+}
+
 async fn register_demand(State(api): Api, request: Request, next: Next) -> Response {
+    let is_levelled =
+        ["/v1/transactions", "/v1/finality"].iter().any(|prefix| request.uri().path().starts_with(prefix));
+    let selection = Query::<LevelSelection>::try_from_uri(request.uri());
+    let is_full = selection.is_ok_and(|Query(LevelSelection { level, wait })| {
+        level == Level::Full && wait.and_then(|wait| wait.parse().ok()).unwrap_or(Level::Full) == Level::Full
+    });
+    if is_levelled && is_full {
+        return next.run(request).await;
+    }
     api.register_demand().await;
+    let _guard = api.ledger.demand.add_dependent();
     next.run(request).await
 }
 
