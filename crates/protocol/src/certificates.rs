@@ -127,6 +127,9 @@ impl Validator {
     ) {
         let statement = certificate.statement;
         let roles = self.get_roles(&statement);
+        if statement.get_view() > Some(self.chain.highest_view) {
+            self.quorum_watch.record_proof(&self.context);
+        }
         let mut recipients = roles.get_downstream(self.context.index);
         if sender == self.context.index {
             recipients.extend(roles.iter_all_aggregators());
@@ -141,13 +144,6 @@ impl Validator {
         let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
         if let Some(sent_at_us) = self.ballots.get_first_sent_at_us(&statement).filter(|_| is_primary) {
             self.context.timeouts.observe_latency(received_at_us.saturating_sub(sent_at_us));
-        }
-        let is_progress = match statement {
-            Statement::Commit { height, .. } => height > self.chain.highest_preliminary,
-            _ => statement.get_view() > Some(self.chain.highest_view),
-        };
-        if is_progress {
-            self.quorum_watch.record_certificate(&self.context);
         }
         self.pull.source = Some(sender).filter(|&sender| sender != self.context.index).or(self.pull.source);
         match statement {

@@ -1,11 +1,11 @@
-//! Estimates when a quorum was last reachable, from the arrival times of new certificates.
+//! Estimates when a quorum was last reachable, from the arrival times of the proofs of new views.
 //!
-//! A certificate that is pulled late may predate a partition. It proves only that a quorum existed after
-//! the certificates that arrived before it, so it counts at most one block interval past their arrival.
+//! A proof that is pulled late may predate a partition. It shows only that a quorum existed after the
+//! previous view, so it counts at most the expected duration of a view past the arrival of that one's proof.
 
 use crate::context::Context;
 
-/// Certificates that arrive within this time may come from one answer.
+/// Proofs that arrive within this time may come from one answer.
 const BURST_US: u64 = 100_000;
 
 #[derive(Default)]
@@ -16,17 +16,18 @@ pub struct QuorumWatch {
 }
 
 impl QuorumWatch {
-    pub fn record_certificate(&mut self, context: &Context) {
+    pub fn record_proof(&mut self, context: &Context) {
         let now_us = context.now.monotonic_us;
         let last_burst_us = *self.last_burst_us.get_or_insert(now_us);
         if now_us >= last_burst_us + BURST_US {
-            let reachable_at_us = now_us.min(last_burst_us + context.genesis.block_interval_ms * 1000);
+            let view_us = context.genesis.block_interval_ms * 1000 + 2 * context.timeouts.get_stretch_us();
+            let reachable_at_us = now_us.min(last_burst_us + view_us);
             (self.last_burst_us, self.expires_at_us) =
                 (Some(now_us), reachable_at_us + context.timeouts.quorum_us);
         }
     }
 
-    /// Whether any new certificate arrived within the quorum timeout, however old it is.
+    /// Whether any new proof arrived within the quorum timeout, however old it is.
     pub fn has_recent_progress(&self, context: &Context) -> bool {
         self.last_burst_us
             .is_some_and(|burst_us| burst_us + context.timeouts.quorum_us > context.now.monotonic_us)

@@ -33,7 +33,7 @@ pub struct Timeouts {
     pub body_us: u64,
     /// Likewise, with a complete proposal: 1,500 ms. It outlasts all hedges up to `DIRECT_ATTEMPT`.
     pub view_us: u64,
-    /// Without any new certificate, until the validator reports that it has no quorum: 2,400 ms.
+    /// Without the proof of any new view, until the validator reports that it has no quorum: 2,400 ms.
     pub quorum_us: u64,
 }
 
@@ -54,6 +54,11 @@ impl Timeouts {
             view_us: 8 * delay_us + 300_000,
             quorum_us: (genesis.block_interval_ms * 1000 + 8 * delay_us).max(2_400_000),
         }
+    }
+
+    /// By how much `hedge_us` is stretched.
+    pub fn get_stretch_us(&self) -> u64 {
+        self.hedge_us - get_base_hedge_us(self.delay_us)
     }
 
     /// Adapts to the time from a vote to a certificate that arrived on the primary path.
