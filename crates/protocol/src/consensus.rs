@@ -18,7 +18,7 @@ use tiercert_types::{Hash, Record, Statement, TransactionIndex, View, Vote, Vote
 
 use crate::{
     Subject, SyncId, Validator,
-    chain::{Missing, Verdict},
+    chain::{Missing, PendingBlock, Verdict},
     overlay::stripes::Arrival,
     timeouts::{Backoff, CLOCK_SKEW_US},
 };
@@ -133,6 +133,16 @@ impl Validator {
         }
     }
 
+    /// Whether a proposal of `view` may still get this validator's vote: it is not invalid, and its slot is near.
+    fn has_timely_candidate(&self, view: View) -> bool {
+        let latest_us = self.context.now.monotonic_us + self.context.timeouts.proposal_us;
+        self.chain.blocks.values().any(|PendingBlock { block, is_candidate, .. }| {
+            *is_candidate
+                && block.header.view == view
+                && self.context.get_slot_deadline_us(block.header.slot) <= latest_us
+        })
+    }
+
     /// Rule 4.
     pub(crate) fn try_skip(&mut self) {
         let (view, timeouts) = (self.consensus.view, self.context.timeouts);
@@ -142,7 +152,8 @@ impl Validator {
         let timeout_us = match self.stripes.get_arrival(view) {
             Arrival::Nothing => timeouts.proposal_us,
             Arrival::Partial => timeouts.body_us,
-            Arrival::Complete => timeouts.view_us,
+            Arrival::Complete if self.has_timely_candidate(view) => timeouts.view_us,
+            Arrival::Complete => timeouts.proposal_us,
         };
         if self.context.is_due(self.get_view_start_us() + self.consensus.backoff.scale(timeout_us)) {
             self.context.statistics.view_timeouts += 1;
