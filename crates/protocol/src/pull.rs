@@ -99,6 +99,13 @@ impl Validator {
         })
     }
 
+    /// The first attempt goes to the peer that last supplied a certificate, which passes over failed combiners.
+    fn select_source(&mut self, attempt: u32) -> ValidatorIndex {
+        let source =
+            self.pull.source.filter(|&source| attempt == 0 && !self.context.unreachable.contains(source));
+        source.unwrap_or_else(|| self.context.select_pull_peer(attempt))
+    }
+
     fn send_progress(&mut self, attempt: u32) {
         let progress = Progress {
             view: self.chain.get_view(),
@@ -111,7 +118,7 @@ impl Validator {
             full_height: self.chain.get_tip_height(),
             saved_height: self.chain.get_saved_height(),
         };
-        let peer = self.context.select_pull_peer(attempt);
+        let peer = self.select_source(attempt);
         self.context.send([peer], Message::Progress(progress));
     }
 
@@ -145,7 +152,7 @@ impl Validator {
         let expects_history = is_far_behind && self.pull.history.attempt <= 2;
         let missing_block = self.find_missing_block().filter(|_| !expects_history);
         if let Some(attempt) = self.pull.block.poll(&mut self.context, missing_block, timeouts.pull_us / 2) {
-            let peer = self.context.select_pull_peer(attempt);
+            let peer = self.select_source(attempt);
             self.context
                 .send([peer], Message::BlockRequest { block_hash: missing_block.unwrap_or_default() });
         }
