@@ -56,9 +56,14 @@ impl Validator {
         let context = &self.context;
         let included = collect_transaction_ids(&self.chain.collect_branch(parent.hash).ok()??);
         let slot = context.genesis.get_slot_at(context.now.wall_us / 1000).max(parent.header.slot + 1);
+        let skip_signers = self.chain.skipped.get(&(view - 1)).map(|proof| &proof.signers);
+        // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
+        let report =
+            self.activity.build_report(context, view, skip_signers.unwrap_or(&parent.metadata.report));
         let metadata = Metadata {
             cursor: parent.metadata.get_child_cursor(&context.topology, view - parent.header.view),
-            report: self.activity.build_report(context, view, &parent.metadata.report),
+            proposers: skip_signers.unwrap_or(&report).clone(),
+            report,
             parent_report: parent.metadata.report.clone(),
         };
         let header = Header {

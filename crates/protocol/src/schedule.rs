@@ -1,7 +1,7 @@
 //! Who proposes, as a function of the parent block and the view.
 //!
 //! A cursor moves through a fixed permutation of the validators, and passes over those that the latest
-//! blocks do not report as voting. It passes over at most f in one cycle. So each cycle has at least t
+//! block does not list as voting. It passes over at most f in one cycle. So each cycle has at least t
 //! distinct proposers whatever the reports say, and faulty proposers cannot capture the schedule.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -41,21 +41,24 @@ pub struct Metadata {
     pub report: Bitmap,
     /// The parent's report, so that one block alone cannot take a validator out of its roles.
     pub parent_report: Bitmap,
+    /// At least t validators that may propose next: the report, or after a skipped view the signers of its
+    /// proof. A report lags a few views behind a mass failure, and each offline proposer costs a slot.
+    pub proposers: Bitmap,
 }
 
 impl Metadata {
     pub fn for_genesis(validator_count: usize) -> Self {
         let report = Bitmap::full(validator_count);
-        Self { cursor: Cursor::default(), parent_report: report.clone(), report }
+        Self { cursor: Cursor::default(), parent_report: report.clone(), proposers: report.clone(), report }
     }
 
     pub fn decode(bytes: &[u8], genesis: &Genesis) -> Option<Self> {
         let is_valid = |report: &Bitmap| {
             report.is_valid_for(genesis.validators.len()) && report.count() >= genesis.threshold
         };
-        borsh::from_slice(bytes)
-            .ok()
-            .filter(|metadata: &Self| is_valid(&metadata.report) && is_valid(&metadata.parent_report))
+        borsh::from_slice(bytes).ok().filter(|metadata: &Self| {
+            [&metadata.report, &metadata.parent_report, &metadata.proposers].into_iter().all(is_valid)
+        })
     }
 
     /// The validators from which roles are drawn.
@@ -68,11 +71,11 @@ impl Metadata {
     /// Returns the cursor of a child that is proposed `view_distance` views after this block.
     pub fn get_child_cursor(&self, topology: &Topology, view_distance: u64) -> Cursor {
         let validator_count = topology.validator_count as u64;
-        let is_active = |validator| self.report.contains(validator) || self.parent_report.contains(validator);
+
         let mut cursor = self.cursor;
         for _ in 0..view_distance.min(MAX_FAILED_VIEWS) {
             cursor.move_by(1, validator_count);
-            while !is_active(cursor.get_proposer(topology))
+            while !self.proposers.contains(cursor.get_proposer(topology))
                 && (cursor.passed_over as usize) < get_fault_bound(topology.validator_count)
             {
                 cursor.passed_over += 1;

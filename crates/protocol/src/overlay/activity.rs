@@ -72,11 +72,11 @@ impl Activity {
         }
     }
 
-    /// Returns the report for a new block. With too little information, it repeats `parent_report`.
-    pub fn build_report(&mut self, context: &Context, view: View, parent_report: &Bitmap) -> Bitmap {
+    /// Returns the report for a new block. With too little information, it adds the t or more of `fallback`.
+    pub fn build_report(&mut self, context: &Context, view: View, fallback: &Bitmap) -> Bitmap {
         let mut report = self.from_aggregators.compute_union(view, context.topology.validator_count);
         if report.count() < context.genesis.threshold {
-            report.union_with(parent_report);
+            report.union_with(fallback);
         }
         report
     }

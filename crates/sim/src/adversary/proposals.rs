@@ -9,8 +9,8 @@ use tiercert_types::{Bitmap, Block, Hash, MAX_BLOCK_EXPIRY_MS, Transaction};
 use super::Adversary;
 use crate::checker::Checker;
 
-/// The cursor, the report and the parent's report.
-type Metadata = ([u8; 12], Bitmap, Bitmap);
+/// The cursor, the report, the parent's report and the next proposers.
+type Metadata = ([u8; 12], Bitmap, Bitmap, Bitmap);
 
 impl Adversary {
     pub(super) fn build_variant(&mut self, original: &Proposal, checker: &Checker) -> Message {
@@ -39,7 +39,7 @@ impl Adversary {
             9 => header.parent_hash = Hash::compute(&[&header.parent_hash.0]),
             10 => {
                 // The report omits as many correct validators as it may.
-                let (cursor, _, parent_report): Metadata =
+                let (cursor, _, parent_report, _): Metadata =
                     borsh::from_slice(&metadata).expect("the metadata decodes");
                 let mut report = Bitmap::full(genesis.validators.len());
                 let correct = report.iter().filter(|index| !self.byzantine.contains(index));
@@ -48,8 +48,9 @@ impl Adversary {
                     .collect::<Vec<_>>()
                     .into_iter()
                     .for_each(|index| report.remove(index));
-                metadata =
-                    borsh::to_vec(&(cursor, report, parent_report)).expect("the metadata encodes").into();
+                metadata = borsh::to_vec(&(cursor, &report, parent_report, &report))
+                    .expect("the metadata encodes")
+                    .into();
             }
             _ => {}
         }
