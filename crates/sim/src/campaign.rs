@@ -61,9 +61,10 @@ enum Fault {
     DamageBlock,
     SlowProcess,
     ClockJump,
+    ChangeDemand,
 }
 
-const FAULTS: [Fault; 10] = [
+const FAULTS: [Fault; 11] = [
     Fault::Partition,
     Fault::DropTraffic,
     Fault::Degrade,
@@ -74,6 +75,7 @@ const FAULTS: [Fault; 10] = [
     Fault::DamageBlock,
     Fault::SlowProcess,
     Fault::ClockJump,
+    Fault::ChangeDemand,
 ];
 
 type Undo = Box<dyn FnOnce(&mut Simulation)>;
@@ -258,6 +260,7 @@ impl Campaign {
         }
         let tactics = Tactics {
             assembles_certificates: self.rng.random_bool(0.7),
+            withholds_preliminary: self.rng.random_bool(0.3),
             crafts_proposals: self.rng.random(),
             lies_in_recovery: self.rng.random(),
             mutation_probability: pick(&mut self.rng, &[0.0, 0.0, 0.2]),
@@ -367,6 +370,9 @@ impl Campaign {
                 if common_height > 0 && simulation.is_correct(process) {
                     simulation.damage_block(process, rng.random_range(1..=common_height));
                 }
+            }
+            Fault::ChangeDemand => {
+                all.into_iter().for_each(|process| simulation.set_demand(process, rng.random_bool(0.2)))
             }
             Fault::SlowProcess => {
                 for process in group {

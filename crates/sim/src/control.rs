@@ -67,6 +67,7 @@ impl Simulation {
             wake_at_us: u64::MAX,
             last_sync_us: 0,
             paused_events: None,
+            peers: Vec::new(),
             unreachable: BTreeSet::new(),
             heights: [tip_height, tip_height, saved_height.unwrap_or(0)],
         });
@@ -95,7 +96,17 @@ impl Simulation {
             disk.sync(self.rng.random_range(disk.get_synced_count()..=disk.get_appended_count()));
         }
         disk.discard_unsynced();
-        Some(instance.take()?.validator)
+        let validator = instance.take()?.validator;
+        for peer in 0..self.processes.len() {
+            if self.processes[peer]
+                .instance
+                .as_ref()
+                .is_some_and(|instance| instance.peers.contains(&(process as ValidatorIndex)))
+            {
+                self.probe_peer(peer, process);
+            }
+        }
+        Some(validator)
     }
 
     pub fn back_up_disk(&mut self, process: ProcessId) {
@@ -139,6 +150,11 @@ impl Simulation {
         }
         self.processes[process].faults = faults.clone();
         self.apply_input(process, Input::Faults(faults));
+    }
+
+    /// Tells the running `process` whether it has clients. Without any, it defers some verifications.
+    pub fn set_demand(&mut self, process: ProcessId, has_demand: bool) {
+        self.apply_input(process, Input::Demand(has_demand));
     }
 
     pub fn set_tactics(&mut self, tactics: Tactics) {

@@ -45,7 +45,7 @@ impl Traffic {
         Self::Other,
     ];
 
-    pub fn classify(message: &Message) -> Self {
+    fn classify(message: &Message) -> Self {
         let classify_statement = |statement: &Statement| match statement {
             Statement::Prepare { .. } => (Self::PrepareVotes, Self::PrepareProofs),
             Statement::Skip { .. } => (Self::SkipVotes, Self::SkipProofs),
@@ -93,6 +93,9 @@ pub struct Conditions {
 pub struct Network {
     pub conditions: Conditions,
     pub drop_rules: Vec<DropRule>,
+    /// Drops the messages for which it returns `false`.
+    #[expect(clippy::type_complexity)]
+    pub filter: Option<Box<dyn Fn(&Message) -> bool>>,
     /// By sender and recipient: the delay, and the arrival time of the last message.
     links: Vec<Vec<(u64, u64)>>,
 }
@@ -108,6 +111,7 @@ impl Network {
         Self {
             conditions: Conditions::default(),
             drop_rules: Vec::new(),
+            filter: None,
             links: regions.iter().map(build_links).collect(),
         }
     }
@@ -122,16 +126,18 @@ impl Network {
         rng: &mut impl Rng,
         now_us: u64,
         (sender, recipient): (ProcessId, ProcessId),
-        traffic: Traffic,
+        message: &Message,
     ) -> [Option<u64>; 2] {
         let Conditions { loss_probability, duplicate_probability, hold_probability, max_hold_us } =
             self.conditions;
         self.drop_rules.retain(|rule| rule.until_us > now_us);
-        let is_dropped = self.drop_rules.iter().any(|rule| {
-            rule.traffic.contains(&traffic)
-                && rule.senders.contains(&sender)
-                && rule.recipients.contains(&recipient)
-        });
+        let traffic = Traffic::classify(message);
+        let is_dropped = self.filter.as_ref().is_some_and(|filter| !filter(message))
+            || self.drop_rules.iter().any(|rule| {
+                rule.traffic.contains(&traffic)
+                    && rule.senders.contains(&sender)
+                    && rule.recipients.contains(&recipient)
+            });
         if is_dropped || rng.random_bool(loss_probability) {
             return [None; 2];
         }

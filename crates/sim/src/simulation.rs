@@ -12,7 +12,7 @@ use tiercert_protocol::{Input, Job, Message, Output, SyncId, Time, Validator};
 use tiercert_types::{Height, Level, ValidatorIndex, development::Faults};
 
 use crate::{
-    Config, Delivery, MILLISECOND, Property, Traffic, Violation,
+    Config, Delivery, MILLISECOND, Property, Violation,
     adversary::{Adversary, Injection},
     checker::Checker,
     config::{GENESIS_TIME_MS, Keys},
@@ -44,6 +44,8 @@ pub(crate) struct Instance {
     pub last_sync_us: u64,
     /// The events that await the end of a pause.
     pub paused_events: Option<Vec<Event>>,
+    /// The peers to which it keeps connections open.
+    pub peers: Vec<ValidatorIndex>,
     pub unreachable: BTreeSet<ProcessId>,
     /// The last delivered height of each level.
     pub heights: [Height; 3],
@@ -254,7 +256,8 @@ impl Simulation {
                         .for_each(|block| self.send(process, &[recipient], Message::Final(block)));
                 }
                 Output::Peers(peers) => {
-                    peers.into_iter().for_each(|peer| self.probe_peer(process, peer as ProcessId));
+                    peers.iter().for_each(|&peer| self.probe_peer(process, peer as ProcessId));
+                    self.get_instance(process).peers = peers;
                 }
                 Output::Preliminary { block, aggregate } => {
                     self.checker.check_preliminary(&block, &aggregate);
@@ -284,7 +287,7 @@ impl Simulation {
     }
 
     /// A connection to a process that is down is refused after one round trip.
-    fn probe_peer(&mut self, process: ProcessId, peer: ProcessId) {
+    pub(crate) fn probe_peer(&mut self, process: ProcessId, peer: ProcessId) {
         if self.config.reports_reachability
             && self.processes[peer].instance.is_none()
             && self.get_instance(process).unreachable.insert(peer)
@@ -318,7 +321,7 @@ impl Simulation {
         self.adversary.intercept(sender, &mut message, &mut self.checker);
         self.inject_messages();
 
-        let (traffic, message) = (Traffic::classify(&message), Rc::new(message));
+        let message = Rc::new(message);
         let added_delay_us = self.processes[process].faults.delay_ms * MILLISECOND;
         for &recipient in recipients {
             self.probe_peer(process, recipient as ProcessId);
@@ -327,7 +330,7 @@ impl Simulation {
                 [recipient as ProcessId].into_iter().chain(twin.map(|twin| self.config.regions.len() + twin))
             {
                 let arrivals =
-                    self.network.draw_arrivals(&mut self.rng, self.now_us, (process, target), traffic);
+                    self.network.draw_arrivals(&mut self.rng, self.now_us, (process, target), &message);
                 for arrival_us in arrivals.into_iter().flatten() {
                     let event = Event::Message { sender, message: message.clone() };
                     self.schedule(arrival_us + added_delay_us, target, event);

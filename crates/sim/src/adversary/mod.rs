@@ -22,6 +22,8 @@ const RECORDED_MESSAGE_COUNT: usize = 256;
 pub struct Tactics {
     /// Completes every quorum that the Byzantine keys allow, and shows the certificate to some validators.
     pub assembles_certificates: bool,
+    /// Keeps the preliminary certificates among those to itself.
+    pub withholds_preliminary: bool,
     /// Sends each validator one of several blocks, of which some are invalid.
     pub crafts_proposals: bool,
     /// Answers recovery requests with an arbitrary condition, a false view and no proofs.
@@ -172,6 +174,7 @@ impl Adversary {
                 certificate
                     .map(|certificate| Message::Full { subject: Subject { height, block_hash }, certificate })
             }
+            Statement::Commit { .. } if self.tactics.withholds_preliminary => None,
             _ => {
                 let aggregate = self.keys.assemble_aggregate(&statement, checker.voters[&statement].clone());
                 aggregate.map(|aggregate| Message::Certificate(Certificate { statement, aggregate }))

@@ -1,0 +1,142 @@
+//! The required points of the overlay and of combining.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiercert_protocol::{Hop, Message};
+use tiercert_sim::{Config, SECOND, Traffic};
+use tiercert_types::{Level, development::Faults, get_threshold};
+
+use crate::support::*;
+
+#[test]
+fn timeouts_outlast_the_hedging() -> TestResult {
+    let mut simulation = start_cluster(Config::new(31))?;
+    let (roles, all) = (get_initial_roles(31), list_others(&simulation, &[]));
+    let role_holders = to_processes(roles.combiners.into_iter().chain(roles.aggregators));
+    drop_traffic(&mut simulation, &all, &role_holders, &[Traffic::PrepareVotes, Traffic::CommitVotes]);
+    let height = simulation.get_chain().len();
+    simulation.run_for(10 * SECOND)?;
+    let last = &simulation.get_chain().last().unwrap().header;
+    assert!(last.height > height as u64 + 5 && last.view == last.height, "{last:?}");
+    assert!(get_diagnostics(&simulation, 15).statistics.hedges > 5);
+    Ok(())
+}
+
+#[test]
+fn failure_is_traced_to_the_sender_of_the_bad_input() -> TestResult {
+    let roles = get_initial_roles(31);
+    let liars = to_processes([roles.combiners[0], roles.aggregators[2], roles.mergers[5]]);
+    let mut simulation = start_cluster(build_config(31, &liars))?;
+    liars
+        .iter()
+        .for_each(|&liar| simulation.set_faults(liar, Faults { corrupt_combine: true, ..Faults::default() }));
+    simulation.run_for(10 * SECOND)?;
+    let correct = list_others(&simulation, &liars);
+    let blamed = correct.iter().flat_map(|&process| get_diagnostics(&simulation, process).statistics.blamed);
+    assert_eq!(BTreeSet::from_iter(to_processes(blamed)), BTreeSet::from_iter(liars));
+    simulation.wait_for_new_block(&correct, Level::Saved, 3 * SECOND).map(drop)
+}
+
+#[test]
+fn any_t_connected_validators_make_progress() -> TestResult {
+    let roles = get_initial_roles(40);
+    let mut silent = to_processes(roles.combiners.into_iter().chain(roles.aggregators).chain(roles.mergers));
+    let mut seen = BTreeSet::new();
+    silent.retain(|&process| seen.insert(process));
+    silent.truncate(13);
+    let mut simulation = start_cluster(Config::new(40))?;
+    silent.iter().for_each(|&process| simulation.pause(process));
+    let running = list_others(&simulation, &silent);
+    simulation.wait_for_new_block(&running, Level::Saved, 30 * SECOND).map(drop)
+}
+
+#[test]
+fn silent_aggregators_lose_their_roles() -> TestResult {
+    let silent = to_processes(get_initial_roles(31).aggregators);
+    let mut simulation = start_cluster(Config::new(31))?;
+    silent.iter().for_each(|&process| simulation.pause(process));
+    simulation.run_for(30 * SECOND)?;
+    let running = list_others(&simulation, &silent);
+    assert_eq!(measure_rounds(&mut simulation, &running, 10 * SECOND)?.missed_slot_count, 0);
+    Ok(())
+}
+
+/// With one region, a proposal depends on two relays. Exactly t validators run, so all must receive it.
+#[test]
+fn silent_relays_do_not_block_every_proposal() -> TestResult {
+    let mut simulation = start_cluster(Config { regions: vec![0; 100], ..Config::new(100) })?;
+    let relays = record_messages(&mut simulation, |sender, message| {
+        matches!(message, Message::Stripe { hop: Hop::Shard, .. }).then_some(sender)
+    });
+    simulation.run_for(SECOND)?;
+    let mut silent = BTreeSet::from_iter(relays.take());
+    assert_eq!(silent.len(), 2);
+    for process in (2..100).step_by(3) {
+        if silent.len() < 33 {
+            silent.insert(process);
+        }
+    }
+    silent.iter().for_each(|&process| simulation.pause(process));
+    let running = list_others(&simulation, &Vec::from_iter(silent));
+    simulation.wait_for_new_block(&running, Level::Saved, 20 * SECOND).map(drop)
+}
+
+#[test]
+fn lost_and_rejected_shares_are_requested_again() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    (5..7).for_each(|process| drop(simulation.crash(process)));
+    let running = list_others(&simulation, &[5, 6]);
+    let faults = Faults { forge_probability: 0.2, ..Faults::default() };
+    running.iter().for_each(|&process| simulation.set_faults(process, faults.clone()));
+    drop_traffic(&mut simulation, &[0], &running, &[Traffic::Shares]);
+    simulation.run_for(2 * SECOND)?;
+    simulation.network.drop_rules.clear();
+    for _ in 0..10 {
+        simulation.wait_for_new_block(&running, Level::Saved, 10 * SECOND)?;
+    }
+    let rejected =
+        running.iter().map(|&process| get_diagnostics(&simulation, process).statistics.bad_shares_rejected);
+    assert!(rejected.sum::<u64>() > 5);
+    Ok(())
+}
+
+#[test]
+fn combiner_that_forges_all_its_own_votes_does_not_spin() -> TestResult {
+    let forger = get_initial_roles(4).combiners[2] as usize;
+    let mut simulation = start_cluster(build_config(4, &[forger]))?;
+    simulation.set_faults(forger, Faults { forge_probability: 1.0, ..Faults::default() });
+    let correct = list_others(&simulation, &[forger]);
+    simulation.run_for(3 * SECOND)?;
+    simulation.wait_for_new_block(&correct, Level::Saved, 5 * SECOND).map(drop)
+}
+
+#[test]
+fn checking_and_merging_are_split_at_every_size() -> TestResult {
+    for validator_count in [4, 5, 6, 10, 31, 100] {
+        let mut simulation = start_cluster(Config::new(validator_count))?;
+        let threshold = get_threshold(validator_count);
+        let work = record_messages(&mut simulation, |sender, message| match message {
+            Message::CheckedShares { subject, shares } => {
+                Some((Some((subject.height, sender)), shares.len()))
+            }
+            Message::MergeRequest(request) => Some((None, request.part.count())),
+            _ => None,
+        });
+        simulation.run_for(2 * SECOND)?;
+        let (mut checked_counts, mut part_sizes) = (BTreeMap::<_, usize>::new(), Vec::new());
+        for (checker, share_count) in work.take() {
+            match checker {
+                Some(key) => *checked_counts.entry(key).or_default() += share_count,
+                None => part_sizes.push(share_count),
+            }
+        }
+        let limit = if validator_count < 100 { threshold - 1 } else { threshold / 4 };
+        for max_count in [checked_counts.into_values().max(), part_sizes.into_iter().max()] {
+            assert!(
+                max_count.is_some_and(|count| count <= limit),
+                "{max_count:?} of {threshold} shares in one process"
+            );
+        }
+    }
+    Ok(())
+}

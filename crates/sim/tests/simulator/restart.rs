@@ -1,0 +1,160 @@
+//! The required points of the restart rule and of storage.
+
+use tiercert_protocol::Message;
+use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic};
+use tiercert_types::{Level, Statement};
+
+use crate::support::*;
+
+const ALL: [usize; 4] = [0, 1, 2, 3];
+
+fn is_voting(simulation: &Simulation, process: usize) -> bool {
+    simulation.get_validator(process).is_some_and(|validator| validator.is_voting())
+}
+
+#[test]
+fn restarted_validator_casts_no_vote_up_to_p_plus_2() -> TestResult {
+    for fault in [None, Some(DiskFault::Old), Some(DiskFault::Empty)] {
+        let mut simulation = start_cluster(Config {
+            block_interval_ms: 1000,
+            delays_ms: vec![vec![1; 3]; 3],
+            ..Config::new(4)
+        })?;
+        simulation.run_for(200 * MILLISECOND)?;
+        simulation.crash(0);
+        fault.into_iter().for_each(|fault| simulation.replace_disk(0, fault));
+        let highest_view = get_diagnostics(&simulation, 1).roles.view - 1;
+        let views = record_messages(&mut simulation, |sender, message| match message {
+            Message::Vote { statement, .. } if sender == 0 => statement.get_view(),
+            _ => None,
+        });
+        simulation.start(0);
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(
+            views.take().into_iter().find(|&view| view > highest_view),
+            Some(highest_view + 3),
+            "{fault:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn empty_disk_needs_t_answers_even_in_a_stalled_cluster() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.replace_disk(0, DiskFault::Empty);
+    drop_traffic(&mut simulation, &[3], &[0], &[Traffic::Recovery]);
+    drop_traffic(&mut simulation, &ALL, &[3], &[Traffic::Recovery]);
+    simulation.start(0);
+    simulation.run_for(10 * SECOND)?;
+    assert!(simulation.get_height(0, Level::Full) > 15 && !is_voting(&simulation, 0));
+    simulation.pause(3);
+    simulation.run_for(30 * SECOND)?;
+    assert!(!is_voting(&simulation, 0));
+    simulation.network.drop_rules.clear();
+    simulation.resume(3);
+    wait_until_ready(&mut simulation, &ALL, 15 * SECOND).map(drop)
+}
+
+#[test]
+fn stalled_cluster_resumes_only_after_t_minus_1_answers() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    (0..7).for_each(|process| drop(simulation.crash(process)));
+    (0..4).for_each(|process| simulation.start(process));
+    simulation.run_for(20 * SECOND)?;
+    assert!((0..4).all(|process| !is_voting(&simulation, process)));
+    simulation.start(4);
+    simulation.wait_for_new_block(&[0, 1, 2, 3, 4], Level::Saved, 15 * SECOND).map(drop)
+}
+
+#[test]
+fn old_log_that_peers_expose_waits_for_the_first_path_across_restarts() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.back_up_disk(0);
+    simulation.crash(3);
+    simulation.run_for(5 * SECOND)?;
+    simulation.replace_disk(0, DiskFault::Old);
+    simulation.run_for(5 * SECOND)?;
+    for _ in 0..2 {
+        simulation.start(0);
+        simulation.run_for(15 * SECOND)?;
+        assert!(!is_voting(&simulation, 0));
+        simulation.crash(0);
+    }
+    [0, 3].into_iter().for_each(|process| simulation.start(process));
+    wait_until_ready(&mut simulation, &ALL, 20 * SECOND).map(drop)
+}
+
+/// The failure comes before, while and after the cluster passes the floor, and a second restart follows it.
+#[test]
+fn restart_and_f_later_failures_do_not_halt_the_chain() -> TestResult {
+    for delay_ms in (200..2200).step_by(50) {
+        let mut simulation = start_cluster(Config::new(4))?;
+        simulation.crash(0);
+        simulation.start(0);
+        simulation.run_for(delay_ms * MILLISECOND)?;
+        simulation.crash(3);
+        if delay_ms % 100 == 0 {
+            (0..3).for_each(|process| drop(simulation.crash(process)));
+            (0..3).for_each(|process| simulation.start(process));
+        }
+        simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 15 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// The checker rejects a vote in a view that the voter's disk cannot prove. Validator 0 receives no prepare
+/// proof, so it leaves each view through the preliminary certificate, and no proposal, so it then skips.
+#[test]
+fn vote_is_logged_with_the_final_block_that_opened_its_view() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    let all = list_others(&simulation, &[]);
+    let lost = [
+        Traffic::PrepareVotes,
+        Traffic::PrepareProofs,
+        Traffic::Proposals,
+        Traffic::FullCertificates,
+        Traffic::Merging,
+    ];
+    drop_traffic(&mut simulation, &all, &[0], &lost);
+    drop_traffic(&mut simulation, &all, &[0], &[Traffic::Blocks]);
+    simulation.run_for(20 * SECOND)?;
+    simulation.crash(0);
+    simulation.start(0);
+    (5..7).for_each(|process| drop(simulation.crash(process)));
+    simulation.run_for(10 * SECOND)?;
+    simulation.network.drop_rules.clear();
+    simulation.wait_for_new_block(&[0, 1, 2, 3, 4], Level::Saved, 20 * SECOND).map(drop)
+}
+
+#[test]
+fn store_vote_is_cast_for_every_height() -> TestResult {
+    let mut simulation = start_cluster(Config::new(10))?;
+    let heights = record_messages(&mut simulation, |sender, message| match message {
+        Message::Vote { statement: Statement::Store { height }, attempt: 0, .. } if sender == 1 => {
+            Some(*height)
+        }
+        _ => None,
+    });
+    simulation.run_for(10 * SECOND)?;
+    let heights = heights.take();
+    assert!(heights.len() >= 19 && heights.windows(2).all(|pair| pair[1] == pair[0] + 1), "{heights:?}");
+    Ok(())
+}
+
+#[test]
+fn damaged_block_is_repaired_from_peers_before_the_next_store_vote() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::Blocks]);
+    simulation.damage_block(0, 2);
+    let height = simulation.get_height(0, Level::Full);
+    let store_votes = record_messages(&mut simulation, move |sender, message| {
+        matches!(message, Message::Vote { statement: Statement::Store { height: voted }, .. } if sender == 0 && *voted > height).then_some(())
+    });
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!((simulation.get_stored_height(0), store_votes.borrow().len()), (1, 0));
+    simulation.network.drop_rules.clear();
+    simulation.run_for(3 * SECOND)?;
+    assert!(simulation.get_stored_height(0) > height && !store_votes.borrow().is_empty());
+    Ok(())
+}

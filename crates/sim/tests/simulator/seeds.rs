@@ -1,0 +1,32 @@
+//! A fixed set of random campaigns.
+
+use std::ops::Range;
+
+use tiercert_sim::campaign::{Options, run_seed, run_seeds};
+
+fn assert_seeds_pass(seeds: Range<u64>, options: Options) {
+    let (summaries, failures) = run_seeds(seeds.clone(), options, 2, 1);
+    if let Some((seed, violation)) = failures.first_key_value() {
+        panic!("seed {seed}: {violation}");
+    }
+    let block_count: usize = summaries.iter().map(|summary| summary.block_count).sum();
+    assert!(block_count > 2 * seeds.count(), "the seeds finalized only {block_count} blocks");
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    assert_seeds_pass(0..300, Options::default());
+}
+
+#[test]
+fn promises_hold_under_random_faults_with_real_bls() {
+    assert_seeds_pass(0..4, Options { bls: true, ..Options::default() });
+}
+
+#[test]
+fn same_seed_gives_the_same_trace() {
+    let run = |seed| run_seed(seed, Options::default()).unwrap();
+    let summaries: Vec<_> = (0..30).map(run).collect();
+    assert_eq!(summaries, (0..30).map(run).collect::<Vec<_>>());
+    assert!(summaries.windows(2).all(|pair| pair[0].trace_digest != pair[1].trace_digest));
+}

@@ -1,0 +1,114 @@
+//! Set-up and measurements that the scripted tests share.
+
+use std::{cell::RefCell, rc::Rc};
+
+use tiercert_protocol::Message;
+use tiercert_sim::{Config, DropRule, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
+use tiercert_types::{
+    Level, State,
+    development::{Diagnostics, RoleAssignment},
+};
+
+pub type TestResult = Result<(), Violation>;
+
+/// Returns a cluster that has been saving blocks for a few seconds.
+pub fn start_cluster(config: Config) -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(4 * SECOND)?;
+    assert!(simulation.get_height(0, Level::Saved) > 0, "{}", simulation.describe_processes());
+    Ok(simulation)
+}
+
+pub fn build_config(validator_count: usize, byzantine: &[ProcessId]) -> Config {
+    Config {
+        byzantine: byzantine.iter().map(|&process| process as u32).collect(),
+        ..Config::new(validator_count)
+    }
+}
+
+pub fn list_others(simulation: &Simulation, excluded: &[ProcessId]) -> Vec<ProcessId> {
+    (0..simulation.processes.len()).filter(|process| !excluded.contains(process)).collect()
+}
+
+pub fn get_diagnostics(simulation: &Simulation, process: ProcessId) -> Diagnostics {
+    simulation.get_validator(process).expect("the process is running").get_diagnostics()
+}
+
+/// The roles of a cluster without faults. They depend only on the configuration.
+pub fn get_initial_roles(validator_count: usize) -> RoleAssignment {
+    get_diagnostics(&Simulation::new(Config::new(validator_count)), 0).roles
+}
+
+pub fn to_processes(indices: impl IntoIterator<Item = u32>) -> Vec<ProcessId> {
+    indices.into_iter().map(|index| index as ProcessId).collect()
+}
+
+/// Drops `traffic` from `senders` to `recipients` until the drop rules are cleared.
+pub fn drop_traffic(
+    simulation: &mut Simulation,
+    senders: &[ProcessId],
+    recipients: &[ProcessId],
+    traffic: &[Traffic],
+) {
+    let (senders, recipients, traffic) = (senders.to_vec(), recipients.to_vec(), traffic.to_vec());
+    simulation.network.drop_rules.push(DropRule { senders, recipients, traffic, until_us: u64::MAX });
+}
+
+/// Collects what `select` returns for each later message and its sender.
+pub fn record_messages<T: 'static>(
+    simulation: &mut Simulation,
+    select: impl Fn(ProcessId, &Message) -> Option<T> + 'static,
+) -> Rc<RefCell<Vec<T>>> {
+    let records = Rc::new(RefCell::new(Vec::new()));
+    let sink = records.clone();
+    simulation.observer =
+        Some(Box::new(move |_, sender, _, message| sink.borrow_mut().extend(select(sender, message))));
+    records
+}
+
+pub fn wait_until_ready(
+    simulation: &mut Simulation,
+    processes: &[ProcessId],
+    timeout_us: u64,
+) -> Result<u64, Violation> {
+    simulation.wait_until("all are ready", timeout_us, |simulation| {
+        processes.iter().all(|&process| simulation.get_state(process) == Some(State::Ready))
+    })
+}
+
+#[derive(Debug)]
+pub struct Rounds {
+    /// The longest time from a slot until every observer has a full block of that slot or a later one.
+    pub max_latency_ms: u64,
+    pub missed_slot_count: usize,
+}
+
+/// Runs for `duration_us`, then until the last of those slots is complete, and measures all of them.
+pub fn measure_rounds(
+    simulation: &mut Simulation,
+    observers: &[ProcessId],
+    duration_us: u64,
+) -> Result<Rounds, Violation> {
+    let (interval_us, start_us) =
+        (simulation.config.block_interval_ms * MILLISECOND, simulation.get_time_us());
+    simulation.run_for(duration_us)?;
+    simulation.wait_for_new_block(observers, Level::Full, 60 * SECOND)?;
+    let mut rounds = Rounds { max_latency_ms: 0, missed_slot_count: 0 };
+    for slot in start_us.div_ceil(interval_us)..(start_us + duration_us) / interval_us {
+        let block = simulation
+            .get_chain()
+            .iter()
+            .find(|block| block.header.slot >= slot)
+            .expect("a later block is full");
+        let deliveries = simulation.deliveries.iter().filter(|delivery| {
+            delivery.level == Level::Full
+                && delivery.height == block.header.height
+                && observers.contains(&delivery.process)
+        });
+        let end_us = deliveries.map(|delivery| delivery.time_us).max().expect("observers is not empty");
+        rounds.max_latency_ms = rounds.max_latency_ms.max((end_us - slot * interval_us) / MILLISECOND);
+        rounds.missed_slot_count += usize::from(block.header.slot != slot);
+    }
+    println!("{rounds:?}");
+    Ok(rounds)
+}
