@@ -124,7 +124,8 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
 }
 
 fn list_fault_lines(summary: &Summary) -> Vec<String> {
-    let format_time = |time_s: Option<f64>| time_s.map_or("never".into(), |time_s| format!("{time_s:.2} s"));
+    let format_time =
+        |time_s: Option<f64>| time_s.map_or("not observed".into(), |time_s| format!("{time_s:.2} s"));
     let mut lines = Vec::new();
     for fault in summary.faults.iter().filter(|fault| fault.catch_up_s.is_some()) {
         let (kind, count) = (&fault.kind, fault.target_count);

@@ -246,7 +246,8 @@ pub struct FaultOutcome {
 pub struct Outage {
     pub start_s: f64,
     pub end_s: Option<f64>,
-    /// The time from `start_s` until the last probed validator refused. `None` if one never did.
+    /// The time from `start_s` until the last probed validator refused. `None` if one never did, or if
+    /// none was running.
     pub refusal_s: Option<f64>,
     /// The time from `end_s` until every observer had verified a new full certificate.
     pub recovery_s: Option<f64>,

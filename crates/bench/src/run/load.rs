@@ -146,7 +146,10 @@ impl Generator {
                 }
                 Outcome::Proven(latency, height, index)
             }
-            Ok(Err(errors)) if !errors.iter().any(is_timeout) => Outcome::Refused,
+            Ok(Err(errors)) if !errors.iter().any(is_timeout) => {
+                tracing::debug!("a transaction was refused: {}", Error::Endpoints(errors));
+                Outcome::Refused
+            }
             Ok(Err(_)) | Err(_) => Outcome::TimedOut,
         }
     }

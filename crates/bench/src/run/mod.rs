@@ -158,6 +158,7 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
     };
     let result = measure_run(&context, &mut validators, join_time_us, check_abort).and_then(|()| {
         validators.cluster.shut_down();
+        validators.cluster.write_manifest()?;
         audit_disks(&header, &context.recorder, false)
     });
     drop((context, validators));

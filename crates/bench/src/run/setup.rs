@@ -156,6 +156,11 @@ impl ClusterDirectory {
             tracing::info!("resuming from {}", self.path.display());
             return Ok(Layout::read(&self.path, spec, &validators)?);
         }
+        if has_run_before {
+            tracing::warn!(
+                "--start-at has passed, so this host's validators start as if they had lost their disks"
+            );
+        }
         let write_layout = || {
             fs::create_dir_all(&self.path)?;
             super::timeline::empty_directory(&self.path)?;

@@ -86,6 +86,7 @@ impl Validators {
         if self.sampler.is_measuring {
             self.take_readings(&[&to_kill[..], &to_pause].concat(), Duration::ZERO);
         }
+        let changes_pids = !to_kill.is_empty() || !to_spawn.is_empty();
         self.cluster.kill(&to_kill);
         self.killed.extend(to_kill);
         let configured_faults = map_concurrently(&to_spawn, Duration::ZERO, |&validator| {
@@ -105,6 +106,9 @@ impl Validators {
         self.cluster.resume(&to_resume);
         self.paused = to_pause.into_iter().collect();
         self.send_changed_faults();
+        if changes_pids {
+            self.cluster.write_manifest()?;
+        }
         Ok(())
     }
 

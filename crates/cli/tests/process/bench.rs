@@ -1,16 +1,18 @@
 //! `bench`: every round and transaction is accounted for, whatever happens to the cluster or the harness.
 
 use std::{
-    fs, thread,
+    fs,
+    path::PathBuf,
+    thread,
     time::{Duration, SystemTime},
 };
 
 use rustix::process::Signal;
 use tiercert_bench::history::{Event, History};
-use tiercert_devnet::PortRange;
+use tiercert_devnet::{Manifest, PortRange};
 use tiercert_report::results::Summary;
 
-use crate::support::{ClusterSlot, Process, Workspace, wait_for};
+use crate::support::{ClusterSlot, Process, Workspace, send_signal, wait_for};
 
 /// The deadline is long, so that a slow machine causes no timeout.
 const BASE_SCENARIO: &str = r#"
@@ -73,8 +75,9 @@ impl Bench {
         self.read_summary()
     }
 
-    fn has_cluster_directory(&self) -> bool {
-        self.workspace.get_path("out").read_dir().unwrap().any(|entry| entry.unwrap().path().is_dir())
+    fn find_cluster_directory(&self) -> Option<PathBuf> {
+        let entries = self.workspace.get_path("out").read_dir().unwrap();
+        entries.map(|entry| entry.unwrap().path()).find(|path| path.is_dir())
     }
 }
 
@@ -85,7 +88,7 @@ fn run_completes_every_round_and_deletes_its_data() {
     assert_eq!((summary.rounds.scheduled, summary.rounds.completed), (12, 12));
     assert!(summary.transactions.completed > 0 && summary.resources.cpu_cores > 0.0, "{summary:?}");
     assert!(summary.combine.bad_shares_sent > 0 && summary.combine.honest_blamed.is_empty(), "{summary:?}");
-    assert!(summary.saved_disk_count >= 3 && !bench.has_cluster_directory());
+    assert!(summary.saved_disk_count >= 3 && bench.find_cluster_directory().is_none());
     assert!(bench.workspace.run("bench check out").contains("no violation"));
 }
 
@@ -135,13 +138,27 @@ fn pause_of_the_harness_counts_against_the_latency() {
 }
 
 #[test]
+fn validator_that_exits_by_itself_is_reported_with_its_log() {
+    let bench = Bench::new("");
+    let mut process = bench.start("--set duration_s=6");
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    let manifest_path = bench.find_cluster_directory().unwrap().join("cluster.json");
+    let manifest: Manifest = tiercert_config::read_json(&manifest_path).unwrap();
+    send_signal(manifest.validators[2].pid.unwrap(), Signal::KILL);
+    process.assert_exit(0, "validator 2 exited");
+    let Summary { unexpected_exits, rounds, .. } = bench.read_summary();
+    assert_eq!((unexpected_exits.len(), unexpected_exits[0].validator, rounds.timed_out), (1, 2, 0));
+    assert!(!unexpected_exits[0].log_tail.is_empty());
+}
+
+#[test]
 fn interrupt_deletes_the_data_and_leaves_a_valid_history() {
     let bench = Bench::new("");
     let mut process = bench.start("--set duration_s=100");
     bench.wait_until_measuring("history-0-0.jsonl.gz");
     process.send_signal(Signal::INT);
     process.assert_exit(1, "interrupted");
-    assert!(!bench.has_cluster_directory());
+    assert!(bench.find_cluster_directory().is_none());
     bench.workspace.run("bench merge out --out out");
     let summary = bench.read_summary();
     assert_eq!((summary.rounds.scheduled, summary.incomplete_hosts), (400, vec![0]));
