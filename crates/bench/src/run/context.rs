@@ -63,7 +63,7 @@ impl Context {
     }
 }
 
-/// Starts threads that run nothing but the tasks spawned on the result. Dropping it cancels those.
-pub(super) fn start_runtime(name: &str, thread_count: usize) -> anyhow::Result<Runtime> {
-    Ok(Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build()?)
+/// Starts a thread that runs nothing but the tasks spawned on the result. Dropping it cancels those.
+pub(super) fn start_runtime(name: &str) -> anyhow::Result<Runtime> {
+    Ok(Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()?)
 }

@@ -1,8 +1,12 @@
 //! The load generator. It is open loop: no transaction waits for another, and latency counts from the
 //! scheduled time, so a stall of the cluster or of the harness itself shows in the results.
+//!
+//! The entry validators are split among generators that share nothing, each with one thread, so a request
+//! never wakes another thread. See `journal/harness.md`.
 
 use std::{
     collections::HashSet,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -28,12 +32,11 @@ use crate::{
 
 /// The number of validators that a sender's client knows, its entry validator included.
 const ENDPOINT_COUNT: usize = 3;
-const TRANSACTIONS_PER_THREAD_SECOND: f64 = 2500.0;
+/// All proofs of a block arrive at once, so a thread must be idle most of the time to add little latency.
+const TRANSACTIONS_PER_THREAD_SECOND: f64 = 400.0;
+const MAX_THREAD_COUNT: usize = 12;
 
-pub(super) struct Load {
-    generator: Arc<Generator>,
-    _runtime: Runtime,
-}
+pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
 
 struct Generator {
     context: Arc<Context>,
@@ -48,6 +51,31 @@ impl Load {
     /// Sends this host's transactions that are scheduled from `first_time_us` on.
     pub fn start(context: &Arc<Context>, first_time_us: i64) -> anyhow::Result<Self> {
         let (plan, load) = (&context.plan, &context.plan.scenario.load);
+        let is_own = |entry: &ValidatorIndex| plan.get_placement(*entry).client_host == context.host;
+        let entries: Vec<ValidatorIndex> = plan.iter_validators().filter(is_own).collect();
+        let burst_rates = load.bursts.iter().map(|burst| burst.transactions_per_second);
+        let peak_rate = burst_rates.fold(load.transactions_per_second, f64::max);
+        let own_rate = peak_rate * entries.len() as f64 / plan.scenario.validators as f64;
+        let thread_count =
+            ((own_rate / TRANSACTIONS_PER_THREAD_SECOND).ceil() as usize).clamp(1, MAX_THREAD_COUNT);
+        let generators = entries.chunks(entries.len().div_ceil(thread_count).max(1)).map(|entries| {
+            let (generator, runtime) = (Arc::new(Generator::new(context)?), start_runtime("load")?);
+            let entries = entries[0]..=entries[entries.len() - 1];
+            runtime.spawn(generator.clone().dispatch_transactions(entries, first_time_us));
+            Ok((generator, runtime))
+        });
+        generators.collect::<anyhow::Result<_>>().map(Self)
+    }
+
+    /// Whether every transaction of the measured window has an outcome.
+    pub fn is_resolved(&self) -> bool {
+        self.0.iter().all(|(generator, _)| generator.pending_count.load(Ordering::Acquire) == 0)
+    }
+}
+
+impl Generator {
+    fn new(context: &Arc<Context>) -> anyhow::Result<Self> {
+        let plan = &context.plan;
         let request_timeout = Duration::from_millis(plan.scenario.deadline_ms);
         let options = Options { request_timeout, http2_prior_knowledge: true, ..Options::default() };
         let client = context.create_client(options)?;
@@ -58,35 +86,25 @@ impl Load {
             let validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
             context.select_endpoints(&client, &validators)
         });
-        let generator = Arc::new(Generator {
+        Ok(Self {
             context: context.clone(),
             clients: clients.collect(),
             proven_blocks: Mutex::default(),
             pending_count: AtomicUsize::new(1),
-        });
-        let burst_rates = load.bursts.iter().map(|burst| burst.transactions_per_second);
-        let own_count =
-            plan.placements.iter().filter(|placement| placement.client_host == context.host).count();
-        let peak_rate = burst_rates.fold(load.transactions_per_second, f64::max);
-        let own_rate = peak_rate * own_count as f64 / plan.scenario.validators as f64;
-        let runtime =
-            start_runtime("load", (2 + (own_rate / TRANSACTIONS_PER_THREAD_SECOND) as usize).min(16))?;
-        runtime.spawn(generator.clone().dispatch_transactions(first_time_us));
-        Ok(Self { generator, _runtime: runtime })
+        })
     }
 
-    /// Whether every transaction of the measured window has an outcome.
-    pub fn is_resolved(&self) -> bool {
-        self.generator.pending_count.load(Ordering::Acquire) == 0
-    }
-}
-
-impl Generator {
-    async fn dispatch_transactions(self: Arc<Self>, first_time_us: i64) {
+    async fn dispatch_transactions(
+        self: Arc<Self>,
+        entries: RangeInclusive<ValidatorIndex>,
+        first_time_us: i64,
+    ) {
         let context = &self.context;
         let end_us = convert_to_us(context.plan.scenario.duration_s);
         let is_own = |scheduled: &ScheduledTransaction| {
-            scheduled.host == context.host && scheduled.time_us >= first_time_us
+            scheduled.host == context.host
+                && entries.contains(&scheduled.entry)
+                && scheduled.time_us >= first_time_us
         };
         let mut schedule = Schedule::new(&context.plan).filter(is_own).peekable();
         while let Some(scheduled) = schedule.next_if(|scheduled| scheduled.time_us < end_us) {

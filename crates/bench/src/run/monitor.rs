@@ -36,7 +36,7 @@ impl Monitor {
                 .create_client(Options { request_timeout: REQUEST_TIMEOUT, ..Options::default() })?,
             probes: JoinSet::new(),
             catch_ups: Vec::new(),
-            runtime: start_runtime("monitor", 1)?,
+            runtime: start_runtime("monitor")?,
         })
     }
 

@@ -41,7 +41,7 @@ impl Observers {
                     slot_time_us: Arc::new(AtomicI64::new(i64::MIN)),
                 };
                 slot_times_us.push((level, stream.slot_time_us.clone()));
-                let runtime = start_runtime("observer", 1)?;
+                let runtime = start_runtime("observer")?;
                 runtime.spawn(stream.follow_finality());
                 runtimes.push(runtime);
             }

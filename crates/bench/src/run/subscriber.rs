@@ -50,7 +50,7 @@ impl Subscribers {
             .map(|_| generator.random_range(plan.iter_validators()))
             .filter(|&validator| plan.get_placement(validator).client_host == context.host)
             .collect();
-        let runtime = start_runtime("subscribers", 1 + validators.len() / 20_000)?;
+        let runtime = start_runtime("subscribers")?;
         for &validator in &validators {
             runtime.spawn(keep_subscribed(context.clone(), counters.clone(), validator));
         }

@@ -104,7 +104,7 @@ impl Scenario {
         check_range("load.senders", load.senders as f64, 1.0..=1e12)?;
         check_range("load.zipf_exponent", load.zipf_exponent, 0.0..=10.0)?;
         check_range("load.duplicate_fraction", load.duplicate_fraction, 0.0..=1.0)?;
-        check_range("load.subscribers", load.subscribers as f64, 0.0..=1e6)?;
+        check_range("load.subscribers", load.subscribers as f64, 0.0..=1e5)?;
         check_range("load.expiry_s", load.expiry_s, 1.0..=MAX_SUBMISSION_EXPIRY_MS as f64 / 1e3 - 1.0)?;
         for (index, burst) in load.bursts.iter().enumerate() {
             let key = format!("load.bursts[{index}]");

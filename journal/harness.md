@@ -1,0 +1,39 @@
+# The harness
+
+## Record first, judge later
+
+The harness must not lie when it is paused, killed or missing on one host. Counting in memory and printing at the end
+fails in all three cases. So a run only appends events to a history, and the summary and the check are functions of
+the histories. Rounds come from the slot numbers and transactions from the seeded schedule, which the analysis
+regenerates. Silence therefore becomes a timeout without any code that has to notice it, and one host is a merge of one.
+
+The history is gzip-compressed JSON lines, so that `zcat` reads it. Measured at 100 validators: 8.4 bytes a
+transaction, 45 bytes an observation and 40 bytes a trace. Observations grow with the bitmaps, and compress less when
+each host has one observer. No binary format was tried.
+
+A resubmitted transaction's two proofs cannot show that it is in the chain twice, since a validator indexes only one
+position. That check reads the block bodies from a disk instead.
+
+## The load generator distorted the transaction latency
+
+The first version ran all transactions on one multi-threaded tokio runtime (6 threads at peak load). `perf` put 23% of the
+harness's time in wake-ups and context switches and 19% in `malloc` and `free`. The replacement splits the entry
+validators among up to 12 generators that share nothing, each with one thread, its own connections and its own
+certificate cache. It verifies each certificate several times, and still uses less CPU. The thread count changed in the same
+step, and its part in the gain was not measured separately.
+
+`peak.toml` with 31 validators, width 5, 8 s, alternately, on a 32-core machine shared with other builds:
+
+| Generator | Transaction p50 (ms) | p99 (ms) | Harness cores | Host CPU |
+|---|---|---|---|---|
+| shared runtime | 8,222; 807; 777 | timeout; 1,158; 1,150 | 1.59; 2.97; 2.92 | 100%; 37%; 27% |
+| one runtime a thread | 656; 655; 655 | 998; 996; 1,017 | 2.24; 2.01; 2.28 | 35%; 32%; 46% |
+
+Other processes saturated the host in the first run, so it says nothing about the generator. The round latency was the same in
+the other five (full p50 359 to 364 ms), so about 140 ms of the old transaction latency was the harness's own queue.
+The 10,000 subscribers, each with its own connection, took about 0.4 of those cores.
+
+## Calibration on a busy machine
+
+Runs that calibrated while other builds were running chose widths of 5, 6 and 7 for the same 5 ms. Runs that are compared
+must set `combine.share_width`, and a run over several hosts demands it.
