@@ -38,10 +38,14 @@ async function openPage(name, { width, colorScheme } = SCREENS[0]) {
 
 /** Runs in the page. Returns the labels that leave their chart or overlap another. */
 function listUnreadableLabels() {
-  const isOverlapping = (a, b) => a.left < b.right && b.left < a.right && a.top + 2 < b.bottom && b.top + 2 < a.bottom;
+  const isOverlapping = (a, b) =>
+    a.left < b.right && b.left < a.right && a.top + 2 < b.bottom && b.top + 2 < a.bottom;
   return [...document.querySelectorAll("svg")].flatMap((chart) => {
     const frame = chart.getBoundingClientRect();
-    const labels = [...chart.querySelectorAll("text")].map((text) => [text.textContent, text.getBoundingClientRect()]);
+    const labels = [...chart.querySelectorAll("text")].map((text) => [
+      text.textContent,
+      text.getBoundingClientRect(),
+    ]);
     const isUnreadable = ([, box]) =>
       box.left < frame.left - 1 ||
       box.right > frame.right + 1 ||

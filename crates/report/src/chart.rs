@@ -6,7 +6,7 @@ use maud::{Markup, html};
 
 use crate::format::format_number;
 
-const LEFT_MARGIN: f64 = 50.0;
+const LEFT_MARGIN: f64 = 52.0;
 const RIGHT_MARGIN: f64 = 18.0;
 const TOP_MARGIN: f64 = 24.0;
 const BOTTOM_MARGIN: f64 = 40.0;
@@ -72,7 +72,7 @@ impl Series {
 }
 
 #[derive(Clone)]
-pub struct Axis {
+struct Axis {
     /// Ascending. The first and the last are the ends of the axis.
     ticks: Vec<f64>,
     is_logarithmic: bool,
@@ -80,7 +80,7 @@ pub struct Axis {
 
 impl Axis {
     /// Returns an axis from 0 that holds the finite `values`.
-    pub fn fit_linear(values: impl IntoIterator<Item = f64>) -> Self {
+    fn fit_linear(values: impl IntoIterator<Item = f64>) -> Self {
         let maximum = values.into_iter().filter(|value| value.is_finite()).fold(1.0, f64::max);
         let magnitude = 10f64.powf((maximum / 5.0).log10().floor());
         let steps = [1.0, 2.0, 2.5, 5.0].map(|factor| factor * magnitude);
@@ -90,7 +90,7 @@ impl Axis {
     }
 
     /// Returns a logarithmic axis if `values` span a wide range, and a linear one otherwise.
-    pub fn fit(values: impl IntoIterator<Item = f64>) -> Self {
+    fn fit(values: impl IntoIterator<Item = f64>) -> Self {
         let values: Vec<f64> = values.into_iter().filter(|value| value.is_finite() && *value > 0.0).collect();
         let least = values.iter().copied().fold(f64::INFINITY, f64::min).max(1.0);
         let greatest = values.iter().copied().fold(0.0, f64::max).min(1e12);
@@ -126,8 +126,10 @@ pub struct Chart {
     pub title: String,
     pub x_label: &'static str,
     pub y_label: &'static str,
-    pub y_axis: Axis,
     pub series: Vec<Series>,
+    y_axis: Axis,
+    /// The height of the timeout band, in series.
+    timeout_row_count: usize,
 }
 
 /// The coordinates of a chart's plot area.
@@ -181,6 +183,11 @@ impl Frame<'_> {
     }
 }
 
+fn count_timeout_rows(series: &[Series]) -> usize {
+    let primary = series.iter().filter(|series| series.stroke == Stroke::Primary);
+    primary.filter(|series| series.iter_values().any(f64::is_infinite)).count()
+}
+
 impl Chart {
     pub fn new(
         title: impl Into<String>,
@@ -189,22 +196,23 @@ impl Chart {
         series: Vec<Series>,
     ) -> Self {
         let y_axis = Axis::fit(series.iter().flat_map(Series::iter_values));
-        Self { title: title.into(), x_label, y_label, y_axis, series }
+        let timeout_row_count = count_timeout_rows(&series);
+        Self { title: title.into(), x_label, y_label, series, y_axis, timeout_row_count }
     }
 
     /// Gives all `charts` one y axis, so that they can be compared by eye.
     pub fn share_y_axis(charts: &mut [Self]) {
         let axis = Axis::fit(charts.iter().flat_map(|chart| &chart.series).flat_map(Series::iter_values));
-        charts.iter_mut().for_each(|chart| chart.y_axis = axis.clone());
+        let row_count = charts.iter().map(|chart| chart.timeout_row_count).max().unwrap_or(0);
+        charts
+            .iter_mut()
+            .for_each(|chart| (chart.y_axis, chart.timeout_row_count) = (axis.clone(), row_count));
     }
 
     /// Returns the contents of an `svg` element of the given size, without the title and the legend.
     pub fn render_plot(&self, width: f64, height: f64) -> Markup {
-        let has_timeout =
-            |series: &&Series| series.stroke == Stroke::Primary && series.iter_values().any(f64::is_infinite);
-        let count_timeout_rows = |series: &[Series]| series.iter().filter(has_timeout).count() as f64;
-        let band_height = count_timeout_rows(&self.series) * TIMEOUT_ROW_HEIGHT + 6.0;
-        let has_band = self.series.iter().any(|series| has_timeout(&series));
+        let band_height = self.timeout_row_count as f64 * TIMEOUT_ROW_HEIGHT + 6.0;
+        let has_band = self.timeout_row_count > 0;
         let frame = Frame {
             x_axis: Axis::fit_linear(
                 self.series.iter().flat_map(|series| &series.points).map(|point| point.0),
@@ -237,8 +245,8 @@ impl Chart {
                 }
             }
             @for (index, series) in self.series.iter().enumerate().rev() {
-                @let timeout_y = TOP_MARGIN + 8.0 + count_timeout_rows(&self.series[..index]) * TIMEOUT_ROW_HEIGHT;
-                (frame.render_series(series, timeout_y))
+                @let row_index = count_timeout_rows(&self.series[..index]);
+                (frame.render_series(series, TOP_MARGIN + 8.0 + row_index as f64 * TIMEOUT_ROW_HEIGHT))
             }
         }
     }

@@ -22,6 +22,10 @@ pub fn format_count(count: impl ToString) -> String {
     text
 }
 
+pub fn format_machine_count(count: usize) -> String {
+    if count == 1 { "one machine".into() } else { format!("{} machines", format_count(count)) }
+}
+
 /// Keeps three significant digits, and at most four decimals.
 pub fn format_number(value: f64) -> String {
     if value.abs() >= 99.95 {

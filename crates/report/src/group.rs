@@ -9,7 +9,7 @@ use serde_json::Value;
 use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
-    format::{format_count, format_number, format_range, replace_control_characters},
+    format::{format_machine_count, format_number, format_range, replace_control_characters},
     results::{PerLevel, Percentiles, Summary},
 };
 
@@ -200,10 +200,7 @@ impl<'a> Group<'a> {
     /// Returns a one-line label: the scenario, the number of machines and the network.
     pub fn get_label(&self) -> String {
         let (run, layout) = (self.get_first_run(), &self.get_first_run().layout);
-        let machines = match self.count_hosts() {
-            1 => "one machine".into(),
-            count => format!("{} machines", format_count(count)),
-        };
+        let machines = format_machine_count(self.count_hosts());
         let delays = layout.links.iter().map(|link| link.2);
         let network =
             match (layout.links.len(), if layout.is_delay_injected { "injected" } else { "network" }) {

@@ -88,9 +88,9 @@ fn list_doubts(point: &Point) -> Vec<String> {
     let doubts = [
         (
             point.round_count < MIN_ROUND_COUNT,
-            format!("{} rounds are too few for a p99, which needs {MIN_ROUND_COUNT}", point.round_count),
+            format!("{} rounds are too few (a p99 needs {MIN_ROUND_COUNT})", point.round_count),
         ),
-        (point.is_saturated(), "a host was saturated, so the latency measures queueing for its cores".into()),
+        (point.is_saturated(), "a host's CPU was saturated".into()),
         (
             point.runs.iter().any(|run| !run.incomplete_hosts.is_empty()),
             "a host's record is incomplete".into(),
@@ -125,10 +125,7 @@ fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, 
     );
     match doubts.is_empty() {
         true => (if is_met { Answer::Yes } else { Answer::No }, finding + "."),
-        false => (
-            Answer::Inconclusive,
-            format!("{finding}. That is no evidence, because {}.", doubts.join(", and ")),
-        ),
+        false => (Answer::Inconclusive, format!("{finding}. That does not count: {}.", doubts.join("; "))),
     }
 }
 

@@ -287,8 +287,8 @@ fn a_sweep_shows_the_lag_the_misleading_p99_the_queueing_and_the_quorum_margin()
     for expected_text in [
         "the lag reached 89.",
         "Misleading p99 (timeouts dropped)",
-        "the wait for a core by +24.8 ms and the wait for the disk by +19.8 ms. Queueing explains about 56%",
-        "Losing region a halts finality",
+        "<td>+79.2 ms</td><td>+0.0 ms</td><td>+24.8 ms</td><td>+19.8 ms</td><td>about 56%",
+        "Losing region “a” halts finality",
         "4 regions of at most 250 would survive</strong>, with 83 validators to spare",
         "<td>666</td><td>667</td><td class=\"alert\">halts, 1 short",
         "<td>667</td><td>667</td><td>continues, 0 to spare",

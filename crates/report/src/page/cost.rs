@@ -7,7 +7,10 @@ use super::{get_mode_color, render_charts, render_table};
 use crate::{
     bad_shares::{Comparison, Sample, Source},
     chart::{Chart, Series, Stroke},
-    format::{format_count, format_latency, format_number, format_percent, format_ratio, get_mode_name},
+    format::{
+        format_count, format_latency, format_machine_count, format_number, format_percent, format_ratio,
+        get_mode_name,
+    },
     group::{Group, Point, count_hosts},
     results::{Resources, Summary, Usage},
 };
@@ -75,11 +78,26 @@ pub fn render_usage(group: &Group, sizes: &[usize]) -> Markup {
     rows.extend(CLUSTER_METRICS.map(|(label, get_value)| describe_row(label.into(), &get_value)));
     html! {
         @if curves.is_empty() {
-            p { "No mode was run at both " (Vec::from_iter(sizes.iter().map(format_count)).join(" and ")) " validators." }
+            p {
+                "No mode was run at both " (Vec::from_iter(sizes.iter().map(format_count)).join(" and ")) " "
+                "validators."
+            }
         } @else {
             p {
-                "Means over the validators and the repeats. Combiners and aggregators are ordinary validators that "
-                "hold the role in turn, so their rows include time outside it."
+                @if let [smaller, larger] = curves[0][..] {
+                    @let compare_use = |get_value: fn(&Summary) -> f64| {
+                        format_ratio(larger.compute_mean(get_value), smaller.compute_mean(get_value))
+                    };
+                    strong {
+                        "From " (format_count(smaller.validators)) " to " (format_count(larger.validators))
+                        " validators in " (get_mode_name(larger.mode)) " mode, each needs "
+                        (compare_use(|run| run.resources.per_validator.cpu_cores.mean)) " the CPU, "
+                        (compare_use(|run| run.resources.per_validator.rss_mb.mean)) " the memory and "
+                        (compare_use(|run| run.resources.per_validator.sent_mbit_s.mean)) " the bandwidth. "
+                    }
+                }
+                "The table holds means over the repeats. Combiners and aggregators are ordinary validators "
+                "that hold the role in turn, so their rows include time outside it."
             }
             (render_table(&columns, rows))
         }
@@ -147,9 +165,11 @@ fn render_comparison(comparison: &Comparison) -> Markup {
     ];
     let run = comparison.0[0].point.runs[0];
     html! {
-        h3 { (format_count(run.validators)) " validators on " (count_hosts(run)) @if count_hosts(run) == 1 { " machine" } @else { " machines" } }
+        h3 { (format_count(run.validators)) " validators on " (format_machine_count(count_hosts(run))) }
         (render_charts(&charts))
-        details { summary { "Costs and rejections" } (render_table(&columns, comparison.0.iter().map(describe_row))) }
+        details {
+            summary { "Costs and rejections" } (render_table(&columns, comparison.0.iter().map(describe_row)))
+        }
     }
 }
 
@@ -157,8 +177,9 @@ pub fn render_bad_shares(comparisons: &[Comparison]) -> Markup {
     html! {
         @if !comparisons.is_empty() {
             p {
-                "The CPU time that the whole cluster spends on checking and merging one block's threshold shares, in "
-                "runs that differ only in their bad shares. Fixed senders can be set apart. Changing ones cannot."
+                "The CPU time that the whole cluster spends on checking and merging one block's threshold "
+                "shares, in runs that differ only in their bad shares. Fixed senders can be set apart. "
+                "Changing ones cannot."
             }
         }
         @for comparison in comparisons { (render_comparison(comparison)) }

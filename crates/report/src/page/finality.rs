@@ -26,7 +26,7 @@ pub fn get_level_title(level: Level) -> &'static str {
     }
 }
 
-fn build_chart(group: &Group, level: Level, criteria: Criteria) -> Chart {
+pub fn build_chart(group: &Group, level: Level, criteria: Criteria) -> Chart {
     let mut series = Vec::new();
     for curve in group.iter_curves() {
         let (name, color) = (get_mode_name(curve[0].mode), get_mode_color(curve[0].mode));
@@ -83,17 +83,20 @@ pub fn render_finality(group: &Group, criteria: Criteria) -> Markup {
     html! {
         @if group.list_sizes().len() > 1 {
             p {
-                "The time from a block's scheduled slot until the slowest region has verified it. Percentiles are "
-                "taken over the rounds of all repeats, with timeouts ranked last. A vertical bar spans the p99 of "
-                "the single repeats, and a cross is a p99 that falls on a timeout."
+                "The time from a block's scheduled slot until the slowest region has verified it. "
+                "Percentiles are taken over the rounds of all repeats, with timeouts ranked last. A vertical "
+                "bar spans the p99 of the single repeats, and a cross is a p99 that falls on a timeout. The "
+                "network floor is for the worst-placed proposer, so a p50 can lie below it."
                 @if group.points.iter().any(|point| point.mode.is_baseline()) {
-                    " The modes other than batch and individual are baselines, for comparison only."
+                    " Serial and naive_retry are the known slow ways to combine, for comparison only."
                 }
             }
             (render_charts(&charts))
         }
         @for level in [Level::Full, Level::Preliminary, Level::Saved] {
-            details open[level == Level::Full] { summary { (get_level_title(level)) } (render_level_table(group, level)) }
+            details open[level == Level::Full] {
+                summary { (get_level_title(level)) } (render_level_table(group, level))
+            }
         }
     }
 }
@@ -122,7 +125,8 @@ pub fn render_curve(group: &Group, criteria: Criteria) -> String {
     let title = "Time to a verified full certificate, slowest region";
     let document = html! {
         svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 800 440" width="800" height="440" role="img"
-            font-family="system-ui, Helvetica, Arial, sans-serif" font-size="12" color="#424a53" fill="#424a53" {
+            font-family="system-ui, Helvetica, Arial, sans-serif" font-size="12" color="#424a53"
+            fill="#424a53" {
             title { (title) }
             rect x="0.5" y="0.5" width="799" height="439" rx="8" fill="#fff" stroke="#d0d7de" {}
             text x="22" y="32" font-size="17" font-weight="600" fill="#1f2328" { (title) }

@@ -78,13 +78,13 @@ pub fn render_timelines(groups: &[Group], sizes: &[usize]) -> Markup {
     }
     html! {
         p {
-            "The time to the full certificate for each slot, in the slowest repeat. A flat line keeps up with the "
-            "blocks, and a rising one falls further behind with each. A round above the deadline counts as a timeout, "
-            "and a cross is a round that was still not full when the run ended."
-            @if let Some((lag_ms, _, point)) = longest {
+            "The time to the full certificate for each slot, in the slowest repeat. A flat line keeps up "
+            "with the blocks, and a rising one falls further behind with each. A round above the deadline "
+            "counts as a timeout, and a cross is a round that was still not full when the run ended."
+            @if let Some((lag_ms, group, point)) = longest {
                 " " strong {
                     "In " (get_mode_name(point.mode)) " mode with " (format_count(point.validators))
-                    " validators, the lag reached " (format_latency(lag_ms)) "."
+                    " validators (setup " (group.number) "), the lag reached " (format_latency(lag_ms)) "."
                 }
             }
         }
@@ -128,8 +128,9 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
     html! {
         @if longest_ms > 0.0 {
             p {
-                "Each bar follows the median block from its slot until it is saved, on the slowest of the observed "
-                "validators. Only blocks that reached a stage count here, and the client's own verification comes on top."
+                "Each bar follows the median block from its slot until it is saved, on the slowest of the "
+                "observed validators. Only blocks that reached a stage count here, and the client's own "
+                "verification comes on top."
             }
             div.bars { @for (point, label) in points.iter().zip(&labels) {
                 @let ends = list_ends(point);
@@ -140,7 +141,9 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
                 } }
                 span { (format_latency(ends[STAGES.len() - 1].1)) }
             } }
-            ul.legend { @for (_, label, color) in STAGES { li { i style={ "background:" (color) } {} (label) } } }
+            ul.legend {
+                @for (_, label, color) in STAGES { li { i style={ "background:" (color) } {} (label) } }
+            }
             (render_table(&[vec!["Time since the slot, p50 / p99".to_owned()], labels].concat(), rows))
         }
     }
@@ -175,8 +178,9 @@ pub fn render_transactions(group: &Group) -> Markup {
     html! {
         @if group.iter_runs().all(|run| run.transactions.scheduled > 0) {
             p {
-                "From a transaction's scheduled submission until its sender has verified the proof at level full. It "
-                "includes the wait for the next slot. Refusals and timeouts rank last, and the slowest repeat is shown."
+                "From a transaction's scheduled submission until its sender has verified the proof at level "
+                "full. It includes the wait for the next slot. Refusals and timeouts rank last, and the "
+                "slowest repeat is shown."
             }
             @if group.list_sizes().len() > 1 {
                 (render_charts(&charts)) details { summary { "Latencies and counts" } (table) }
@@ -214,8 +218,9 @@ pub fn render_timeouts(groups: &[Group]) -> Markup {
     html! {
         @if !rows.is_empty() {
             p {
-                "In these runs some rounds had no full certificate by the deadline. A harness that drops such rounds "
-                "would print the last column. " strong { "That figure is wrong" } ", and is here only for comparison."
+                "In these runs some rounds had no full certificate by the deadline. A harness that drops "
+                "such rounds would print the last column. " strong { "That figure is wrong" } ", and is here "
+                "only for comparison."
             }
             (render_table(&columns, rows))
         }

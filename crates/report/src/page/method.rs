@@ -21,20 +21,19 @@ const INJECTION_KEYS: [&str; 4] =
     ["/name", "/network/inject", "/network/jitter_ms", "/network/local_delay_ms"];
 
 pub fn describe_faults(run: &Summary) -> String {
+    let describe_target = |(key, value): (&String, &Value)| match (key.as_str(), value) {
+        (_, Value::Null) => None,
+        ("fraction", _) => Some(format!("{} of the validators", format_percent(value.as_f64()?))),
+        (_, Value::String(text)) => Some(format!("{key} {text}")),
+        _ => Some(format!("{key} {value}")),
+    };
     let describe_fault = |fault: &Value| {
-        let mut text = fault["kind"].as_str().unwrap_or_default().to_owned();
-        let targets = fault["target"].as_object().into_iter().flatten().filter(|(_, value)| !value.is_null());
-        for (key, value) in targets {
-            text += &match (key.as_str(), value.as_f64()) {
-                ("fraction", Some(fraction)) => format!(" of {}", format_percent(fraction)),
-                _ => format!(" {key} {}", value.as_str().map_or(value.to_string(), String::from)),
-            };
-        }
-        text.extend(
-            fault["probability"].as_f64().map(|probability| format!(" with probability {probability}")),
-        );
-        text.extend(fault["at_s"].as_f64().map(|at_s| format!(" at {at_s} s")));
-        text
+        let mut details =
+            Vec::from_iter(fault["target"].as_object().into_iter().flatten().filter_map(describe_target));
+        details.extend(fault["probability"].as_f64().map(|chance| format!("probability {chance}")));
+        details.extend(fault["at_s"].as_f64().map(|at_s| format!("at {at_s} s")));
+        details.extend(fault["duration_s"].as_f64().map(|duration_s| format!("for {duration_s} s")));
+        format!("{} ({})", fault["kind"].as_str().unwrap_or_default(), details.join(", "))
     };
     let faults = Vec::from_iter(run.scenario["faults"].as_array().into_iter().flatten().map(describe_fault));
     if faults.is_empty() { "no faults".into() } else { faults.join("; ") }
@@ -75,12 +74,15 @@ pub fn render_method(group: &Group) -> Markup {
     let round_counts = group.points.iter().map(|point| point.round_count as f64);
     html! {
         dl {
-            dt { "Setup" } dd { (group.get_label()) ". Every validator is a process with its own keys, connections and log." }
+            dt { "Setup" } dd {
+                (group.get_label()) ". Every validator is a process with its own keys, connections and log."
+            }
             dt { "Hardware" } dd {
                 (group.count_hosts()) " × " (describe_machines(run)) ", with "
-                (format_hosts(|host| host.hardware.memory_mb as f64 / 1e3)) " GB of memory. Validators on a host: "
-                (format_hosts(|host| host.validator_count as f64)) ". The busiest host used "
-                (find_maximum(|host| host.cpu_utilization * 100.0)) "% of its CPU time, and above 85% it counts as saturated."
+                (format_hosts(|host| host.hardware.memory_mb as f64 / 1e3)) " GB of memory. Validators on a "
+                "host: " (format_hosts(|host| host.validator_count as f64)) ". The busiest host used "
+                (find_maximum(|host| host.cpu_utilization * 100.0)) "% of its CPU time, and above 85% it "
+                "counts as saturated."
             }
             dt { "Network" } dd { (describe_network(run)) }
             dt { "Load" } dd {
@@ -91,22 +93,24 @@ pub fn render_method(group: &Group) -> Markup {
             dt { "Faults" } dd { (describe_faults(run)) }
             dt { "Calibration" } dd {
                 "The share width is " (run.share_width) ". Checking and merging one share serially cost "
-                (format_hosts(|host| host.serial_share_cost_ms)) " ms on these hosts, where the scenario states "
-                (get_setting("/combine/share_cost_ms")) " ms."
+                (format_hosts(|host| host.serial_share_cost_ms)) " ms on these hosts, where the scenario "
+                "states " (get_setting("/combine/share_cost_ms")) " ms."
             }
             dt { "Samples" } dd {
                 "Runs: " (format_count(group.iter_runs().count())) ". Rounds for each size and mode: "
-                (format_range(round_counts, format_number)) ", where a verdict needs " (MIN_ROUND_COUNT) ". Every slot "
-                "after the warm-up is a round, with or without a block, and is a timeout after "
+                (format_range(round_counts, format_number)) ", where a verdict needs " (MIN_ROUND_COUNT) ". "
+                "Every slot after the warm-up is a round, with or without a block, and is a timeout after "
                 (format_latency(run.layout.deadline_ms as f64)) ". Percentiles are nearest-rank."
             }
             dt { "Clocks" } dd {
                 @if group.count_hosts() > 1 {
                     "Each host's clock is corrected to that of host 0. The largest offset was "
                     (find_maximum(|host| host.clock_offset_ms.abs())) " ms, the largest drift "
-                    (find_maximum(|host| host.clock_drift_ms)) " ms, and half a round trip bounds the error by "
-                    (find_maximum(|host| host.clock_round_trip_ms.unwrap_or(0.0) / 2.0)) " ms."
-                    @if unsynchronized_count > 0 { " Hosts that never reached host 0: " (unsynchronized_count) "." }
+                    (find_maximum(|host| host.clock_drift_ms)) " ms, and half a round trip bounds the error "
+                    "by " (find_maximum(|host| host.clock_round_trip_ms.unwrap_or(0.0) / 2.0)) " ms."
+                    @if unsynchronized_count > 0 {
+                        " Hosts that never reached host 0: " (unsynchronized_count) "."
+                    }
                 } @else {
                     "Validators and clients share one clock, so there is no offset."
                 }
@@ -121,27 +125,23 @@ fn estimate_queueing_ms(point: &Point) -> [f64; 2] {
     [core_wait_ms, SYNCS_BEFORE_FULL * point.compute_mean(|run| run.resources.sync_wait_ms)]
 }
 
-fn describe_growth(curve: &[Point]) -> Option<String> {
+/// Sets the growth in latency from the smallest to the largest size against the growth of the waits.
+fn describe_growth(group: &Group, curve: &[Point]) -> Option<Vec<String>> {
     let [smallest, .., largest] = curve else { return None };
     let growth_ms = largest.latency_ms.full.p50 - smallest.latency_ms.full.p50;
-    let ([core_before, disk_before], [core_after, disk_after]) =
-        (estimate_queueing_ms(smallest), estimate_queueing_ms(largest));
-    let (core_ms, disk_ms) = (core_after - core_before, disk_after - disk_before);
-    let format_change = |ms: f64| format!("{ms:+.1} ms");
-    let share = (growth_ms >= 1.0).then(|| (100.0 * (core_ms + disk_ms) / growth_ms).clamp(0.0, 100.0));
-    growth_ms.is_finite().then(|| {
-        format!(
-            "In {} mode from {} to {} validators, the p50 to the full certificate changes by {}, the wait for a core by {} \
-             and the wait for the disk by {}.{}",
-            get_mode_name(smallest.mode),
-            format_count(smallest.validators),
-            format_count(largest.validators),
-            format_change(growth_ms),
-            format_change(core_ms),
-            format_change(disk_ms),
-            share.map(|share| format!(" Queueing explains about {share:.0}% of the growth.")).unwrap_or_default()
-        )
-    })
+    let floor_ms = largest.runs[0].floor_ms - smallest.runs[0].floor_ms;
+    let [before, after] = [smallest, largest].map(estimate_queueing_ms);
+    let (core_ms, disk_ms) = (after[0] - before[0], after[1] - before[1]);
+    let share = match (core_ms + disk_ms) / growth_ms {
+        _ if growth_ms < 1.0 => "no growth".into(),
+        share if share > 1.0 => "possibly all".into(),
+        share => format!("about {:.0}%", 100.0 * share.max(0.0)),
+    };
+    let sizes = [smallest, largest].map(|point| format_count(point.validators)).join(" to ");
+    let changes = [growth_ms, floor_ms, core_ms, disk_ms].map(|change_ms| format!("{change_ms:+.1} ms"));
+    let names = vec![get_mode_name(smallest.mode).into(), group.number.to_string(), sizes];
+    (growth_ms.is_finite() && !smallest.mode.is_baseline())
+        .then(|| [names, changes.into(), vec![share]].concat())
 }
 
 /// Returns a row for each point that ran both on one machine and on several.
@@ -170,7 +170,7 @@ fn list_deployment_rows(groups: &[Group]) -> Vec<Vec<String>> {
     rows
 }
 
-pub fn render_queueing(groups: &[Group]) -> Markup {
+pub fn render_waits(group: &Group) -> Markup {
     let describe_row = |point: &Point| {
         let utilization =
             point.find_maximum(|run| run.hosts.iter().map(|host| host.cpu_utilization).fold(0.0, f64::max));
@@ -190,24 +190,51 @@ pub fn render_queueing(groups: &[Group]) -> Markup {
         "Wait for the disk",
         "Full p50",
     ];
-    let curves = groups[0].iter_curves().filter(|curve| !curve[0].mode.is_baseline());
+    let table = render_table(&columns, group.points.iter().map(describe_row));
+    html! { details open[group.points.len() == 1] { summary { "Waits in setup " (group.number) } (table) } }
+}
+
+pub fn render_queueing(groups: &[Group]) -> Markup {
+    let growth_rows =
+        groups.iter().flat_map(|group| group.iter_curves().filter_map(|curve| describe_growth(group, curve)));
+    let growth_columns = [
+        "Mode",
+        "Setup",
+        "Validators",
+        "Full p50",
+        "Network floor",
+        "Wait for a core",
+        "Wait for the disk",
+        "Growth due to queueing",
+    ];
+    let deployment_columns = [
+        "Mode",
+        "Validators",
+        "Setups",
+        "p50, one",
+        "p50, several",
+        "Ratio",
+        "p99, one",
+        "p99, several",
+        "Ratio",
+    ];
     let deployment_rows = list_deployment_rows(groups);
     html! {
         h3 { "Queueing for a shared CPU or disk" }
         p {
-            "Validators that share a machine wait for each other, which validators with their own would not. The wait "
-            "for a core is the time that an average validator was runnable but not running, for each block. The wait for "
-            "the disk is two mean syncs, one for each vote. This is an estimate: combiners can wait longer than the "
-            "average validator, and not every wait delays a certificate."
+            "Validators that share a machine wait for each other, which validators with their own would not. "
+            "The wait for a core is the time that an average validator was runnable but not running, for "
+            "each block. The wait for the disk is two mean syncs, one for each vote. This is an estimate: "
+            "combiners can wait longer than the average validator, and not every wait delays a certificate."
         }
-        ul { @for sentence in curves.filter_map(describe_growth) { li { (sentence) } } }
-        details open[groups[0].points.len() == 1] {
-            summary { "Waits at each size" } (render_table(&columns, groups[0].points.iter().map(describe_row)))
-        }
+        (render_table(&growth_columns, growth_rows))
+        (render_waits(&groups[0]))
         @if !deployment_rows.is_empty() {
-            p { "The direct measure is the same scenario on one machine and on several, at the full certificate:" }
-            @let columns = ["Mode", "Validators", "Setups", "p50, one", "p50, several", "Ratio", "p99, one", "p99, several", "Ratio"];
-            (render_table(&columns, deployment_rows))
+            p {
+                "The direct measure is the same scenario on one machine and on several, at the full "
+                "certificate:"
+            }
+            (render_table(&deployment_columns, deployment_rows))
         }
     }
 }

@@ -9,7 +9,7 @@ mod run;
 mod verdict;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use tiercert_types::development::CombineMode;
+use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
     Failure, Verdict,
@@ -52,26 +52,44 @@ pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) 
 }
 
 fn render_other_groups(groups: &[Group], criteria: Criteria) -> Markup {
+    let mut curves = Vec::new();
+    for group in groups.iter().filter(|group| group.list_sizes().len() > 1) {
+        let mut chart = finality::build_chart(group, Level::Full, criteria);
+        chart.title = format!("Full certificate, setup {}: {}", group.number, group.get_label());
+        curves.push(chart);
+    }
     html! {
         @if !groups.is_empty() {
-            p { "These runs differ from setup 1 in hardware, network or scenario, so each has its own figures." }
+            p {
+                "These runs differ from setup 1 in hardware, network or scenario, so each has its own "
+                "figures."
+            }
         }
+        (render_charts(&curves))
         @for group in groups {
             @let sizes = group.select_sizes(criteria.current_validators);
             details.setup {
                 summary {
                     strong { "Setup " (group.number) ": " } (group.get_label())
-                    small { (describe_machines(group.get_first_run())) "; " (method::describe_faults(group.get_first_run())) }
+                    small {
+                        (describe_machines(group.get_first_run())) "; "
+                        (method::describe_faults(group.get_first_run()))
+                    }
                 }
                 @if group.list_sizes().contains(&criteria.get_doubled_size()) {
                     @let (answer, reasons) = judge_group(group, criteria);
-                    p { "By itself, this setup would answer " strong { (answer.as_str()) } ". " (reasons.join(" ")) }
+                    p {
+                        "By itself, this setup would answer " strong { (answer.as_str()) } ". "
+                        (reasons.join(" "))
+                    }
                 }
                 (finality::render_finality(group, criteria))
                 (render_charts(&latency::list_timelines(group, &sizes)))
+                (latency::render_stages(group, &sizes))
+                (latency::render_transactions(group))
                 h3 { "Resources" } (cost::render_usage(group, &sizes))
                 h3 { "Losing a region" } (quorum::render_quorum(group, &sizes))
-                h3 { "Method" } (method::render_method(group))
+                h3 { "Method" } (method::render_method(group)) (method::render_waits(group))
             }
         }
     }
@@ -93,7 +111,9 @@ fn render_document(title: &str, header: Markup, sections: &[Section]) -> String 
                 header { p.kicker { "tiercert benchmark" } h1 { (title) } (header) }
                 nav { @for (heading, anchor, _) in &sections { a href={ "#" (anchor) } { (heading) } } }
                 main {
-                    @for (heading, anchor, content) in &sections { section id=(anchor) { h2 { (heading) } (content) } }
+                    @for (heading, anchor, content) in &sections {
+                        section id=(anchor) { h2 { (heading) } (content) }
+                    }
                 }
             }
         }
@@ -146,13 +166,17 @@ fn list_legend(charts: &[Chart]) -> Vec<&Series> {
 /// Renders `charts` side by side, above one legend.
 fn render_charts(charts: &[Chart]) -> Markup {
     html! {
-        div.charts { @for chart in charts { figure {
-            figcaption { (chart.title) }
-            svg.plot viewBox="0 0 360 270" role="img" aria-label=(chart.title) { (chart.render_plot(360.0, 270.0)) }
-        } } }
-        ul.legend { @for series in list_legend(charts) {
-            li { svg width="22" height="12" aria-hidden="true" { (series.render_key()) } (series.label) }
-        } }
+        @if !charts.is_empty() {
+            div.charts { @for chart in charts { figure {
+                figcaption { (chart.title) }
+                svg.plot viewBox="0 0 360 270" role="img" aria-label=(chart.title) {
+                    (chart.render_plot(360.0, 270.0))
+                }
+            } } }
+            ul.legend { @for series in list_legend(charts) {
+                li { svg width="22" height="12" aria-hidden="true" { (series.render_key()) } (series.label) }
+            } }
+        }
     }
 }
 

@@ -56,23 +56,26 @@ pub fn render_quorum(group: &Group, sizes: &[usize]) -> Markup {
         "Left",
         "Quorum",
         "Finality, all others online",
-        "With the scenario's offline share",
+        "With the offline validators",
     ];
     html! {
         p {
             @if let Some(region) = find_fatal_region(run) {
-                strong { "Losing region " (region) " halts finality" } " until enough of its validators return. "
+                strong { "Losing region “" (region) "” halts finality" } " until enough of its validators "
+                "return. "
                 @if run.layout.regions.len() <= 3 {
-                    "With three regions or fewer that holds at any size: a quorum is more than two thirds of the "
-                    "validators, and the largest region holds at least a third. Doubling does not change it. "
+                    "With three regions or fewer that holds at any size: a quorum is more than two thirds of "
+                    "the validators, and the largest region holds at least a third. Doubling does not change "
+                    "it. "
                 }
-                "To survive the loss of any region, none may hold more than " (format_count(fault_bound)) " of the "
-                (format_count(run.validators)) " validators. "
+                "To survive the loss of any region, none may hold more than " (format_count(fault_bound)) " "
+                "of the " (format_count(run.validators)) " validators. "
                 strong { (region_count) " regions of at most " (format_count(region_size)) " would survive" }
                 ", with " (format_count(fault_bound.saturating_sub(region_size))) " validators to spare."
             } @else {
-                strong { "This layout survives the loss of any one region" } ", if the other validators are online: "
-                "no region holds more than " (format_count(fault_bound)) " of the " (format_count(run.validators)) "."
+                strong { "This layout survives the loss of any one region" } ", if the other validators are "
+                "online: no region holds more than " (format_count(fault_bound)) " of the "
+                (format_count(run.validators)) "."
             }
         }
         (render_table(&columns, runs.iter().flat_map(|run| list_rows(run))))

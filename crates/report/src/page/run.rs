@@ -22,16 +22,20 @@ pub fn render_run(run: &Summary) -> String {
     let groups = group_runs(slice::from_ref(run));
     let (group, point, sizes) = (&groups[0], &groups[0].points[0], [run.validators]);
     let full = point.latency_ms.full;
+    let (p50, round_count) = (format_latency(full.p50), format_count(point.round_count));
     let header = html! {
         div.tiles {
-            (render_tile("p99 to the full certificate", &format_latency(full.p99), &format!("p50 {}", format_latency(full.p50))))
-            (render_tile("Timeouts", &format_count(run.rounds.timed_out), &format!("in {} rounds", format_count(point.round_count))))
+            (render_tile("p99 to the full certificate", &format_latency(full.p99), &format!("p50 {p50}")))
+            (render_tile("Timeouts", &format_count(run.rounds.timed_out), &format!("in {round_count} rounds")))
             (render_tile("Missed slots", &format_count(run.rounds.missed_slots), "slots without a block"))
             (render_tile("Broken promises", &format_count(run.violations.len()), "in the clients' history"))
         }
         (verdict::render_problems(&[point], &[]))
         @if point.is_saturated() {
-            p { strong { "A host was saturated" } ", so these latencies mostly measure queueing for its cores." }
+            p {
+                strong { "A host was saturated" } ", so these latencies mostly measure queueing for its "
+                "cores."
+            }
         }
     };
     let sections = [
@@ -71,8 +75,9 @@ fn render_levels(point: &Point) -> Markup {
     });
     html! {
         p {
-            "The time from each scheduled slot until the slowest region has verified its block. A round above the "
-            "deadline counts as a timeout. The network floor is " (format_latency(run.floor_ms)) "."
+            "The time from each scheduled slot until the slowest region has verified its block. A round "
+            "above the deadline counts as a timeout. The network floor, for the worst-placed proposer, is "
+            (format_latency(run.floor_ms)) "."
         }
         (render_charts(&charts))
         (render_table(&["Level", "p50", "p99", "Slowest", "Timeouts"], rows))

@@ -24,7 +24,7 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
         None => format!("p50 {}", format_latency(point.latency_ms.full.p50)),
     };
     let timeout_count: usize = points.iter().map(|point| point.latency_ms.full.timeout_count).sum();
-    let round_count: usize = points.iter().map(|point| point.round_count).sum();
+    let round_count = format_count(points.iter().map(|point| point.round_count).sum::<usize>());
     let share_costs = group.iter_runs().map(|run| run.serial_share_cost_ms);
     html! {
         div id="verdict" class=(verdict.answer.as_str()) {
@@ -34,23 +34,27 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
         @if let Some(first) = points.first() {
             div.tiles {
                 @for point in &points {
-                    @let label = format!("p99, {}, {} validators", get_mode_name(point.mode), format_count(size));
+                    @let mode = get_mode_name(point.mode);
+                    @let label = format!("p99 in {mode} mode, {} validators", format_count(size));
                     (render_tile(&label, &format_latency(point.latency_ms.full.p99), &describe_change(point)))
                 }
-                (render_tile("Timeouts", &format_count(timeout_count), &format!("in {} rounds", format_count(round_count))))
-                (render_tile("Network floor", &format_latency(first.runs[0].floor_ms), "the delay between regions alone"))
+                (render_tile("Timeouts", &format_count(timeout_count), &format!("in {round_count} rounds")))
+                (render_tile("Network floor", &format_latency(first.runs[0].floor_ms), "set by distance alone"))
             }
         }
         p.note {
-            "The p99 is the time within which 99 of 100 scheduled blocks were verified by a client in every region. "
-            "In batch mode, signature shares are checked together. In individual mode each pays the whole check, "
-            "measured at " (format_range(share_costs, format_number)) " ms. A yes needs both modes to meet the target."
+            "The p99 is the time within which 99 of 100 scheduled blocks were verified by a client in every "
+            "region. In batch mode, signature shares are checked together. In individual mode each pays the "
+            "whole check, measured at " (format_range(share_costs, format_number)) " ms. A yes needs both "
+            "modes to meet the target."
         }
         p.note {
             "The answer rests on the best-qualified runs, " strong { "setup 1: " (verdict.setup) }
             " (" (describe_machines(group.get_first_run())) ")."
-            @if let Some(region) = group.iter_runs().max_by_key(|run| run.validators).and_then(find_fatal_region) {
-                " Whatever the answer, " a href="#quorum" { "losing region " (region) " halts finality" } "."
+            @if let Some(region) =
+            group.iter_runs().max_by_key(|run| run.validators).and_then(find_fatal_region) {
+                " Whatever the answer, " a href="#quorum" { "losing region “" (region) "” halts finality" }
+                "."
             }
         }
     }
@@ -88,7 +92,10 @@ pub fn render_problems(points: &[&Point], failures: &[Failure]) -> Markup {
                 ul {
                     @for problem in problems.iter().take(MAX_LISTED_PROBLEMS) { li { (problem) } }
                     @if problems.len() > MAX_LISTED_PROBLEMS {
-                        li { (problems.len() - MAX_LISTED_PROBLEMS) " more are in the runs' summary.json files." }
+                        li {
+                            (problems.len() - MAX_LISTED_PROBLEMS) " more are in the runs' summary.json "
+                            "files."
+                        }
                     }
                 }
             }
