@@ -33,9 +33,10 @@ pub struct Sample<'a> {
 pub struct Comparison<'a>(pub Vec<Sample<'a>>);
 
 impl Comparison<'_> {
-    /// Returns the combine cost of `mode` at the lowest rate, if that rate is at most `max_rate`.
-    pub fn find_cost_ms(&self, mode: CombineMode, max_rate: f64) -> Option<f64> {
-        let sample = self.0.iter().find(|sample| sample.point.mode == mode && sample.rate <= max_rate)?;
+    /// Returns the combine cost of `mode` without bad shares, if that was run.
+    pub fn find_clean_cost_ms(&self, mode: CombineMode) -> Option<f64> {
+        let sample =
+            self.0.iter().find(|sample| sample.point.mode == mode && sample.source == Source::None)?;
         Some(sample.point.compute_mean(|run| run.combine.cpu_ms_per_block))
     }
 }

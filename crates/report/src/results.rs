@@ -292,7 +292,8 @@ pub struct HostSummary {
     pub validator_count: usize,
     pub hardware: Hardware,
     pub serial_share_cost_ms: f64,
-    /// The part of all cores' time that any process used, the harness and foreign ones included.
+    /// The part of all cores' time that any process used, the harness and foreign ones included, or the
+    /// run's own part of the cores that it may use, if that is greater.
     pub cpu_utilization: f64,
     pub harness_cpu_cores: f64,
     /// Whether `cpu_utilization` is above 85%, so that latencies mostly measure queueing for cores.

@@ -160,14 +160,25 @@ pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {
         });
         let (offsets, round_trips): (Vec<i64>, Vec<i64>) = clock_samples.unzip();
         let convert_offset = |offset_us: Option<&i64>| offset_us.copied().map_or(0.0, convert_to_ms);
+        // Under a CPU quota or an affinity mask, the run can fill its own cores while the host is mostly idle.
+        let validator_cpu_us = recording.iter_events().filter_map(|(host, event)| match event {
+            Event::ValidatorUsage(usage) if host == index => Some(usage.cpu_us),
+            _ => None,
+        });
+        let validator_cores = divide_or_zero(validator_cpu_us.sum::<u64>() as f64 / 1e6, usage.span_s);
+        let own_utilization = divide_or_zero(
+            validator_cores + usage.harness_cpu_cores,
+            history.header.hardware.core_count as f64,
+        );
+        let cpu_utilization = usage.cpu_utilization.max(own_utilization);
         Some(HostSummary {
             index,
             validator_count: history.header.data_directories.len(),
             hardware: history.header.hardware.clone(),
             serial_share_cost_ms: history.header.serial_share_cost_ms,
-            cpu_utilization: usage.cpu_utilization,
+            cpu_utilization,
             harness_cpu_cores: usage.harness_cpu_cores,
-            is_saturated: usage.cpu_utilization > SATURATED_UTILIZATION,
+            is_saturated: cpu_utilization > SATURATED_UTILIZATION,
             clock_offset_ms: convert_offset(offsets.last()),
             clock_drift_ms: convert_offset(offsets.iter().max()) - convert_offset(offsets.iter().min()),
             clock_round_trip_ms: round_trips.last().copied().map(convert_to_ms),

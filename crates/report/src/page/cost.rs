@@ -134,15 +134,13 @@ fn render_comparison(comparison: &Comparison) -> Markup {
     Chart::share_y_axis(&mut charts);
     let describe_row = |sample: &Sample| {
         let (point, cost_ms) = (sample.point, get_cost_ms(sample));
-        let compare_cost =
-            |mode, max_rate| format_ratio(cost_ms, comparison.find_cost_ms(mode, max_rate).unwrap_or(0.0));
+        let compare_cost = |mode| format_ratio(cost_ms, comparison.find_clean_cost_ms(mode).unwrap_or(0.0));
         let source = match sample.source {
             Source::None => "–",
             Source::Fixed => "fixed",
             Source::Changing => "changing",
         };
-        let costs =
-            [format_number(cost_ms), compare_cost(point.mode, 0.0), compare_cost(CombineMode::Serial, 1.0)];
+        let costs = [format_number(cost_ms), compare_cost(point.mode), compare_cost(CombineMode::Serial)];
         let results = [
             format_latency(point.latency_ms.full.p99),
             format_count(point.compute_sum(|run| run.combine.bad_shares_rejected)),
@@ -158,7 +156,7 @@ fn render_comparison(comparison: &Comparison) -> Markup {
         "Senders",
         "CPU ms a block",
         "Against a clean run",
-        "Against serial",
+        "Against a clean serial run",
         "Full p99",
         "Shares rejected",
         "Honest blamed",

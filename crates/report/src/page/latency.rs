@@ -139,7 +139,8 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
                     i style=(format!("width:{:.2}%;background:{color}", 100.0 * duration_ms / longest_ms))
                         title={ (stage) ": " (format_latency(duration_ms)) } {}
                 } }
-                span { (format_latency(ends[STAGES.len() - 1].1)) }
+                @let saved_ms = find_stage_end_ms(point, "saved", |times| times.p50);
+                span { (saved_ms.map_or("not saved".into(), format_latency)) }
             } }
             ul.legend {
                 @for (_, label, color) in STAGES { li { i style={ "background:" (color) } {} (label) } }

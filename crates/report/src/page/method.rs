@@ -125,15 +125,15 @@ fn estimate_queueing_ms(point: &Point) -> [f64; 2] {
     [core_wait_ms, SYNCS_BEFORE_FULL * point.compute_mean(|run| run.resources.sync_wait_ms)]
 }
 
-/// Sets the growth in latency from the smallest to the largest size against the growth of the waits.
+/// Compares the growth in latency from the smallest to the largest size with the growth of the waits.
 fn describe_growth(group: &Group, curve: &[Point]) -> Option<Vec<String>> {
     let [smallest, .., largest] = curve else { return None };
     let growth_ms = largest.latency_ms.full.p50 - smallest.latency_ms.full.p50;
     let floor_ms = largest.runs[0].floor_ms - smallest.runs[0].floor_ms;
     let [before, after] = [smallest, largest].map(estimate_queueing_ms);
     let (core_ms, disk_ms) = (after[0] - before[0], after[1] - before[1]);
-    let share = match (core_ms + disk_ms) / growth_ms {
-        _ if growth_ms < 1.0 => "no growth".into(),
+    let share = match (core_ms + disk_ms) / (growth_ms - floor_ms) {
+        _ if growth_ms - floor_ms < 1.0 => "no growth".into(),
         share if share > 1.0 => "possibly all".into(),
         share => format!("about {:.0}%", 100.0 * share.max(0.0)),
     };
@@ -205,7 +205,7 @@ pub fn render_queueing(groups: &[Group]) -> Markup {
         "Network floor",
         "Wait for a core",
         "Wait for the disk",
-        "Growth due to queueing",
+        "Queueing's part of the growth above the floor",
     ];
     let deployment_columns = [
         "Mode",

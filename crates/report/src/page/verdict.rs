@@ -35,7 +35,7 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
             div.tiles {
                 @for point in &points {
                     @let mode = get_mode_name(point.mode);
-                    @let label = format!("p99 in {mode} mode, {} validators", format_count(size));
+                    @let label = format!("p99 at {}, {mode}", format_count(size));
                     (render_tile(&label, &format_latency(point.latency_ms.full.p99), &describe_change(point)))
                 }
                 (render_tile("Timeouts", &format_count(timeout_count), &format!("in {round_count} rounds")))
