@@ -5,7 +5,7 @@
 //! | main | the network and the protocol, so that a vote crosses no thread on its way |
 //! | `log` | appends and syncs |
 //! | `history` | reads stored blocks for peers, and scrubs them |
-//! | `combine` | signs, checks and merges threshold shares |
+//! | `combine` | checks and merges threshold shares |
 //! | `http` | the client API |
 
 mod clock;

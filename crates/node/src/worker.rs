@@ -30,11 +30,9 @@ impl Worker {
         let counter = combine_cpu_us.clone();
         crate::spawn_thread("combine", move || {
             for job in receiver {
-                let start = job.is_combining().then(get_thread_cpu_time);
+                let start = get_thread_cpu_time();
                 let result = job.run(&genesis, &*scheme);
-                if let Some(start) = start {
-                    counter.fetch_add((get_thread_cpu_time() - start).as_micros() as u64, Relaxed);
-                }
+                counter.fetch_add((get_thread_cpu_time() - start).as_micros() as u64, Relaxed);
                 if completions.blocking_send(Completion::Input(Input::JobFinished(result))).is_err() {
                     return;
                 }

@@ -75,7 +75,7 @@ impl Ballots {
             is_outstanding(chain, statement) || (ballot.attempt == 0 && statement.get_view().is_none())
         });
         for (&statement, ballot) in &mut self.ballots {
-            let signature = *ballot.signature.get_or_insert_with(|| context.scheme.sign_vote(&statement));
+            let signature = *ballot.signature.get_or_insert_with(|| context.sign_vote(&statement));
             if ballot.sync_id > context.completed_sync || !context.is_due(ballot.send_at_us) {
                 continue;
             }

@@ -14,6 +14,7 @@ use crate::{
     Message, Output, Setup, SyncId, Time,
     faults::FaultInjector,
     overlay::{roles::RoleCache, topology::Topology},
+    presigning::Presigning,
     reputation::{LIE_SUSPICION_US, Reputation},
     timeouts::{FALLBACK_TERM_US, Timeouts},
 };
@@ -27,6 +28,7 @@ pub struct Context {
     pub now: Time,
     pub roles: RoleCache,
     pub unreachable: Bitmap,
+    pub presigning: Presigning,
     pub reputation: Reputation,
     pub statistics: Statistics,
     pub injector: FaultInjector,
@@ -52,6 +54,7 @@ impl Context {
             roles: RoleCache::new(topology.clone()),
             unreachable: Bitmap::new(topology.validator_count),
             topology,
+            presigning: Presigning::default(),
             reputation: Reputation::default(),
             statistics: Statistics::default(),
             injector: FaultInjector::new(rng.random()),

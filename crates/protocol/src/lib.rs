@@ -21,6 +21,7 @@ mod interface;
 mod message;
 mod overlay;
 mod pool;
+mod presigning;
 mod proposer;
 mod pull;
 mod quorum_watch;

@@ -8,7 +8,7 @@ use tiercert_types::{
 };
 
 use crate::{
-    Input, Message, Output, Setup, Time,
+    Input, Message, Output, Setup, Subject, Time,
     ballots::Ballots,
     chain::Chain,
     combine::Combine,
@@ -74,6 +74,7 @@ const STEPS: &[fn(&mut Validator)] = &[
     Validator::perform_view_upkeep,
     |validator| validator.stripes.advance(&mut validator.context, validator.chain.get_view()),
     Validator::pull_missing,
+    |validator| validator.context.presign(),
 ];
 
 impl Validator {
@@ -288,6 +289,9 @@ impl Validator {
     fn send_ballots(&mut self) {
         match self.ballots.advance(&mut self.context, &self.chain) {
             Some(Statement::Prepare { block_hash, .. }) => {
+                if let Some(pending) = self.chain.blocks.get(&block_hash) {
+                    self.context.plan_presigning(Subject::new(&pending.block));
+                }
                 self.trace_block(&block_hash, |trace| &mut trace.prepare_sent_us)
             }
             Some(Statement::Commit { height, .. }) => {

@@ -8,7 +8,6 @@ use crate::Subject;
 
 #[derive(Debug)]
 pub(super) enum Task {
-    Sign,
     Check {
         shares: Vec<(ValidatorIndex, Share)>,
         method: CheckMethod,
@@ -34,7 +33,6 @@ pub(super) enum Task {
 
 #[derive(Debug)]
 pub(super) enum Outcome {
-    Signed(Share),
     Checked(Vec<(ValidatorIndex, Option<CheckedShare>)>),
     Rechecked(Vec<(ValidatorIndex, CheckedShare, bool)>),
     Merged { coordinator: ValidatorIndex, attempt: u32, sum: Option<Signature> },
@@ -70,24 +68,18 @@ fn get_owners<T>(shares: &[(ValidatorIndex, T)]) -> Vec<ValidatorIndex> {
 }
 
 impl Job {
-    /// Whether the job checks or merges shares, as opposed to signing this validator's own.
-    pub fn is_combining(&self) -> bool {
-        !matches!(self.task, Task::Sign)
-    }
-
     /// The owners of the shares that the job checks or merges.
     pub(super) fn get_owners(&self) -> Vec<ValidatorIndex> {
         match &self.task {
             Task::Check { shares, .. } | Task::CombineSerially { shares } => get_owners(shares),
             Task::Recheck { shares } | Task::Merge { shares, .. } => get_owners(shares),
-            Task::Sign | Task::Audit { .. } => Vec::new(),
+            Task::Audit { .. } => Vec::new(),
         }
     }
 
     pub fn run(self, genesis: &Genesis, scheme: &dyn Scheme) -> JobResult {
         let statement = self.subject.to_statement();
         let outcome = match self.task {
-            Task::Sign => Outcome::Signed(scheme.sign_share(&statement)),
             Task::Check { shares, method } => {
                 let checked = scheme.check_shares(&statement, &shares, method);
                 Outcome::Checked(get_owners(&shares).into_iter().zip(checked).collect())

@@ -77,9 +77,6 @@ impl Combine {
 
     /// Merges come first, since they complete a certificate.
     fn take_job(&mut self, context: &mut Context, chain: &Chain) -> Option<Job> {
-        if let Some(job) = self.own_shares.take_job() {
-            return Some(job);
-        }
         let mut sessions = self.sessions.iter_mut();
         let (job, session) = sessions.find_map(|(&subject, session)| {
             let is_next = subject.height == chain.get_tip_height() + 1 && is_preliminary(chain, &subject);
@@ -159,9 +156,6 @@ impl Validator {
         let (combine, context) = (&mut self.combine, &mut self.context);
         combine.is_worker_busy = false;
         let subject = result.subject;
-        if let job::Outcome::Signed(share) = result.outcome {
-            return combine.own_shares.handle_signed(subject, share);
-        }
         // Shares are judged and counted even if the certificate no longer needs them.
         for (owner, is_valid) in result.outcome.get_verdicts() {
             context.statistics.shares_checked += 1;
@@ -172,7 +166,6 @@ impl Validator {
         }
         let Some(session) = combine.sessions.get_mut(&subject) else { return };
         match result.outcome {
-            job::Outcome::Signed(_) => {}
             job::Outcome::Checked(shares) => session.checker.handle_checked(shares),
             job::Outcome::Rechecked(verdicts) => session.merger.handle_rechecked(context, verdicts),
             job::Outcome::Merged { coordinator, attempt, sum } => {

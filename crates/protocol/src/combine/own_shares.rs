@@ -5,11 +5,7 @@ use std::collections::BTreeMap;
 use tiercert_crypto::Share;
 use tiercert_types::{Statement, ValidatorIndex, View};
 
-use super::{
-    is_outstanding,
-    job::{Job, Task},
-    may_hedge, serial,
-};
+use super::{is_outstanding, may_hedge, serial};
 use crate::{Message, Subject, SyncId, chain::Chain, context::Context, overlay::roles::MERGER_COUNT};
 
 /// From this attempt on, a share also goes straight to a fallback merger. That is late, because a validator
@@ -20,7 +16,6 @@ struct OwnShare {
     view: View,
     /// A share is part of the commit vote, so it waits for the same sync.
     sync_id: SyncId,
-    is_signing: bool,
     share: Option<Share>,
     attempt: u32,
     hedge_at_us: Option<u64>,
@@ -35,19 +30,9 @@ impl OwnShares {
     /// Returns whether the share is new.
     pub fn insert(&mut self, subject: Subject, view: View, sync_id: SyncId) -> bool {
         let is_new = !self.shares.contains_key(&subject);
-        let share = OwnShare { view, sync_id, is_signing: false, share: None, attempt: 0, hedge_at_us: None };
+        let share = OwnShare { view, sync_id, share: None, attempt: 0, hedge_at_us: None };
         self.shares.entry(subject).or_insert(share);
         is_new
-    }
-
-    pub(super) fn take_job(&mut self) -> Option<Job> {
-        let (&subject, own) = self.shares.iter_mut().find(|(_, own)| !own.is_signing)?;
-        own.is_signing = true;
-        Some(Job { subject, task: Task::Sign })
-    }
-
-    pub(super) fn handle_signed(&mut self, subject: Subject, share: Share) {
-        self.shares.entry(subject).and_modify(|own| own.share = Some(share));
     }
 
     pub fn handle_resend_request(&self, context: &mut Context, sender: ValidatorIndex, statement: Statement) {
@@ -66,9 +51,10 @@ impl OwnShares {
     pub(super) fn advance(&mut self, context: &mut Context, chain: &Chain) {
         self.shares.retain(|subject, _| is_outstanding(chain, subject));
         for (&subject, own) in &mut self.shares {
-            let Some(share) = own.share.as_ref().filter(|_| own.sync_id <= context.completed_sync) else {
+            if own.sync_id > context.completed_sync {
                 continue;
-            };
+            }
+            let share = own.share.get_or_insert_with(|| context.sign_share(&subject.to_statement()));
             let attempt = own.attempt;
             if attempt > 0 {
                 // Before the preliminary certificate exists, it is the votes that are late.
