@@ -15,7 +15,7 @@ use crate::{
     Hop, Message, Validator,
     chain::{collect_transaction_ids, is_includable},
     context::Context,
-    timeouts::{DIRECT_ATTEMPT, FORWARD_INTERVAL_US},
+    timeouts::{DIRECT_ATTEMPT, FORWARD_INTERVAL_US, REMOTE_OFFER_INTERVAL_US},
 };
 
 /// The memory of an entry beyond its payload.
@@ -67,6 +67,7 @@ pub struct Pool {
     /// The view and proposer to which all offers were last sent.
     target: Option<(View, ValidatorIndex)>,
     forward_at_us: u64,
+    offer_at_us: u64,
     scan_at_us: u64,
 }
 
@@ -267,15 +268,17 @@ impl Validator {
                 }
             }
         }
-        if (pool.unsent_local.is_empty() && pool.unsent_offers.is_empty())
-            || !context.is_due(pool.forward_at_us)
-        {
+        if !pool.unsent_offers.is_empty() && context.is_due(pool.offer_at_us) {
+            let is_local = context.topology.get_region(proposer) == context.get_region();
+            pool.offer_at_us = context.now.monotonic_us
+                + if is_local { FORWARD_INTERVAL_US } else { REMOTE_OFFER_INTERVAL_US };
+            let offers = pool.unsent_offers.drain(..).filter_map(|number| pool.entries.get(&number));
+            send_in_batches(context, &[proposer], offers.map(|entry| &entry.transaction), (0, Hop::Direct));
+        }
+        if pool.unsent_local.is_empty() || !context.is_due(pool.forward_at_us) {
             return;
         }
         pool.forward_at_us = context.now.monotonic_us + FORWARD_INTERVAL_US;
-
-        let offers = pool.unsent_offers.drain(..).filter_map(|number| pool.entries.get(&number));
-        send_in_batches(context, &[proposer], offers.map(|entry| &entry.transaction), (0, Hop::Direct));
         let mut by_attempt = BTreeMap::<u32, Vec<&Transaction>>::new();
         for entry in pool.unsent_local.drain(..).filter_map(|number| pool.entries.get(&number)) {
             by_attempt.entry(entry.attempt).or_default().push(&entry.transaction);

@@ -8,6 +8,9 @@ pub const CLOCK_SKEW_US: u64 = 25_000;
 pub const BATCH_DELAY_US: u64 = 8_000;
 /// The least time between two messages that forward transactions.
 pub const FORWARD_INTERVAL_US: u64 = 5_000;
+/// Likewise towards a proposer in another region. Its connection is new, and TCP allows it only ten packets
+/// in the first round trip.
+pub const REMOTE_OFFER_INTERVAL_US: u64 = 50_000;
 /// How long one set of fallback collectors and mergers serves.
 pub const FALLBACK_TERM_US: u64 = 2_000_000;
 /// From this attempt on, votes and transactions also bypass the overlay.
