@@ -78,9 +78,8 @@ impl Checker {
         let held = batches.remove(&None).unwrap_or_default();
         for (merger_index, shares) in batches {
             let mergers = roles
-                .regions
-                .iter()
-                .flat_map(|region| context.select(&region.mergers, merger_index.unwrap_or(0), 1));
+                .iter_mergers(context.index)
+                .flat_map(|mergers| context.select(mergers, merger_index.unwrap_or(0), 1));
             context.send(mergers.collect::<Vec<_>>(), Message::CheckedShares { subject, shares });
         }
         held

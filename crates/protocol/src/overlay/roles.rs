@@ -196,17 +196,28 @@ impl Roles {
         }
         if self.get_checkers(validator)[0] == validator {
             let group = self.topology.get_group(validator);
-            peers.extend(self.regions.iter().map(|region| region.mergers[group % region.mergers.len()]));
+            peers.extend(self.iter_mergers(validator).map(|mergers| mergers[group % mergers.len()]));
         }
         peers.extend(self.get_coordinators(validator));
         peers
+    }
+
+    /// The mergers of each region to which `checker` sends its shares.
+    pub fn iter_mergers(&self, checker: ValidatorIndex) -> impl Iterator<Item = &[ValidatorIndex]> {
+        let home = self.topology.get_region(checker);
+        let regions = self.regions.iter().enumerate();
+        regions
+            .filter(move |(index, _)| !self.topology.is_merge_global || *index == home)
+            .map(|(_, region)| &region.mergers[..])
     }
 
     /// The aggregators of the regions for which `merger` merges.
     pub fn get_coordinators(&self, merger: ValidatorIndex) -> Vec<ValidatorIndex> {
         let regions =
             (0..self.regions.len()).filter(|&region| self.regions[region].mergers.contains(&merger));
-        regions.flat_map(|region| self.iter_aggregators(region)).collect()
+        regions
+            .flat_map(|region| self.iter_aggregators(if self.topology.is_merge_global { 0 } else { region }))
+            .collect()
     }
 }
 

@@ -20,6 +20,7 @@ pub struct Topology {
     pub validator_count: usize,
     pub region_count: usize,
     pub redundancy: usize,
+    pub is_merge_global: bool,
     pub shards: Vec<Shard>,
     /// Subsets of a shard whose threshold shares one validator checks.
     pub groups: Vec<Vec<ValidatorIndex>>,
@@ -81,6 +82,7 @@ impl Topology {
             validator_count,
             region_count: regions.len(),
             redundancy,
+            is_merge_global: genesis.parameters.global_merge,
             shards,
             groups,
             proposer_order,
