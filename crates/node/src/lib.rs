@@ -46,8 +46,20 @@ fn spawn_thread<T: Send + 'static>(
         .with_context(|| format!("cannot start the {name} thread"))
 }
 
+/// Keeps freed block-sized buffers in the heap. By default glibc returns them to the kernel, and every block
+/// then pays for page faults and for zeroing its pages again.
+fn tune_allocator() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` only sets thresholds.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+    }
+}
+
 /// Runs the validator of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
 pub fn run(config_path: &Path) -> Result<()> {
+    tune_allocator();
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
     let (index, scheme) = (config.index, Arc::new(scheme));
     let (writer, reader, durable_state) = tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
