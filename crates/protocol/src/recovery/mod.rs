@@ -263,7 +263,8 @@ impl Validator {
         if recovery.is_lost || !has_enough_answers || !is_stalled {
             return survey.send_requests(context, has_enough_answers);
         }
-        recovery.floor = recovery.floor.max(recovery.final_view);
+        // An old log may lack a skip vote in a view that has ended, and no such view needs a commit vote.
+        recovery.floor = recovery.floor.max(highest_view);
         tracing::info!(
             view = highest_view + 1,
             "fewer than t peers are running: voting resumes from the log"

@@ -32,8 +32,9 @@ pub enum Weakening {
     LowerFloor,
     /// The first path takes t-1 answers.
     FewerAnswers,
-    /// A validator that has not passed its floor answers as one that is not recovering.
-    AnswerBelowFloor,
+
+    /// After the second path, commit votes are cast in views that the answers prove to have ended.
+    ResumeInPastViews,
     /// An old log is resumed although the Byzantine validator has used up the fault bound.
     ExceedFaultBound,
     /// A vote is durable without the proofs that allowed it.

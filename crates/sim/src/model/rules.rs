@@ -67,8 +67,12 @@ fn list_votes(bounds: &Bounds, state: &State, view: u8) -> Vec<Vote> {
 
 fn enter_view_after(log: &mut Log, proof_view: u8) {
     if proof_view > log.proof_view {
-        *log = Log { proof_view, has_prepared: false, has_skipped: false, ..*log };
+        *log = Log { proof_view, has_prepared: false, ..*log };
     }
+}
+
+fn close_views_up_to(log: &mut Log, view: u8) {
+    log.closed_views |= (2 << view) - 2;
 }
 
 impl Bounds {
@@ -81,16 +85,15 @@ impl Bounds {
     }
 
     fn is_permitted(&self, log: &Log, vote: Vote) -> bool {
-        let is_current = vote.get_view() == log.proof_view + 1;
+        let view = vote.get_view();
         let is_consistent = match vote {
-            Vote::Prepare(_) => !(is_current && log.has_prepared),
-            Vote::Commit(_) => {
-                !(is_current && log.has_skipped) || self.is_weakened(Weakening::CommitAfterSkip)
-            }
+            Vote::Prepare(_) => view > log.proof_view && !(view == log.proof_view + 1 && log.has_prepared),
+            // The prepare proof may arrive after the validator has left the view.
+            Vote::Commit(_) => log.closed_views >> view & 1 == 0,
             // A commit vote moves the validator to the next view, where it cannot skip this one.
-            Vote::Skip(_) => true,
+            Vote::Skip(_) => view > log.proof_view,
         };
-        vote.get_view() > log.proof_view.max(log.floor) && is_consistent
+        view > log.floor && is_consistent
     }
 
     /// Returns the lowest view that can be the highest in `answer_count` answers to validator `index`.
@@ -114,10 +117,8 @@ impl Bounds {
             Phase::Voting => return,
             Phase::Querying => {
                 let answer_count = THRESHOLD - usize::from(self.is_weakened(Weakening::FewerAnswers));
-                let is_recovered = |peer: &Validator| match peer.phase {
-                    Phase::BelowFloor(_) => self.is_weakened(Weakening::AnswerBelowFloor),
-                    phase => phase == Phase::Voting && peer.log.proof_view >= peer.log.floor,
-                };
+                let is_recovered =
+                    |peer: &Validator| peer.phase == Phase::Voting && peer.log.proof_view >= peer.log.floor;
                 if let Some(lowest) = Self::get_lowest_answer(state, index, answer_count, is_recovered) {
                     // A higher floor is worse for progress, and never for safety.
                     let highest = if self.deadlock { highest_view } else { lowest };
@@ -219,10 +220,13 @@ impl Bounds {
             Vote::Commit(block) => {
                 self.store_proofs(state, index, |proof| proof == Vote::Prepare(block));
                 enter_view_after(&mut state.validators[index].log, vote.get_view());
+                state.validators[index].log.closed_views |= 1 << vote.get_view();
             }
             Vote::Skip(view) => {
                 self.enter_view(state, index, view - 1);
-                state.validators[index].log.has_skipped = true;
+                if !self.is_weakened(Weakening::CommitAfterSkip) {
+                    state.validators[index].log.closed_views |= 1 << view;
+                }
             }
         }
         state.validators[index].sent.insert(vote);
@@ -289,13 +293,18 @@ impl Bounds {
                 self.enter_view(state, index, floor);
                 let validator = &mut state.validators[index];
                 (validator.phase, validator.is_faulty) = (Phase::Voting, false);
+                close_views_up_to(&mut validator.log, floor);
                 if validator.log.floor <= validator.log.proof_view {
                     validator.log.floor = 0;
                 }
             }
             Action::Resume(index, view) => {
                 self.enter_view(state, index, view);
-                state.validators[index].phase = Phase::Voting;
+                let Validator { phase, log, .. } = &mut state.validators[index];
+                *phase = Phase::Voting;
+                if !self.is_weakened(Weakening::ResumeInPastViews) {
+                    close_views_up_to(log, log.proof_view);
+                }
             }
         }
     }

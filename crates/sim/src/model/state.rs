@@ -80,7 +80,8 @@ pub struct Log {
     /// The highest view with a proof. The validator is in the next view.
     pub proof_view: u8,
     pub has_prepared: bool,
-    pub has_skipped: bool,
+    /// Bit v is set if view v permits no further commit vote.
+    pub closed_views: u8,
     pub floor: u8,
     pub is_lost: bool,
 }

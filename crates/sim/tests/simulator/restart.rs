@@ -85,6 +85,31 @@ fn old_log_that_peers_expose_waits_for_the_first_path_across_restarts() -> TestR
     wait_until_ready(&mut simulation, &ALL, 20 * SECOND).map(drop)
 }
 
+/// An old log may lack a skip vote in such a view, where another restored validator may have voted twice.
+#[test]
+fn resumed_validator_casts_no_commit_vote_in_a_view_that_has_ended() -> TestResult {
+    let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
+    simulation.run_for(200 * MILLISECOND)?;
+    let missed_height = simulation.get_chain().len() as u64 + 1;
+    simulation.crash(0);
+    drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::CommitVotes]);
+    simulation.run_for(1500 * MILLISECOND)?;
+    ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+    let heights = record_messages(&mut simulation, |sender, message| match message {
+        Message::Vote { statement: Statement::Commit { height, .. }, .. } if sender == 0 => Some(*height),
+        _ => None,
+    });
+    ALL.into_iter().for_each(|process| simulation.start(process));
+    simulation.run_for(5 * SECOND)?;
+    let heights = heights.take();
+    assert!(
+        !heights.contains(&missed_height) && heights.iter().any(|&height| height > missed_height),
+        "{heights:?}"
+    );
+    simulation.network.drop_rules.clear();
+    simulation.wait_for_new_block(&ALL, Level::Saved, 5 * SECOND).map(drop)
+}
+
 /// The failure comes before, while and after the cluster passes the floor, and a second restart follows it.
 #[test]
 fn restart_and_f_later_failures_do_not_halt_the_chain() -> TestResult {
