@@ -133,6 +133,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             redundancy: pick(rng, &[1, 2, 2, 3]),
             stripe_bytes: pick(rng, &[128, max_block_bytes]),
             max_delay_ms,
+            global_merge: rng.random_bool(0.15),
         },
         block_interval_ms: pick(rng, &[250, 500, 500]),
         share_width: pick(rng, &[1, 1, 2]),

@@ -90,10 +90,11 @@ fn old_log_that_peers_expose_waits_for_the_first_path_across_restarts() -> TestR
 fn resumed_validator_casts_no_commit_vote_in_a_view_that_has_ended() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
     simulation.run_for(200 * MILLISECOND)?;
-    let missed_height = simulation.get_chain().len() as u64 + 1;
+    let first_missed = simulation.get_chain().len() as u64 + 1;
     simulation.crash(0);
     drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::CommitVotes]);
     simulation.run_for(1500 * MILLISECOND)?;
+    let last_missed = get_diagnostics(&simulation, 1).traces.last().unwrap().height;
     ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
     let heights = record_messages(&mut simulation, |sender, message| match message {
         Message::Vote { statement: Statement::Commit { height, .. }, .. } if sender == 0 => Some(*height),
@@ -102,10 +103,7 @@ fn resumed_validator_casts_no_commit_vote_in_a_view_that_has_ended() -> TestResu
     ALL.into_iter().for_each(|process| simulation.start(process));
     simulation.run_for(5 * SECOND)?;
     let heights = heights.take();
-    assert!(
-        !heights.contains(&missed_height) && heights.iter().any(|&height| height > missed_height),
-        "{heights:?}"
-    );
+    assert!(last_missed >= first_missed && heights.iter().min() > Some(&last_missed), "{heights:?}");
     simulation.network.drop_rules.clear();
     simulation.wait_for_new_block(&ALL, Level::Saved, 5 * SECOND).map(drop)
 }
