@@ -18,6 +18,8 @@ struct Ballot {
     sync_id: SyncId,
     signature: Option<Signature>,
     attempt: u32,
+    /// Whether the first attempt included the standby combiners, and so counts as two.
+    is_widened: bool,
     send_at_us: u64,
     first_sent_at_us: Option<u64>,
 }
@@ -48,6 +50,7 @@ impl Ballots {
             sync_id,
             signature: None,
             attempt: 0,
+            is_widened: false,
             send_at_us: 0,
             first_sent_at_us: None,
         });
@@ -79,13 +82,21 @@ impl Ballots {
             if ballot.sync_id > context.completed_sync || !context.is_due(ballot.send_at_us) {
                 continue;
             }
-            let (attempt, redundancy) = (ballot.attempt, context.topology.redundancy);
+            let is_first = ballot.attempt == 0;
+            if is_first {
+                ballot.is_widened =
+                    context.standby.is_enabled && !context.roles.get_current().is_combiner(context.index);
+            } else {
+                context.standby.is_enabled = true;
+                context.statistics.hedges += 1;
+            }
+            let (attempt, redundancy) =
+                (ballot.attempt + u32::from(ballot.is_widened), context.topology.redundancy);
             let roles =
                 if attempt == 0 { context.roles.get(ballot.view) } else { context.roles.get_current() };
             let candidates = &roles.shards[context.get_shard()].combiners;
             let mut combiners = context.select(candidates, 0, redundancy);
             if attempt > 0 {
-                context.statistics.hedges += 1;
                 combiners.extend(context.select(candidates, attempt as usize * redundancy, redundancy));
             }
             context.send(combiners, Message::Vote { statement, signature, attempt, is_direct: false });
@@ -96,7 +107,7 @@ impl Ballots {
             ballot.attempt += 1;
             ballot.first_sent_at_us.get_or_insert(context.now.monotonic_us);
             ballot.send_at_us = context.start_timer(context.timeouts.hedge_us);
-            if attempt == 0 {
+            if is_first {
                 return Some(statement);
             }
         }

@@ -95,6 +95,7 @@ impl Validator {
     }
 
     pub(crate) fn handle_certificate(&mut self, sender: ValidatorIndex, certificate: Certificate) {
+        self.context.observe_certificate_sender(sender);
         if self.is_needed(&certificate.statement)
             && let Some(certificate) = self.try_defer(sender, certificate)
         {
@@ -118,6 +119,16 @@ impl Validator {
         }
     }
 
+    /// The peers that get every new certificate that came from `sender`.
+    fn list_recipients(&self, roles: &Roles, sender: ValidatorIndex) -> Vec<ValidatorIndex> {
+        let mut recipients = roles.get_downstream(self.context.index);
+        if sender == self.context.index {
+            recipients.extend(roles.iter_all_aggregators());
+        }
+        recipients.extend(self.context.iter_subscribers());
+        recipients
+    }
+
     /// Stores and forwards a verified certificate.
     pub(crate) fn accept_certificate(
         &mut self,
@@ -130,10 +141,7 @@ impl Validator {
         if statement.get_view() > Some(self.chain.highest_view) {
             self.quorum_watch.record_proof(&self.context);
         }
-        let mut recipients = roles.get_downstream(self.context.index);
-        if sender == self.context.index {
-            recipients.extend(roles.iter_all_aggregators());
-        }
+        let mut recipients = self.list_recipients(&roles, sender);
         if roles.is_aggregator(self.context.index) && statement.get_view().is_some() {
             recipients.splice(0..0, self.get_proposers(self.chain.get_view() + 1, 1));
         }
@@ -184,10 +192,7 @@ impl Validator {
         sender: ValidatorIndex,
     ) {
         let roles = self.get_roles(&subject.to_statement());
-        let mut recipients = roles.get_downstream(self.context.index);
-        if sender == self.context.index {
-            recipients.extend(roles.iter_all_aggregators());
-        }
+        let mut recipients = self.list_recipients(&roles, sender);
         recipients.extend(self.combine.get_waiters(subject));
         recipients.retain(|&recipient| recipient != sender && recipient != self.context.index);
         self.context.send(recipients, Message::Full { subject, certificate: certificate.clone() });

@@ -13,7 +13,7 @@ use tiercert_types::{
 use crate::{
     Message, Output, Setup, SyncId, Time,
     faults::FaultInjector,
-    overlay::{roles::RoleCache, topology::Topology},
+    overlay::{roles::RoleCache, standby::Standby, topology::Topology},
     presigning::Presigning,
     reputation::{LIE_SUSPICION_US, Reputation},
     timeouts::{FALLBACK_TERM_US, Timeouts},
@@ -30,6 +30,7 @@ pub struct Context {
     pub unreachable: Bitmap,
     pub presigning: Presigning,
     pub reputation: Reputation,
+    pub standby: Standby,
     pub statistics: Statistics,
     pub injector: FaultInjector,
     pub rng: ChaCha8Rng,
@@ -56,6 +57,7 @@ impl Context {
             topology,
             presigning: Presigning::default(),
             reputation: Reputation::default(),
+            standby: Standby::default(),
             statistics: Statistics::default(),
             injector: FaultInjector::new(rng.random()),
             rng,
@@ -138,17 +140,22 @@ impl Context {
         self.reputation.is_suspected(peer, self.now.monotonic_us)
     }
 
+    /// Whether `peer` is used only as a last resort.
+    pub fn is_avoided(&self, peer: ValidatorIndex) -> bool {
+        self.unreachable.contains(peer) || self.is_suspected(peer)
+    }
+
     /// Whether an expensive request of `peer` is within its rate limit.
     pub fn admit_request(&mut self, peer: ValidatorIndex) -> bool {
         self.reputation.requests.try_acquire(peer, self.now.monotonic_us)
     }
 
-    /// Returns the first `count` reachable `candidates`, cyclically from `start`, or else unreachable ones.
+    /// Returns the first `count` `candidates`, cyclically from `start`. Unreachable and suspected ones come last.
     pub fn select(&self, candidates: &[ValidatorIndex], start: usize, count: usize) -> Vec<ValidatorIndex> {
         let rotated =
             candidates.iter().cycle().skip(start % candidates.len()).take(candidates.len()).copied();
-        let reachable = rotated.clone().filter(|&peer| !self.unreachable.contains(peer));
-        reachable.chain(rotated.filter(|&peer| self.unreachable.contains(peer))).take(count).collect()
+        let preferred = rotated.clone().filter(|&peer| !self.is_avoided(peer));
+        preferred.chain(rotated.filter(|&peer| self.is_avoided(peer))).take(count).collect()
     }
 
     /// Returns `count` validators that rotate through the whole set with the wall clock.

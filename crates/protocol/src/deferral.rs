@@ -36,7 +36,8 @@ impl Validator {
         let roles = self.get_roles(&statement);
         let is_leaf = !roles.is_combiner(self.context.index)
             && !roles.is_aggregator(self.context.index)
-            && !self.aggregation.has_tally(&statement);
+            && !self.aggregation.has_tally(&statement)
+            && self.context.iter_subscribers().next().is_none();
         if !self.deferral.is_enabled || !is_leaf || self.context.is_suspected(sender) {
             return Some(certificate);
         }

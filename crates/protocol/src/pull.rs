@@ -68,14 +68,16 @@ impl Context {
             0 if !is_inner => roles.iter_combiners(self.get_shard()).collect(),
             0 | 2 if is_inner => roles.iter_all_aggregators().collect(),
             1 | 3 => {
-                let shards = (0..roles.shards.len())
-                    .filter(|&shard| self.topology.shards[shard].region == self.get_region());
-                shards.flat_map(|shard| roles.iter_combiners(shard)).collect()
+                let shards = (0..roles.shards.len()).filter(|&shard| {
+                    self.topology.shards[shard].region == self.get_region() && shard != self.get_shard()
+                });
+                let combiners = shards.flat_map(|shard| roles.iter_combiners(shard));
+                combiners.chain(roles.iter_aggregators(self.get_region())).collect()
             }
             _ if attempt.is_multiple_of(2) => self.topology.shards[self.get_shard()].members.clone(),
             _ => Vec::new(),
         };
-        candidates.retain(|&peer| peer != self.index && !self.unreachable.contains(peer));
+        candidates.retain(|&peer| peer != self.index && !self.is_avoided(peer));
         if candidates.is_empty() {
             let validator_count = self.topology.validator_count as ValidatorIndex;
             return (self.index + self.rng.random_range(1..validator_count.max(2))) % validator_count;
@@ -101,8 +103,7 @@ impl Validator {
 
     /// The first attempt goes to the peer that last supplied a certificate, which passes over failed combiners.
     fn select_source(&mut self, attempt: u32) -> ValidatorIndex {
-        let source =
-            self.pull.source.filter(|&source| attempt == 0 && !self.context.unreachable.contains(source));
+        let source = self.pull.source.filter(|&source| attempt == 0 && !self.context.is_avoided(source));
         source.unwrap_or_else(|| self.context.select_pull_peer(attempt))
     }
 
@@ -144,6 +145,7 @@ impl Validator {
         };
         let certificate_attempt = self.pull.certificates.poll(&mut self.context, goal, 4 * timeouts.pull_us);
         if let Some(attempt) = view_attempt.max(certificate_attempt) {
+            self.context.standby.is_enabled |= has_proposal || certificate_attempt.is_some();
             self.send_progress(attempt);
         }
 
@@ -191,6 +193,15 @@ impl Validator {
     }
 
     pub(crate) fn handle_progress(&mut self, sender: ValidatorIndex, progress: Progress) {
+        self.send_certificates(sender, &progress);
+        let view = self.chain.get_view();
+        if progress.view < view || (progress.view == view && !progress.has_proposal) {
+            self.stripes.announce(&mut self.context, sender, view);
+        }
+    }
+
+    /// Sends the certificates that lie beyond `progress`.
+    pub(crate) fn send_certificates(&mut self, recipient: ValidatorIndex, progress: &Progress) {
         let (chain, tip_height) = (&self.chain, self.chain.get_tip_height());
         let mut certificates = Vec::new();
         if progress.view <= chain.highest_view {
@@ -222,11 +233,7 @@ impl Validator {
             full.map(|(subject, certificate)| Message::Full { subject, certificate: certificate.clone() }),
         );
         for message in messages {
-            self.context.send([sender], message);
-        }
-        let view = self.chain.get_view();
-        if progress.view < view || (progress.view == view && !progress.has_proposal) {
-            self.stripes.announce(&mut self.context, sender, view);
+            self.context.send([recipient], message);
         }
     }
 

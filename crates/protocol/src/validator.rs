@@ -225,6 +225,12 @@ impl Validator {
                 self.stripes.handle_request(&mut self.context, sender, (view, proposer), &indices);
             }
             Message::Vote { statement, signature, attempt, is_direct } => {
+                if is_shard_member
+                    && !is_direct
+                    && !self.get_roles(&statement).is_combiner(self.context.index)
+                {
+                    self.subscribe_peer(sender);
+                }
                 if is_shard_member && !is_direct && !matches!(statement, Statement::Store { .. }) {
                     self.activity.record_vote(sender, self.chain.get_view());
                 }
@@ -250,8 +256,14 @@ impl Validator {
                 self.combine.own_shares.handle_resend_request(&mut self.context, sender, statement);
             }
             Message::ShardVotes { votes, is_relayed } => {
+                let roles = self.get_roles(&votes.statement);
+                if !is_relayed
+                    && !roles.is_combiner(sender)
+                    && roles.get_aggregator_rank(self.context.index).is_some()
+                {
+                    self.subscribe_peer(sender);
+                }
                 if self.is_open(&votes.statement) {
-                    let roles = self.get_roles(&votes.statement);
                     self.aggregation.handle_shard_votes(&mut self.context, sender, votes, is_relayed, roles);
                 }
             }

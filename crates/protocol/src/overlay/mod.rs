@@ -10,5 +10,6 @@
 pub mod activity;
 pub mod aggregation;
 pub mod roles;
+pub mod standby;
 pub mod stripes;
 pub mod topology;

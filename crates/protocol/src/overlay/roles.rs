@@ -157,10 +157,13 @@ impl Roles {
 
     /// The validators that check the share of `owner`, in order: its group, then the rest of its shard.
     pub fn get_checkers(&self, owner: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let group = rotate(&self.topology.groups[self.topology.get_group(owner)], self.term);
+        let group_index = self.topology.get_group(owner);
+        let group = rotate(&self.topology.groups[group_index], self.term);
         let group: Vec<_> = group.into_iter().filter(|&member| self.active.contains(member)).collect();
-        let shard = &self.shards[self.topology.get_shard(owner)].combiners;
-        extend_distinct(&group, shard.iter().copied(), shard.len())
+        // Each group starts elsewhere, so that no validator checks the hedges of a whole shard.
+        let shard = rotate(&self.shards[self.topology.get_shard(owner)].combiners, group_index as u64);
+        let active = shard.iter().filter(|&&member| self.active.contains(member));
+        extend_distinct(&group, active.chain(&shard).copied(), shard.len())
     }
 
     /// The validators to which `validator` passes a certificate, the nearest first.

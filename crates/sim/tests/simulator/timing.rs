@@ -126,6 +126,26 @@ fn few_failed_combiners_and_aggregators_cost_at_most_1500_ms() -> TestResult {
     })
 }
 
+/// The three targets include both combiners of one shard, which is then cut off from the overlay.
+#[test]
+fn shard_without_a_working_combiner_costs_at_most_1500_ms() -> TestResult {
+    run_trials(|trial| {
+        for validator_count in [31, VALIDATOR_COUNT] {
+            let combiners = to_processes(get_initial_roles(validator_count).combiners);
+            for targets in [&combiners[..3], &combiners[combiners.len() - 3..]] {
+                for fault in [KILL, PAUSE, LIE, WITHHOLD] {
+                    let config = Config { seed: trial.0.random(), ..build_config(validator_count, targets) };
+                    let mut simulation = start_cluster(config)?;
+                    targets.iter().for_each(|&target| fault(&mut simulation, target));
+                    let observers = list_others(&simulation, targets);
+                    assert_latency(&mut simulation, &observers, 4, 1500)?;
+                }
+            }
+        }
+        Ok(())
+    })
+}
+
 #[test]
 fn finality_continues_with_f_validators_lying_or_withholding() -> TestResult {
     run_trials(|trial| {
