@@ -143,6 +143,13 @@ impl Validator {
         })
     }
 
+    /// Whether the previous view was skipped without the vote of the proposer of `view`.
+    fn is_proposer_silent(&self, view: View) -> bool {
+        self.chain.skipped.get(&(view - 1)).is_some_and(|proof| {
+            !proof.signers.contains(self.chain.get_latest_link().get_proposer(&self.context.topology, view))
+        })
+    }
+
     /// Rule 4.
     pub(crate) fn try_skip(&mut self) {
         let (view, timeouts) = (self.consensus.view, self.context.timeouts);
@@ -150,6 +157,9 @@ impl Validator {
             return;
         }
         let timeout_us = match self.stripes.get_arrival(view) {
+            Arrival::Nothing if !timeouts.is_stretched() && self.is_proposer_silent(view) => {
+                timeouts.silent_proposer_us
+            }
             Arrival::Nothing => timeouts.proposal_us,
             Arrival::Partial => timeouts.body_us,
             Arrival::Complete if self.has_timely_candidate(view) => timeouts.view_us,

@@ -32,6 +32,8 @@ pub struct Timeouts {
     pub connect_us: u64,
     /// From the start of a view until it is skipped, without any part of a proposal: 450 ms.
     pub proposal_us: u64,
+    /// Likewise, if the proposer did not sign the skip proof of the previous view: 350 ms.
+    pub silent_proposer_us: u64,
     /// Likewise, with an incomplete proposal: 750 ms.
     pub body_us: u64,
     /// Likewise, with a complete proposal: 1,500 ms. It outlasts all hedges up to `DIRECT_ATTEMPT`.
@@ -53,6 +55,7 @@ impl Timeouts {
             hedge_us: get_base_hedge_us(delay_us),
             connect_us: 6 * delay_us + 200_000,
             proposal_us: delay_us + 300_000,
+            silent_proposer_us: delay_us + 200_000,
             body_us: 3 * delay_us + 300_000,
             view_us: 8 * delay_us + 300_000,
             quorum_us: (genesis.block_interval_ms * 1000 + 8 * delay_us).max(2_400_000),

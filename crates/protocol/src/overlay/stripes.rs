@@ -36,13 +36,17 @@ impl Assembly {
         (0..self.stripes.len() as u8).filter(|&index| self.stripes[index as usize].is_none())
     }
 
-    /// The index of the relays of stripe `index`. It rotates after a skipped view, because roles change only
-    /// with a prepared block, which silent relays would prevent.
-    fn get_relay_index(&self, index: u8) -> usize {
-        let follows_skip =
-            self.proposal.proofs.iter().any(|proof| matches!(proof.statement, Statement::Skip { .. }));
-        usize::from(index)
-            + if follows_skip { self.proposal.header.view as usize % MAX_STRIPE_COUNT } else { 0 }
+    /// Selects the relay of stripe `index`. Roles change only with a prepared block, which silent relays would
+    /// prevent. So after a skipped view the relays rotate, and the signers of the skip proof are preferred.
+    fn select_relay(&self, context: &Context, relays: &[ValidatorIndex], index: u8) -> Vec<ValidatorIndex> {
+        let mut proofs = self.proposal.proofs.iter();
+        let Some(skip) = proofs.find(|proof| matches!(proof.statement, Statement::Skip { .. })) else {
+            return context.select(relays, index.into(), 1);
+        };
+        let signers: Vec<_> =
+            relays.iter().copied().filter(|&relay| skip.aggregate.signers.contains(relay)).collect();
+        let start = usize::from(index) + self.proposal.header.view as usize % MAX_STRIPE_COUNT;
+        context.select(if signers.len() > 1 { &signers } else { relays }, start, 1)
     }
 
     fn is_complete(&self) -> bool {
@@ -66,19 +70,18 @@ impl Assembly {
         self.forwarded[index as usize] = hop;
         let (topology, region) = (context.topology.clone(), context.get_region());
         let roles = context.roles.get(self.proposal.header.view);
-        let relay_index = self.get_relay_index(index);
         let proposer_region = topology.get_region(self.proposal.header.proposer);
         if hop == Hop::Transit && previous_hop < Hop::Region && region != proposer_region {
             let third_regions =
                 (0..topology.region_count).filter(|&third| third != region && third != proposer_region);
-            let relays =
-                third_regions.flat_map(|third| context.select(&roles.regions[third].relays, relay_index, 1));
+            let relays = third_regions
+                .flat_map(|third| self.select_relay(context, &roles.regions[third].relays, index));
             self.send(context, relays.collect(), index, Hop::Region);
         }
         if hop >= Hop::Region && previous_hop < Hop::Region {
             let shards =
                 roles.shards.iter().zip(&topology.shards).filter(|(_, shard)| shard.region == region);
-            let relays = shards.flat_map(|(shard, _)| context.select(&shard.relays, relay_index, 1));
+            let relays = shards.flat_map(|(shard, _)| self.select_relay(context, &shard.relays, index));
             let mut relays: Vec<_> = relays.collect();
             // This validator may be its shard's relay too.
             if let Some(position) = relays.iter().position(|&relay| relay == context.index) {
@@ -266,8 +269,7 @@ impl Stripes {
             self.insert_assembly(context, index, Arc::new(proposal), stripes.into_iter().map(Some).collect());
         for &region in regions {
             for stripe in 0..count {
-                let relay =
-                    context.select(&roles.regions[region].relays, assembly.get_relay_index(stripe as u8), 1);
+                let relay = assembly.select_relay(context, &roles.regions[region].relays, stripe as u8);
                 assembly.send(context, relay, stripe as u8, Hop::Transit);
             }
         }
