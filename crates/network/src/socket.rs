@@ -1,6 +1,6 @@
 //! Creation of non-blocking TCP sockets with the transport's options.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsRawFd, sync::LazyLock, time::Duration};
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, Socket, Type};
@@ -13,6 +13,20 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// The kernel holds back a new connection for this many seconds, until its first bytes arrive.
 const DEFER_ACCEPT_S: libc::c_int = 10;
 
+/// The receive window of a new connection follows its buffer. The default of 64 KiB costs a block's stripe one
+/// or more extra round trips across regions.
+const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+
+/// Whether `net.core.rmem_max` allows that buffer. A smaller fixed one would be worse than the kernel's tuning.
+static IS_RECEIVE_BUFFER_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
+    let probe = || {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        socket.recv_buffer_size()
+    };
+    probe().is_ok_and(|size| size >= RECEIVE_BUFFER_BYTES)
+});
+
 /// Accepted sockets inherit these options from the listener.
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -21,6 +35,9 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    if *IS_RECEIVE_BUFFER_ALLOWED {
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    }
     Ok(socket)
 }
 
