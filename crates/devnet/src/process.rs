@@ -48,10 +48,14 @@ pub(crate) fn start_spawn(mut command: Command) -> impl FnOnce() -> io::Result<C
     let parent_pid = getpid();
     let bind_to_parent = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        // Under the batch policy a woken validator does not preempt the one that woke it, which may be in the
+        // middle of sending to its shard. If the policy is refused, the cluster is only slower.
+        // SAFETY: the pointer is valid during the call.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
         // The parent may have died before the signal was set.
         if getppid() == Some(parent_pid) { Ok(()) } else { Err(Errno::SRCH.into()) }
     };
-    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    // SAFETY: the closure makes three system calls, and neither allocates nor takes a lock.
     unsafe { command.process_group(0).pre_exec(bind_to_parent) };
     let (reply, response) = mpsc::sync_channel(1);
     SPAWNERS.send((command, reply)).expect("the spawner threads never end");
