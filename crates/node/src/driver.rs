@@ -14,7 +14,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::{clock::Clock, history::History, log_writer::LogWriter, worker::Worker};
+use crate::{clock::Clock, contention::Contention, history::History, log_writer::LogWriter, worker::Worker};
 
 /// The most network events, and the most commands, that are handled before the protocol advances.
 const MAX_BATCH_LENGTH: usize = 64;
@@ -34,6 +34,7 @@ pub struct Driver {
     pub network: Network,
     pub ledger: std::sync::Arc<Ledger>,
     pub clock: Clock,
+    pub contention: Contention,
     pub log: LogWriter,
     pub worker: Worker,
     pub history: History,
@@ -84,6 +85,9 @@ impl Driver {
     }
 
     fn advance(&mut self) {
+        if let Some(fraction) = self.contention.take_sample() {
+            self.handle_input(Input::Contention(fraction));
+        }
         self.handle_input(Input::Demand(self.ledger.has_demand()));
         while self.validator.advance(self.clock.read()) {
             self.execute_outputs();

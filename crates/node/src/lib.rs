@@ -9,6 +9,7 @@
 //! | `http` | the client API |
 
 mod clock;
+mod contention;
 mod driver;
 mod history;
 mod log_writer;
@@ -110,6 +111,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         network,
         ledger,
         clock,
+        contention: contention::Contention::new(),
         log: LogWriter::start(writer)?,
         worker: worker::Worker::start(genesis, scheme, completion_sender.clone())?,
         history: history::History::start(reader, completion_sender)?,

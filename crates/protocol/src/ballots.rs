@@ -95,7 +95,9 @@ impl Ballots {
             let roles =
                 if attempt == 0 { context.roles.get(ballot.view) } else { context.roles.get_current() };
             let candidates = &roles.shards[context.get_shard()].combiners;
-            let mut combiners = context.select(candidates, 0, redundancy);
+            // A saved certificate needs only a third of the shards, which is redundancy enough.
+            let is_single = attempt == 0 && matches!(statement, Statement::Store { .. });
+            let mut combiners = context.select(candidates, 0, if is_single { 1 } else { redundancy });
             if attempt > 0 {
                 combiners.extend(context.select(candidates, attempt as usize * redundancy, redundancy));
             }

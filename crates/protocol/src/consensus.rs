@@ -165,7 +165,8 @@ impl Validator {
             Arrival::Complete if self.has_timely_candidate(view) => timeouts.view_us,
             Arrival::Complete => timeouts.proposal_us,
         };
-        if self.context.is_due(self.get_view_start_us() + self.consensus.backoff.scale(timeout_us)) {
+        let timeout_us = self.consensus.backoff.scale(timeout_us).max(timeouts.scale_by_overload(timeout_us));
+        if self.context.is_due(self.get_view_start_us() + timeout_us) {
             self.context.statistics.view_timeouts += 1;
             self.consensus.backoff.grow();
             self.cast_vote(Vote { view, kind: VoteKind::Skip });

@@ -51,6 +51,8 @@ pub enum Input {
     DamagedHeights(Vec<Height>),
     /// Whether clients are waiting for certificates, which is assumed at the start.
     Demand(bool),
+    /// The fraction of the last moments for which the validator waited for a core. Optional.
+    Contention(f64),
     Faults(Faults),
 }
 

@@ -4,8 +4,8 @@ use tiercert_types::Genesis;
 
 /// The tolerated lead of a block's slot over the voter's clock.
 pub const CLOCK_SKEW_US: u64 = 25_000;
-/// How long a combiner or checker waits for the rest of its group after the first vote or share.
-pub const BATCH_DELAY_US: u64 = 8_000;
+/// How long a combiner waits for the rest of its shard after the first vote. A checker waits twice as long.
+pub const BATCH_DELAY_US: u64 = 16_000;
 /// The least time between two messages that forward transactions.
 pub const FORWARD_INTERVAL_US: u64 = 5_000;
 /// Likewise towards a proposer in another region. Its connection is new, and TCP allows it only ten packets
@@ -17,8 +17,8 @@ pub const FALLBACK_TERM_US: u64 = 2_000_000;
 pub const DIRECT_ATTEMPT: u32 = 3;
 const MAX_BACKOFF_LEVEL: u64 = 6;
 const MAX_STRETCH: u64 = 8;
-/// About how many times the threads on the path of a vote and its certificate wait for a core.
-const SCHEDULING_DELAYS_PER_HEDGE: u64 = 24;
+/// A thread that waits for a core for more than this part of its time is on an overloaded host.
+const OVERLOAD_FRACTION: f64 = 0.3;
 
 #[derive(Clone, Copy)]
 pub struct Timeouts {
@@ -40,6 +40,7 @@ pub struct Timeouts {
     pub view_us: u64,
     /// Without the proof of any new view, until the validator reports that it has no quorum: 2,400 ms.
     pub quorum_us: u64,
+    overload_percent: u64,
 }
 
 fn get_base_hedge_us(delay_us: u64) -> u64 {
@@ -54,6 +55,7 @@ impl Timeouts {
             pull_us: delay_us,
             hedge_us: get_base_hedge_us(delay_us),
             connect_us: 6 * delay_us + 200_000,
+            overload_percent: 0,
             proposal_us: delay_us + 300_000,
             silent_proposer_us: delay_us + 200_000,
             body_us: 3 * delay_us + 300_000,
@@ -72,16 +74,23 @@ impl Timeouts {
         self.stretch_towards(latency_us * 5 / 4);
     }
 
-    /// Adapts to how late a timer fired, which shows whether this host is overloaded.
-    pub fn observe_timer_lateness(&mut self, lateness_us: u64) {
-        self.stretch_towards(lateness_us.saturating_mul(SCHEDULING_DELAYS_PER_HEDGE));
+    /// Adapts to the fraction of its time that the protocol thread waits for a core.
+    pub fn observe_contention(&mut self, fraction: f64) {
+        let excess = ((fraction - OVERLOAD_FRACTION) / OVERLOAD_FRACTION).clamp(0.0, 1.0);
+        self.overload_percent = (excess * 100.0) as u64;
+        self.stretch_towards(0);
+    }
+
+    /// Multiplies `timeout_us` by a factor from 1 on an idle host to `MAX_STRETCH` on an overloaded one.
+    pub fn scale_by_overload(&self, timeout_us: u64) -> u64 {
+        timeout_us + timeout_us * (MAX_STRETCH - 1) * self.overload_percent / 100
     }
 
     /// Hedges and pulls that fire because hosts are overloaded add to the load, and would sustain it for good.
     /// So their intervals grow quickly and shrink slowly. See `journal/overload.md`.
     fn stretch_towards(&mut self, target_us: u64) {
         let base_us = get_base_hedge_us(self.delay_us);
-        let target_us = target_us.clamp(base_us, MAX_STRETCH * base_us);
+        let target_us = target_us.clamp(self.scale_by_overload(base_us), MAX_STRETCH * base_us);
         let weight = if target_us > self.hedge_us { 2 } else { 4 };
         self.hedge_us = (self.hedge_us * (weight - 1) + target_us) / weight;
         self.pull_us = self.delay_us * self.hedge_us / base_us;

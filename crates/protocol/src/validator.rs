@@ -47,8 +47,6 @@ pub struct Validator {
     pub(crate) quorum_watch: QuorumWatch,
     pub(crate) needs_view_upkeep: bool,
     peers: BTreeSet<ValidatorIndex>,
-    /// The deadline at which the driver last went to sleep.
-    sleep_deadline_us: Option<u64>,
 }
 
 /// In order of urgency. Their outputs are executed before any later step runs.
@@ -110,7 +108,6 @@ impl Validator {
             quorum_watch: QuorumWatch::default(),
             needs_view_upkeep: true,
             peers: BTreeSet::new(),
-            sleep_deadline_us: None,
         };
         // Logged votes may never have arrived, and repeating them is always safe.
         state.votes.into_iter().for_each(|vote| validator.queue_vote(vote, 0));
@@ -135,18 +132,13 @@ impl Validator {
             Input::Reachability { peer, is_reachable: false } => self.context.unreachable.insert(peer),
             Input::DamagedHeights(heights) => self.pull.damaged_heights = heights.into_iter().collect(),
             Input::Demand(has_demand) => self.deferral.is_enabled = !has_demand,
+            Input::Contention(fraction) => self.context.timeouts.observe_contention(fraction),
             Input::Faults(faults) => self.context.injector.faults = faults,
         }
     }
 
     /// Runs steps until one produces output. Returns `false` when nothing is left to do before the deadline.
     pub fn advance(&mut self, now: Time) -> bool {
-        let sleep_deadline_us = self.sleep_deadline_us.take();
-        if let Some(lateness_us) =
-            sleep_deadline_us.and_then(|deadline_us| now.monotonic_us.checked_sub(deadline_us))
-        {
-            self.context.timeouts.observe_timer_lateness(lateness_us);
-        }
         (self.context.now, self.context.deadline_us) = (now, u64::MAX);
         let output_count = self.context.outputs.len();
         for step in STEPS {
@@ -160,7 +152,6 @@ impl Validator {
             }
         }
         self.context.is_due(self.quorum_watch.expires_at_us);
-        self.sleep_deadline_us = Some(self.context.deadline_us);
         false
     }
 

@@ -31,7 +31,7 @@ impl Checker {
         self.routes.insert(owner, route.filter(|_| is_member));
         if !self.checked.contains_key(&owner) {
             self.unchecked.insert(owner, share);
-            self.check_at_us.get_or_insert(context.now.monotonic_us + BATCH_DELAY_US);
+            self.check_at_us.get_or_insert(context.now.monotonic_us + 2 * BATCH_DELAY_US);
         }
     }
 
