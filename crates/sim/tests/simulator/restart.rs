@@ -126,28 +126,39 @@ fn restart_and_f_later_failures_do_not_halt_the_chain() -> TestResult {
     Ok(())
 }
 
-/// The checker rejects a vote in a view that the voter's disk cannot prove. Validator 0 receives no prepare
-/// proof, so it leaves each view through the preliminary certificate, and no proposal, so it then skips.
+/// The checker rejects a vote in a view that the voter's disk cannot prove. Validator 0 lacks an ancestor, so
+/// it logs no later block, and leaves a view through the preliminary certificate before it skips the next.
 #[test]
 fn vote_is_logged_with_the_final_block_that_opened_its_view() -> TestResult {
-    let mut simulation = start_cluster(Config::new(7))?;
+    let mut simulation = start_cluster(Config { regions: vec![0; 7], ..Config::new(7) })?;
     let all = list_others(&simulation, &[]);
-    let lost = [
-        Traffic::PrepareVotes,
-        Traffic::PrepareProofs,
-        Traffic::Proposals,
-        Traffic::FullCertificates,
-        Traffic::Merging,
-    ];
-    drop_traffic(&mut simulation, &all, &[0], &lost);
-    drop_traffic(&mut simulation, &all, &[0], &[Traffic::Blocks]);
-    simulation.run_for(20 * SECOND)?;
-    simulation.crash(0);
-    simulation.start(0);
-    (5..7).for_each(|process| drop(simulation.crash(process)));
-    simulation.run_for(10 * SECOND)?;
+    simulation.run_for(200 * MILLISECOND)?;
+    simulation.partition(&[0], false, 500 * MILLISECOND);
+    drop_traffic(
+        &mut simulation,
+        &all,
+        &[0],
+        &[Traffic::PrepareVotes, Traffic::PrepareProofs, Traffic::Blocks],
+    );
+    simulation.run_for(2 * SECOND)?;
+    drop_traffic(&mut simulation, &all, &all, &[Traffic::Proposals]);
+    simulation.run_for(2 * SECOND)?;
     simulation.network.drop_rules.clear();
-    simulation.wait_for_new_block(&[0, 1, 2, 3, 4], Level::Saved, 20 * SECOND).map(drop)
+    simulation.wait_for_new_block(&all, Level::Saved, 20 * SECOND).map(drop)
+}
+
+/// The restarted peers hold no proof above their tip, and validator 0 cannot fetch that block.
+#[test]
+fn final_header_in_an_answer_opens_no_view() -> TestResult {
+    let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
+    simulation.crash(0);
+    simulation.run_for(8200 * MILLISECOND)?;
+    ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+    drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::Proposals, Traffic::Blocks, Traffic::SkipVotes]);
+    ALL.into_iter().for_each(|process| simulation.start(process));
+    simulation.run_for(5 * SECOND)?;
+    simulation.network.drop_rules.clear();
+    simulation.wait_for_new_block(&ALL, Level::Saved, 20 * SECOND).map(drop)
 }
 
 #[test]

@@ -1,0 +1,211 @@
+//! The fault schedule of a campaign. Each seed enables only some kinds, so that no kind always masks another.
+
+use rand::{RngExt, seq::SliceRandom};
+use tiercert_types::development::Faults;
+
+use super::{Campaign, pick};
+use crate::{
+    Conditions, DiskFault, DropRule, MILLISECOND, ProcessId, SECOND, Simulation, Tactics, Traffic, Violation,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Partition,
+    DropTraffic,
+    Degrade,
+    Crash,
+    CrashAll,
+    Pause,
+    ReplaceDisk,
+    DamageBlock,
+    SlowProcess,
+    ClockJump,
+    ChangeDemand,
+}
+
+const FAULTS: [Fault; 11] = [
+    Fault::Partition,
+    Fault::DropTraffic,
+    Fault::Degrade,
+    Fault::Crash,
+    Fault::CrashAll,
+    Fault::Pause,
+    Fault::ReplaceDisk,
+    Fault::DamageBlock,
+    Fault::SlowProcess,
+    Fault::ClockJump,
+    Fault::ChangeDemand,
+];
+
+impl Campaign {
+    pub(super) fn configure_processes(&mut self) {
+        let forge_probability = pick(&mut self.rng, &[0.0, 0.0, 0.0, 0.02]);
+        for process in 0..self.simulation.processes.len() {
+            let rng = &mut self.rng;
+            let faults = match self.simulation.is_correct(process) {
+                true => {
+                    Faults { forge_probability, stale_probability: forge_probability, ..Faults::default() }
+                }
+                false => Faults {
+                    forge_probability: pick(rng, &[0.0, 0.0, 0.3, 1.0]),
+                    stale_probability: pick(rng, &[0.0, 0.0, 0.3]),
+                    equivocate: rng.random(),
+                    corrupt_combine: rng.random_bool(0.3),
+                    withhold: rng.random_bool(0.2),
+                    ..Faults::default()
+                },
+            };
+            self.simulation.processes[process].clock_offset_us = rng.random_range(-10_000..=10_000);
+            self.log(format_args!("process {process}: {faults:?}"));
+            self.simulation.set_faults(process, faults);
+        }
+        let tactics = Tactics {
+            assembles_certificates: self.rng.random_bool(0.7),
+            withholds_preliminary: self.rng.random_bool(0.3),
+            crafts_proposals: self.rng.random(),
+            lies_in_recovery: self.rng.random(),
+            mutation_probability: pick(&mut self.rng, &[0.0, 0.0, 0.2]),
+            flood_count: pick(&mut self.rng, &[0, 0, 1, 4]),
+        };
+        self.log(format_args!("{tactics:?}"));
+        self.simulation.set_tactics(tactics);
+    }
+
+    pub(super) fn inject_faults(&mut self) -> Result<(), Violation> {
+        let mut enabled: Vec<_> = FAULTS.into_iter().filter(|_| self.rng.random_bool(0.45)).collect();
+        enabled.push(if self.exceeds_fault_bound { Fault::ReplaceDisk } else { Fault::DropTraffic });
+        let max_gap_us = pick(&mut self.rng, &[200 * MILLISECOND, 600 * MILLISECOND, 2 * SECOND]);
+        // The longest runs outlast the height window.
+        let end_us = if self.rng.random_bool(0.03) {
+            40 * SECOND
+        } else {
+            self.rng.random_range(2 * SECOND..10 * SECOND)
+        };
+        while self.simulation.get_time_us() < end_us {
+            let next_us = self.simulation.get_time_us() + self.rng.random_range(0..max_gap_us);
+            while let Some(entry) = self.undos.first_entry().filter(|entry| *entry.key() <= next_us) {
+                self.simulation.run_for(entry.key() - self.simulation.get_time_us())?;
+                entry.remove()(&mut self.simulation);
+            }
+            self.simulation.run_for(next_us - self.simulation.get_time_us())?;
+            self.submit_transactions();
+            let fault = pick(&mut self.rng, &enabled);
+            let max_duration_us = pick(&mut self.rng, &[end_us / 200, end_us / 8, end_us / 4, end_us]);
+            let duration_us = self.rng.random_range(0..max_duration_us);
+            self.apply_fault(fault, duration_us);
+        }
+        Ok(())
+    }
+
+    /// Submits a new transaction that may expire soon, and an earlier one again.
+    fn submit_transactions(&mut self) {
+        let (payload_bytes, lifetime_ms) =
+            (self.rng.random_range(0..600), pick(&mut self.rng, &[300, 2000, 60_000]));
+        self.transactions.push(self.simulation.create_transaction(payload_bytes, lifetime_ms));
+        for index in [self.transactions.len() - 1, self.rng.random_range(0..self.transactions.len())] {
+            let process = self.rng.random_range(0..self.simulation.processes.len());
+            self.simulation.submit(process, &self.transactions[index]);
+        }
+    }
+
+    /// Returns one process, about f of them, or about half.
+    fn draw_group(&mut self) -> Vec<ProcessId> {
+        let mut processes = self.list_processes(|_, _| true);
+        processes.shuffle(&mut self.rng);
+        let sizes = [1, self.fault_bound, self.fault_bound + 1, processes.len() / 2];
+        processes.truncate(pick(&mut self.rng, &sizes));
+        processes
+    }
+
+    fn defer(&mut self, delay_us: u64, undo: impl FnOnce(&mut Simulation) + 'static) {
+        let first_us = self.simulation.get_time_us() + delay_us;
+        let time_us =
+            (first_us..).find(|time_us| !self.undos.contains_key(time_us)).expect("undos is finite");
+        self.undos.insert(time_us, Box::new(undo));
+    }
+
+    fn crash(&mut self, processes: Vec<ProcessId>, max_duration_us: u64) {
+        for process in processes {
+            self.simulation.crash(process);
+            let duration_us = self.rng.random_range(0..=max_duration_us);
+            self.defer(duration_us, move |simulation| simulation.start(process));
+        }
+    }
+
+    fn apply_fault(&mut self, fault: Fault, duration_us: u64) {
+        let (group, all) = (self.draw_group(), self.list_processes(|_, _| true));
+        let (process, now_us) = (group[0], self.simulation.get_time_us());
+        self.log(format_args!("{fault:?} on {group:?} for {duration_us} us"));
+        let (simulation, rng) = (&mut self.simulation, &mut self.rng);
+        match fault {
+            Fault::Partition => simulation.partition(&group, rng.random_bool(0.3), duration_us),
+            Fault::DropTraffic => {
+                let traffic = Traffic::ALL.into_iter().filter(|_| rng.random_bool(0.2)).collect();
+                let mut draw_side = || if rng.random() { all.clone() } else { group.clone() };
+                let (senders, recipients) =
+                    if now_us % 2 == 0 { (all.clone(), draw_side()) } else { (draw_side(), all.clone()) };
+                let rule = DropRule { senders, recipients, traffic, until_us: now_us + duration_us };
+                self.log(format_args!("{rule:?}"));
+                self.simulation.network.drop_rules.push(rule);
+            }
+            Fault::Degrade => {
+                simulation.network.conditions = Conditions {
+                    loss_probability: pick(rng, &[0.0, 0.05, 0.3]),
+                    duplicate_probability: pick(rng, &[0.0, 0.2]),
+                    hold_probability: pick(rng, &[0.05, 0.5, 1.0]),
+                    max_hold_us: pick(rng, &[20 * MILLISECOND, 500 * MILLISECOND, 3 * SECOND]),
+                };
+                self.defer(duration_us, |simulation| simulation.network.conditions = Conditions::default());
+            }
+            Fault::Crash => self.crash(group, duration_us),
+            Fault::CrashAll => self.crash(all, duration_us / 4),
+            Fault::Pause => {
+                simulation.pause(process);
+                self.defer(duration_us, move |simulation| simulation.resume(process));
+            }
+            Fault::ReplaceDisk => self.replace_disk(process, duration_us),
+            Fault::DamageBlock => {
+                let correct = all.iter().filter(|&&process| simulation.is_correct(process));
+                let common_height =
+                    correct.map(|&process| simulation.get_stored_height(process)).min().unwrap_or(0);
+                if common_height > 0 && simulation.is_correct(process) {
+                    simulation.damage_block(process, rng.random_range(1..=common_height));
+                }
+            }
+            Fault::ChangeDemand => {
+                all.into_iter().for_each(|process| simulation.set_demand(process, rng.random_bool(0.2)))
+            }
+            Fault::SlowProcess => {
+                for process in group {
+                    let durations_us = [4 * MILLISECOND, 100 * MILLISECOND, SECOND];
+                    simulation.processes[process].max_sync_us = pick(rng, &durations_us);
+                    simulation.processes[process].max_job_us = pick(rng, &durations_us);
+                }
+            }
+            Fault::ClockJump => {
+                // If t clocks agreed on a distant time, the chain would follow them, and wait for it later.
+                let max_offset_us =
+                    if process < self.fault_bound { 5 * 3600 * SECOND } else { SECOND } as i64;
+                let offset_us = rng.random_range(-max_offset_us..=max_offset_us);
+                simulation.processes[process].clock_offset_us = offset_us;
+                self.defer(duration_us, move |simulation| simulation.processes[process].clock_offset_us = 0);
+            }
+        }
+    }
+
+    fn replace_disk(&mut self, process: ProcessId, duration_us: u64) {
+        let validator_count = self.simulation.config.regions.len();
+        let faulty = self
+            .list_processes(|simulation, process| process < validator_count && simulation.is_faulty(process));
+        let is_within_bound = faulty.len() < self.fault_bound || self.simulation.is_faulty(process);
+        let fault = match self.rng.random_range(0..3) {
+            _ if self.exceeds_fault_bound => DiskFault::Empty,
+            0 if is_within_bound => DiskFault::Empty,
+            1 if is_within_bound => DiskFault::Old,
+            _ => return self.simulation.back_up_disk(process),
+        };
+        self.log(format_args!("{fault:?} disk on process {process}"));
+        self.simulation.replace_disk(process, fault);
+        self.crash(vec![process], duration_us / 4);
+    }
+}
