@@ -2,6 +2,9 @@
 
 mod bench;
 mod devnet;
+mod disk_faults;
+mod overload;
+mod peer_identity;
 mod recovery;
 mod setup;
 mod support;

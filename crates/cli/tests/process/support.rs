@@ -132,6 +132,10 @@ impl Process {
         fs::read_to_string(&self.stderr_path).unwrap()
     }
 
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         send_signal(self.child.id(), signal);
     }
@@ -163,7 +167,7 @@ pub fn send_signal(pid: u32, signal: Signal) {
 /// Validators in three regions with no delay, share width 1 and 200 ms blocks.
 pub struct TestCluster {
     pub processes: Cluster,
-    _workspace: Workspace,
+    pub workspace: Workspace,
     _ports: PortRange,
     _slot: ClusterSlot,
 }
@@ -171,13 +175,19 @@ pub struct TestCluster {
 impl TestCluster {
     /// Returns once blocks are being saved and every validator is ready.
     pub fn start(validator_count: usize) -> Self {
+        Self::start_with(validator_count, |_| {})
+    }
+
+    /// As [`Self::start`], with the changes that `edit_spec` makes.
+    pub fn start_with(validator_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
         let (slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
         let ports = PortRange::reserve(2 * validator_count, None).unwrap();
         let regions = (0..validator_count).map(|index| (3 * index / validator_count).to_string()).collect();
-        let spec = ClusterSpec { block_interval_ms: 200, ..ClusterSpec::new_local(regions, &ports) };
+        let mut spec = ClusterSpec { block_interval_ms: 200, ..ClusterSpec::new_local(regions, &ports) };
+        edit_spec(&mut spec);
         let layout = prepare(&workspace.get_path(""), &spec, &spec.get_indices()).unwrap();
         let processes = Cluster::start(EXECUTABLE.as_ref(), layout).unwrap();
-        let mut cluster = Self { processes, _workspace: workspace, _ports: ports, _slot: slot };
+        let mut cluster = Self { processes, workspace, _ports: ports, _slot: slot };
         cluster.wait_until_saving();
         cluster
     }
@@ -190,6 +200,33 @@ impl TestCluster {
 
     pub fn restart(&mut self, indices: &[ValidatorIndex]) {
         indices.iter().for_each(|&index| self.processes.spawn(index).unwrap());
+    }
+
+    /// Kills validator `index`, and runs it again from a shell that first executes `shell_command`.
+    pub fn restart_in_shell(&mut self, index: ValidatorIndex, shell_command: &str) -> Process {
+        self.processes.kill(&[index]);
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{shell_command} && exec \"$0\" node --config \"$1\""), EXECUTABLE]);
+        command.arg(&self.processes.get_layout().validators[&index].config);
+        let process = self.workspace.spawn_command(command);
+        wait_for_status(&self.get_api_url(index), |status| status.state == State::Ready);
+        process
+    }
+
+    /// Finalizes a transaction through validator `index`, at level saved.
+    #[track_caller]
+    pub fn save_transaction(&self, index: ValidatorIndex, payload: &str) -> TransactionProof {
+        finalize_transaction(self.get_genesis(), &self.get_api_url(index), payload, Level::Saved)
+    }
+
+    /// Checks that validator `index` reports `no_quorum`, and then finalizes no block for ten slots.
+    #[track_caller]
+    pub fn assert_stalled(&self, index: ValidatorIndex) {
+        let api_url = self.get_api_url(index);
+        let stalled = wait_for_status(&api_url, |status| status.state == State::NoQuorum);
+        thread::sleep(Duration::from_millis(10 * self.get_genesis().block_interval_ms));
+        let later = wait_for_status(&api_url, |_| true);
+        assert_eq!((later.state, later.preliminary_height), (State::NoQuorum, stalled.preliminary_height));
     }
 
     pub fn get_api_url(&self, index: ValidatorIndex) -> String {

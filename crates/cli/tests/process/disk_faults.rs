@@ -1,0 +1,143 @@
+//! Damaged logs and failed writes. `docs/storage.md` describes the frames that these tests edit.
+
+use std::{fs, path::PathBuf};
+
+use rustix::process::{Resource, Rlimit, prlimit};
+use tiercert_types::{ValidatorIndex, VoteKind};
+
+use crate::support::{TestCluster, assert_retained, fetch_json, send_request, wait_for, wait_for_status};
+
+const FIRST_FRAME_OFFSET: usize = 1024;
+const FRAME_HEADER_BYTES: usize = 64;
+const ENTRY_TAG_OFFSET: usize = 16;
+const VOTE_TAG: u8 = 0;
+
+fn get_data_directory(cluster: &TestCluster, index: ValidatorIndex) -> PathBuf {
+    cluster.processes.get_layout().validators[&index].data_dir.clone()
+}
+
+/// Rewrites `active.log` of a stopped validator.
+fn edit_log(cluster: &TestCluster, index: ValidatorIndex, edit: impl FnOnce(&mut Vec<u8>)) {
+    let path = get_data_directory(cluster, index).join("active.log");
+    let mut log = fs::read(&path).unwrap();
+    edit(&mut log);
+    fs::write(path, log).unwrap();
+}
+
+/// Returns the offset of each frame, and the offset after the last one.
+fn list_frame_offsets(log: &[u8]) -> (Vec<usize>, usize) {
+    let (mut offsets, mut end) = (Vec::new(), FIRST_FRAME_OFFSET);
+    while let Some(header) = log.get(end..end + FRAME_HEADER_BYTES).filter(|bytes| !bytes.ends_with(&[0, 0]))
+    {
+        offsets.push(end);
+        let payload_length = u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize;
+        end += FRAME_HEADER_BYTES + payload_length.next_multiple_of(FRAME_HEADER_BYTES);
+    }
+    (offsets, end)
+}
+
+/// If a torn tail counted as lost state, no validator would vote again.
+#[test]
+fn a_torn_tail_on_every_disk_is_cut_and_the_chain_resumes() {
+    let mut cluster = TestCluster::start(4);
+    let (proof, indices) = (cluster.save_transaction(0, "before"), [0, 1, 2, 3]);
+    cluster.processes.kill(&indices);
+    for (index, torn_length) in indices.into_iter().zip([1, 17, 40, 62]) {
+        edit_log(&cluster, index, |log| {
+            let (offsets, end) = list_frame_offsets(log);
+            let last_offset = *offsets.last().unwrap();
+            log.resize(end, 0);
+            log.extend_from_within(last_offset..last_offset + torn_length);
+        });
+    }
+    cluster.restart(&indices);
+    cluster.save_transaction(1, "after");
+    indices.iter().for_each(|&index| assert_retained(&cluster.get_api_url(index), &proof));
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_vote_suspends_voting_until_t_peers_answer() {
+    let mut cluster = TestCluster::start(4);
+    let proof = cluster.save_transaction(0, "before");
+    cluster.processes.kill(&[0, 1]);
+    edit_log(&cluster, 0, |log| {
+        let mut tag_offsets = list_frame_offsets(log).0.into_iter().map(|offset| offset + ENTRY_TAG_OFFSET);
+        let tag_offset = tag_offsets.rfind(|&offset| log[offset] == VOTE_TAG).unwrap();
+        log[tag_offset + 1] ^= 1;
+    });
+    // With an intact log, validator 0 would complete the quorum.
+    cluster.restart(&[0]);
+    wait_for_status(&cluster.get_api_url(0), |_| true);
+    cluster.assert_stalled(2);
+    assert!(!wait_for_status(&cluster.get_api_url(0), |_| true).voting);
+
+    cluster.restart(&[1]);
+    cluster.wait_until_saving();
+    cluster.processes.kill(&[3]);
+    assert!(cluster.save_transaction(0, "after").finality.preliminary.signers.contains(0));
+    assert_retained(&cluster.get_api_url(0), &proof);
+}
+
+#[test]
+fn a_flipped_bit_in_an_old_block_is_never_served_and_is_repaired_from_peers() {
+    const PAYLOAD: &str = "the payload that gets a flipped bit";
+    let mut cluster = TestCluster::start(4);
+    let (api_url, height) =
+        (cluster.get_api_url(0), cluster.save_transaction(0, PAYLOAD).finality.header.height);
+    let block_url = format!("{api_url}/v1/blocks/{height}");
+    let expected_block = fetch_json(&block_url);
+    wait_for_status(&api_url, |status| status.saved_height > height + 5);
+    let restart_alone = |cluster: &mut TestCluster| {
+        cluster.restart(&[0]);
+        wait_for_status(&api_url, |_| true);
+        send_request(&block_url, None)
+    };
+
+    cluster.processes.kill(&[0, 1, 2, 3]);
+    edit_log(&cluster, 0, |log| {
+        for offset in 0..log.len() {
+            log[offset] ^= u8::from(log[offset..].starts_with(PAYLOAD.as_bytes()));
+        }
+    });
+    assert_eq!(restart_alone(&mut cluster).0, 503);
+
+    cluster.restart(&[1, 2, 3]);
+    let repaired =
+        wait_for("the repair", || Some(send_request(&block_url, None)).filter(|(code, _)| *code != 503));
+    assert_eq!(repaired, (200, expected_block));
+
+    // With exactly t validators, a further block shows that validator 0 has synced the repair.
+    cluster.wait_until_saving();
+    cluster.processes.kill(&[3]);
+    cluster.save_transaction(0, "after");
+    cluster.processes.kill(&[0, 1, 2]);
+    assert_eq!(restart_alone(&mut cluster), repaired);
+}
+
+/// A file size limit makes writes fail as a full disk does, and needs no privileges.
+#[test]
+fn a_failed_write_stops_the_validator_and_every_vote_that_counted_is_on_its_disk() {
+    let mut cluster = TestCluster::start(4);
+    let mut process = cluster.restart_in_shell(0, "trap '' XFSZ");
+    cluster.processes.kill(&[3]);
+    cluster.save_transaction(0, "before");
+    // The limit is below the end of the log, and leaves room for the error message on standard error.
+    let max_file_bytes = Some(process.read_stderr().len() as u64 + 1024);
+    let limit = Rlimit { current: max_file_bytes, maximum: max_file_bytes };
+    prlimit(Some(process.get_pid()), Resource::Fsize, limit).unwrap();
+    process.assert_exit(1, "active.log");
+    assert!(process.read_stderr().contains("File too large"), "{}", process.read_stderr());
+    cluster.assert_stalled(1);
+
+    // Each certificate since validator 3 stopped contains the votes of validator 0.
+    let api_url = cluster.get_api_url(1);
+    let height = wait_for_status(&api_url, |_| true).preliminary_height;
+    let finality = fetch_json(&format!("{api_url}/v1/finality/{height}?level=preliminary"));
+    let prepare_vote = VoteKind::Prepare(serde_json::from_value(finality["block_hash"].clone()).unwrap());
+    let (.., state) =
+        tiercert_storage::open(&get_data_directory(&cluster, 0), cluster.get_genesis().chain_id, 0).unwrap();
+    assert!(state.get_tip_height() >= height || state.votes.iter().any(|vote| vote.kind == prepare_vote));
+
+    cluster.restart(&[0]);
+    assert!(cluster.save_transaction(1, "after").finality.preliminary.signers.contains(0));
+}
