@@ -93,21 +93,17 @@ impl Roles {
         let orders: Vec<_> = topology.shards.iter().map(|shard| rotate(&shard.members, term)).collect();
         let is_active = |validator: &ValidatorIndex| active.contains(*validator);
 
-        // Shard roles are filled from the back of a shard's order, and region roles from the front.
-        let shards = orders.iter().map(|order| {
-            let order = topology.spread_over_hosts(&order.iter().rev().copied().collect::<Vec<_>>());
-            let mut combiners = assign(&order, topology.redundancy + MAX_STRIPE_COUNT, &active);
-            let relays = combiners.split_off(topology.redundancy);
-            let standby = order.iter().copied().filter(is_active).chain(order.iter().copied());
-            ShardRoles { combiners: extend_distinct(&combiners, standby, order.len()), relays }
-        });
-
         let aggregator_count = topology.redundancy + STANDBY_AGGREGATOR_COUNT;
         let min_merger_count = if topology.validator_count >= LARGE_SET_SIZE { 8 } else { 2 };
+        let mut region_holders = Bitmap::new(topology.validator_count);
         let regions = (0..topology.region_count).map(|region| {
             let local = orders.iter().zip(&topology.shards).filter(|(_, shard)| shard.region == region);
             let local: Vec<_> = local.map(|(order, _)| order.clone()).collect();
             let order = topology.spread_over_hosts(&interleave(&rotate(&local, term)));
+            order
+                .iter()
+                .take(aggregator_count + MAX_STRIPE_COUNT)
+                .for_each(|&holder| region_holders.insert(holder));
             let mut aggregators = assign(&order, aggregator_count + MAX_STRIPE_COUNT + MERGER_COUNT, &active);
             let mergers = aggregators.split_off(aggregator_count + MAX_STRIPE_COUNT);
             let relays = aggregators.split_off(aggregator_count);
@@ -119,7 +115,19 @@ impl Roles {
                 mergers: extend_distinct(&mergers, borrowed, min_merger_count),
             }
         });
-        let (shards, regions) = (shards.collect(), regions.collect());
+        let regions = regions.collect();
+
+        // Shard roles avoid the holders of region roles, which bounds what one validator sends for a block.
+        let shards = orders.iter().map(|order| {
+            let mut order = topology.spread_over_hosts(&order.iter().rev().copied().collect::<Vec<_>>());
+            order.sort_by_key(|&member| region_holders.contains(member));
+            let mut combiners = assign(&order, topology.redundancy + MAX_STRIPE_COUNT, &active);
+            let relays = combiners.split_off(topology.redundancy);
+            let standby = order.iter().copied().filter(is_active).chain(order.iter().copied());
+            ShardRoles { combiners: extend_distinct(&combiners, standby, order.len()), relays }
+        });
+
+        let shards = shards.collect();
         Self { topology, term, active, regions, shards }
     }
 
