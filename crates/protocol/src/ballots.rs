@@ -99,7 +99,12 @@ impl Ballots {
             let is_single = attempt == 0 && matches!(statement, Statement::Store { .. });
             let mut combiners = context.select(candidates, 0, if is_single { 1 } else { redundancy });
             if attempt > 0 {
-                combiners.extend(context.select(candidates, attempt as usize * redundancy, redundancy));
+                combiners.extend(context.select_for_attempt(
+                    candidates,
+                    attempt as usize * redundancy,
+                    redundancy,
+                    attempt,
+                ));
             }
             context.send(combiners, Message::Vote { statement, signature, attempt, is_direct: false });
             if attempt >= DIRECT_ATTEMPT {

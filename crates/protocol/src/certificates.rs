@@ -141,6 +141,9 @@ impl Validator {
         if statement.get_view() > Some(self.chain.highest_view) {
             self.quorum_watch.record_proof(&self.context);
         }
+        if !matches!(statement, Statement::Store { .. }) {
+            self.context.recent_signers.clone_from(&certificate.aggregate.signers);
+        }
         let mut recipients = self.list_recipients(&roles, sender);
         if roles.is_aggregator(self.context.index) && statement.get_view().is_some() {
             recipients.splice(0..0, self.get_proposers(self.chain.get_view() + 1, 1));

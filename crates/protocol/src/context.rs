@@ -29,6 +29,8 @@ pub struct Context {
     pub roles: RoleCache,
     pub unreachable: Bitmap,
     pub presigning: Presigning,
+    /// The signers of the latest certificate of t votes.
+    pub recent_signers: Bitmap,
     pub reputation: Reputation,
     pub standby: Standby,
     pub statistics: Statistics,
@@ -54,6 +56,7 @@ impl Context {
             now,
             roles: RoleCache::new(topology.clone()),
             unreachable: Bitmap::new(topology.validator_count),
+            recent_signers: Bitmap::new(topology.validator_count),
             topology,
             presigning: Presigning::default(),
             reputation: Reputation::default(),
@@ -156,6 +159,24 @@ impl Context {
             candidates.iter().cycle().skip(start % candidates.len()).take(candidates.len()).copied();
         let preferred = rotated.clone().filter(|&peer| !self.is_avoided(peer));
         preferred.chain(rotated.filter(|&peer| self.is_avoided(peer))).take(count).collect()
+    }
+
+    /// Like [`Self::select`], but an odd `attempt` prefers recent signers, since the transport is slow to report
+    /// a silent peer. Even attempts do not, since a signer may withhold.
+    pub fn select_for_attempt(
+        &self,
+        candidates: &[ValidatorIndex],
+        start: usize,
+        count: usize,
+        attempt: u32,
+    ) -> Vec<ValidatorIndex> {
+        if attempt.is_multiple_of(2) {
+            return self.select(candidates, start, count);
+        }
+        let mut peers = self.select(candidates, start, candidates.len());
+        peers.sort_by_key(|&peer| (self.is_avoided(peer), !self.recent_signers.contains(peer)));
+        peers.truncate(count);
+        peers
     }
 
     /// Returns `count` validators that rotate through the whole set with the wall clock.

@@ -70,16 +70,19 @@ impl Checker {
         subject: Subject,
         roles: &Roles,
     ) -> Vec<(ValidatorIndex, CheckedShare)> {
-        let mut batches = BTreeMap::<Option<usize>, Vec<_>>::new();
+        let mut batches = BTreeMap::<Option<(usize, u32)>, Vec<_>>::new();
         for (owner, route) in self.routes.extract_if(.., |owner, _| self.checked.contains_key(owner)) {
-            let merger_index = route.map(|attempt| context.topology.get_group(owner) + attempt as usize);
-            batches.entry(merger_index).or_default().push((owner, self.checked[&owner].clone()));
+            let key = route.map(|attempt| (context.topology.get_group(owner), attempt));
+            batches.entry(key).or_default().push((owner, self.checked[&owner].clone()));
         }
         let held = batches.remove(&None).unwrap_or_default();
-        for (merger_index, shares) in batches {
+        for (key, shares) in batches {
+            let (group, attempt) = key.unwrap_or_default();
+            // A hedge goes to two mergers, because each attempt costs a whole hedge interval.
+            let (start, count) = (group + attempt as usize, if attempt == 0 { 1 } else { 2 });
             let mergers = roles
                 .iter_mergers(context.index)
-                .flat_map(|mergers| context.select(mergers, merger_index.unwrap_or(0), 1));
+                .flat_map(|mergers| context.select_for_attempt(mergers, start, count, attempt));
             context.send(mergers.collect::<Vec<_>>(), Message::CheckedShares { subject, shares });
         }
         held

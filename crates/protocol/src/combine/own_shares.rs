@@ -73,7 +73,12 @@ impl OwnShares {
             let roles = if attempt == 0 { context.roles.get(own.view) } else { context.roles.get_current() };
             let checker = match context.is_serial_baseline() {
                 true => serial::get_combiner(&roles),
-                false => context.select(&roles.get_checkers(context.index), attempt as usize, 1),
+                false => context.select_for_attempt(
+                    &roles.get_checkers(context.index),
+                    attempt as usize,
+                    1,
+                    attempt,
+                ),
             };
             context
                 .send(checker, Message::Share { subject, share: share.clone(), attempt, is_direct: false });
