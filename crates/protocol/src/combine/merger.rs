@@ -12,6 +12,9 @@ use crate::{
     MergeRequest, Message, Subject, ballots::COLLECTOR_COUNT, context::Context, overlay::roles::Roles,
 };
 
+/// With more mergers, one that fails never leaves all shares at another.
+const SMALL_MERGER_COUNT: usize = 3;
+
 struct Copy {
     checker: ValidatorIndex,
     share: CheckedShare,
@@ -167,6 +170,12 @@ impl Merger {
             return;
         }
         let mut coordinators = roles.get_coordinators(context.index);
+        // A small region that has lost a merger may be unable to split the merge, so all mergers offer theirs.
+        for region in roles.regions.iter().filter(|region| region.mergers.len() <= SMALL_MERGER_COUNT) {
+            if region.mergers.iter().any(|&merger| context.is_avoided(merger)) {
+                coordinators.extend(&region.aggregators);
+            }
+        }
         let aggregators = &roles.regions[context.get_region()].aggregators;
         if self.hedge_count > 0 || coordinators.iter().all(|&peer| context.unreachable.contains(peer)) {
             coordinators.extend(aggregators);
