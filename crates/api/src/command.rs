@@ -34,6 +34,7 @@ pub enum Command {
         reply: oneshot::Sender<()>,
     },
     SetFaults(Faults),
+    ResetMaxima,
     GetDiagnostics {
         reply: oneshot::Sender<Diagnostics>,
     },

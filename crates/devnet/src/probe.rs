@@ -31,6 +31,12 @@ pub fn fetch_diagnostics(api_url: &str) -> Option<Diagnostics> {
     fetch_json(&format!("{api_url}/v1/development/diagnostics"))
 }
 
+/// Sets the maxima in the validator's statistics to zero, and returns the diagnostics after that.
+pub fn reset_maxima(api_url: &str) -> Option<Diagnostics> {
+    let mut response = AGENT.delete(format!("{api_url}/v1/development/maxima")).call().ok()?;
+    serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).ok()
+}
+
 fn fetch_json<T: DeserializeOwned>(url: &str) -> Option<T> {
     serde_json::from_slice(&AGENT.get(url).call().ok()?.body_mut().read_to_vec().ok()?).ok()
 }

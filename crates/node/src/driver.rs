@@ -123,6 +123,7 @@ impl Driver {
                 let _ = reply.send(());
             }
             Command::SetFaults(faults) => self.set_faults(faults),
+            Command::ResetMaxima => self.handle_input(Input::ResetMaxima),
             Command::GetDiagnostics { reply } => drop(reply.send(self.get_diagnostics())),
         }
     }

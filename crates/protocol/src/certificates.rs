@@ -53,6 +53,12 @@ impl Validator {
         height <= self.chain.get_tip_height() + self.context.get_height_window()
     }
 
+    /// Whether votes and shares are collected at `height`. Correct peers send none far above the known blocks.
+    pub(crate) fn is_height_open(&self, height: Height) -> bool {
+        let known_height = self.chain.get_latest_link().header.height.max(self.chain.highest_preliminary);
+        self.is_in_height_window(height) && height <= known_height.max(self.chain.highest_full) + VIEW_WINDOW
+    }
+
     /// Whether votes on `statement` are collected.
     pub(crate) fn is_open(&self, statement: &Statement) -> bool {
         !self.chain.is_certified(statement)
@@ -60,9 +66,10 @@ impl Validator {
                 Statement::Prepare { view, .. } | Statement::Skip { view } => {
                     view.abs_diff(self.chain.get_view()) <= VIEW_WINDOW
                 }
-                Statement::Commit { height, .. } => self.is_in_height_window(height),
+                Statement::Commit { height, .. } => self.is_height_open(height),
                 Statement::Store { height } => {
-                    height.abs_diff(self.chain.get_tip_height()) <= self.context.get_height_window()
+                    self.is_height_open(height)
+                        && height + self.context.get_height_window() >= self.chain.get_tip_height()
                 }
             }
     }
@@ -139,7 +146,8 @@ impl Validator {
         let statement = certificate.statement;
         let roles = self.get_roles(&statement);
         if statement.get_view() > Some(self.chain.highest_view) {
-            self.quorum_watch.record_proof(&self.context);
+            let may_be_slow = sender != self.context.index && matches!(statement, Statement::Prepare { .. });
+            self.quorum_watch.record_proof(&self.context, may_be_slow);
         }
         if !matches!(statement, Statement::Store { .. }) {
             self.context.recent_signers.clone_from(&certificate.aggregate.signers);

@@ -54,6 +54,8 @@ pub enum Input {
     /// The fraction of the last moments for which the validator waited for a core. Optional.
     Contention(f64),
     Faults(Faults),
+    /// Sets the maxima of the statistics to zero.
+    ResetMaxima,
 }
 
 #[derive(Debug)]

@@ -16,11 +16,14 @@ pub struct QuorumWatch {
 }
 
 impl QuorumWatch {
-    pub fn record_proof(&mut self, context: &Context) {
+    /// Only a prepared proof from a peer, `may_be_slow`, shows that views take long because hosts are overloaded.
+    /// A validator that hears its peers but cannot send still forms a proof of its own after the partition.
+    pub fn record_proof(&mut self, context: &Context, may_be_slow: bool) {
         let now_us = context.now.monotonic_us;
         let last_burst_us = *self.last_burst_us.get_or_insert(now_us);
         if now_us >= last_burst_us + BURST_US {
-            let view_us = context.genesis.block_interval_ms * 1000 + 2 * context.timeouts.get_stretch_us();
+            let stretch_us = if may_be_slow { 2 * context.timeouts.get_stretch_us() } else { 0 };
+            let view_us = context.genesis.block_interval_ms * 1000 + stretch_us;
             let reachable_at_us = now_us.min(last_burst_us + view_us);
             (self.last_burst_us, self.expires_at_us) =
                 (Some(now_us), reachable_at_us + context.timeouts.quorum_us);

@@ -38,7 +38,8 @@ pub struct Timeouts {
     pub body_us: u64,
     /// Likewise, with a complete proposal: 1,500 ms. It outlasts all hedges up to `DIRECT_ATTEMPT`.
     pub view_us: u64,
-    /// Without the proof of any new view, until the validator reports that it has no quorum: 2,400 ms.
+    /// Without the proof of any new view, until the validator reports that it has no quorum: 2,200 ms. With
+    /// a proof in flight and one more view, refusals then start within 3 s of a partition.
     pub quorum_us: u64,
     overload_percent: u64,
 }
@@ -60,7 +61,7 @@ impl Timeouts {
             silent_proposer_us: delay_us + 200_000,
             body_us: 3 * delay_us + 300_000,
             view_us: 8 * delay_us + 300_000,
-            quorum_us: (genesis.block_interval_ms * 1000 + 8 * delay_us).max(2_400_000),
+            quorum_us: (genesis.block_interval_ms * 1000 + 8 * delay_us).max(2_200_000),
         }
     }
 

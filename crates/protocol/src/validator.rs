@@ -133,6 +133,7 @@ impl Validator {
             Input::DamagedHeights(heights) => self.pull.damaged_heights = heights.into_iter().collect(),
             Input::Demand(has_demand) => self.deferral.is_enabled = !has_demand,
             Input::Contention(fraction) => self.context.timeouts.observe_contention(fraction),
+            Input::ResetMaxima => self.context.statistics.reset_maxima(),
             Input::Faults(faults) => self.context.injector.faults = faults,
         }
     }

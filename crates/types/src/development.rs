@@ -70,7 +70,7 @@ pub struct RoleAssignment {
     pub mergers: Vec<ValidatorIndex>,
 }
 
-/// Counters since the start of the process.
+/// Counters since the start of the process, and maxima since then or since `DELETE /v1/development/maxima`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
@@ -83,7 +83,8 @@ pub struct Statistics {
     pub combine_cpu_us: u64,
     /// The most heights that were preliminary but not yet full.
     pub max_backlog: u64,
-    /// The most shares of one height that this process checked or merged, divided by the threshold.
+    /// The most shares of one certificate that this process checked or merged, divided by the threshold. The
+    /// check of its own share does not count.
     pub max_share_fraction: f64,
     pub shares_checked: u64,
     pub bad_shares_sent: u64,
@@ -101,6 +102,12 @@ pub struct Statistics {
     pub disk_bytes_written: u64,
     pub syncs: u64,
     pub sync_wait_us: u64,
+}
+
+impl Statistics {
+    pub fn reset_maxima(&mut self) {
+        (self.max_backlog, self.max_share_fraction, self.max_block_amplification) = (0, 0.0, 0.0);
+    }
 }
 
 /// When one validator reached each stage of one block, in microseconds after the block's slot time.

@@ -40,3 +40,11 @@ pub(super) async fn set_faults(State(api): Api, body: Bytes) -> Result<Json<Faul
 pub(super) async fn get_diagnostics(State(api): Api) -> Result<Json<Diagnostics>> {
     api.commands.get_diagnostics().await.map(Json)
 }
+
+/// Set the maxima in the statistics to zero, so that they exclude the start of the process.
+#[utoipa::path(delete, path = "/v1/development/maxima", tag = "development",
+    responses((status = 200, description = "The diagnostics after the reset", body = Diagnostics)))]
+pub(super) async fn reset_maxima(State(api): Api) -> Result<Json<Diagnostics>> {
+    api.commands.send(Command::ResetMaxima).await?;
+    api.commands.get_diagnostics().await.map(Json)
+}

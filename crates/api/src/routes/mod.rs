@@ -62,8 +62,10 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(operations::check_readiness))
         .routes(routes!(operations::get_metrics));
     if api.ledger.genesis.development {
-        router =
-            router.routes(routes!(development::set_faults)).routes(routes!(development::get_diagnostics));
+        router = router
+            .routes(routes!(development::set_faults))
+            .routes(routes!(development::get_diagnostics))
+            .routes(routes!(development::reset_maxima));
     }
     let (router, mut document) = router.split_for_parts();
     add_error_responses(&mut document);
@@ -83,7 +85,9 @@ fn add_error_responses(document: &mut openapi::OpenApi) {
     let response =
         ResponseBuilder::new().description(codes.join(", ")).content("application/json", content).build();
     for item in document.paths.paths.values_mut() {
-        for operation in [&mut item.get, &mut item.post, &mut item.put].into_iter().flatten() {
+        for operation in
+            [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten()
+        {
             operation.responses.responses.insert("default".to_owned(), response.clone().into());
         }
     }

@@ -75,7 +75,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 15);
+    assert_eq!(operation_count, 16);
 }
 
 #[tokio::test]

@@ -43,6 +43,7 @@ impl Protocol {
                 let _ = reply.send(());
             }
             Command::SetFaults(faults) => self.faults = Some(faults),
+            Command::ResetMaxima => {}
             Command::GetDiagnostics { reply } => {
                 let statistics = Statistics { bad_shares_rejected: 7, ..Default::default() };
                 let traces = vec![BlockTrace { full_us: Some(5), ..Default::default() }];

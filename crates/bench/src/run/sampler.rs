@@ -57,10 +57,7 @@ impl Sampler {
                 view_timeouts hedges combine_cpu_us shares_checked bad_shares_sent bad_shares_rejected
                 bad_signatures_rejected bytes_sent cross_region_bytes_sent disk_bytes_written syncs sync_wait_us
             );
-            // A backlog that has not grown since the previous reading may date from the cluster's start.
-            if reading.max_backlog != previous.max_backlog {
-                total.max_backlog = total.max_backlog.max(reading.max_backlog);
-            }
+            total.max_backlog = total.max_backlog.max(reading.max_backlog);
             total.max_share_fraction = total.max_share_fraction.max(reading.max_share_fraction);
             total.max_block_amplification =
                 total.max_block_amplification.max(reading.max_block_amplification);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use tiercert_devnet::{Cluster, LocalValidator, fetch_diagnostics, put_faults};
+use tiercert_devnet::{Cluster, LocalValidator, fetch_diagnostics, put_faults, reset_maxima};
 use tiercert_types::{
     ValidatorIndex,
     development::{Diagnostics, Faults},
@@ -118,10 +118,11 @@ impl Validators {
         validators: &[ValidatorIndex],
         spacing: Duration,
     ) -> Vec<(ValidatorIndex, Diagnostics)> {
+        // Every validator is read just before the measured window, so its maxima cover only that.
+        let fetch = if self.sampler.is_measuring { fetch_diagnostics } else { reset_maxima };
         let readings = map_concurrently(validators, spacing, |&validator| {
             let (pid, local) = (self.cluster.get_pid(validator)?, self.get_local(validator)?);
-            let diagnostics =
-                self.is_responsive(validator).then(|| fetch_diagnostics(&local.api_url)).flatten();
+            let diagnostics = self.is_responsive(validator).then(|| fetch(&local.api_url)).flatten();
             Some((validator, Instant::now(), read_process(pid)?, diagnostics))
         });
         let mut results = Vec::new();

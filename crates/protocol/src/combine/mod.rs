@@ -13,13 +13,14 @@ pub mod job;
 mod merger;
 mod own_shares;
 mod serial;
+mod workload;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use tiercert_types::{Bitmap, ValidatorIndex};
+use tiercert_types::ValidatorIndex;
 
 use self::{
     checker::Checker,
@@ -28,6 +29,7 @@ use self::{
     merger::Merger,
     own_shares::OwnShares,
     serial::SerialCombiner,
+    workload::Workload,
 };
 use crate::{Message, Output, Subject, Validator, chain::Chain, context::Context, overlay::roles::Roles};
 
@@ -39,8 +41,7 @@ struct Session {
     merger: Merger,
     coordinator: Coordinator,
     serial: SerialCombiner,
-    /// The owners whose shares this process checked or merged.
-    handled: Bitmap,
+    workload: Workload,
     /// Peers that hedged to this validator, and get the certificate from it.
     waiters: BTreeSet<ValidatorIndex>,
 }
@@ -88,8 +89,8 @@ impl Combine {
                 .or_else(|| session.serial.take_job(context, subject, is_next));
             Some((job?, session))
         })?;
-        job.get_owners().into_iter().for_each(|owner| session.handled.insert(owner));
-        let fraction = session.handled.count() as f64 / context.genesis.threshold as f64;
+        let fraction =
+            session.workload.record_job(context.index, &job) as f64 / context.genesis.threshold as f64;
         context.statistics.max_share_fraction = context.statistics.max_share_fraction.max(fraction.min(1.0));
         Some(job)
     }
@@ -102,7 +103,7 @@ impl Validator {
         subject: Subject,
         message: Message,
     ) {
-        if !is_outstanding(&self.chain, &subject) || !self.is_in_height_window(subject.height) {
+        if !is_outstanding(&self.chain, &subject) || !self.is_height_open(subject.height) {
             return;
         }
         if !self.combine.sessions.contains_key(&subject) {
@@ -122,7 +123,7 @@ impl Validator {
             merger: Merger::default(),
             coordinator: Coordinator::default(),
             serial: SerialCombiner::default(),
-            handled: Bitmap::new(context.topology.validator_count),
+            workload: Workload::new(context.topology.validator_count),
             waiters: BTreeSet::new(),
         });
         match message {

@@ -137,6 +137,30 @@ fn checking_and_merging_are_split_at_every_size() -> TestResult {
                 "{max_count:?} of {threshold} shares in one process"
             );
         }
+        for process in 0..validator_count {
+            let fraction = get_diagnostics(&simulation, process).statistics.max_share_fraction;
+            assert!(
+                fraction <= limit as f64 / threshold as f64,
+                "{fraction} at {validator_count} validators"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn small_cluster_merges_without_a_hedge_once_a_crash_is_reported() -> TestResult {
+    for target in 0..4 {
+        let mut simulation = start_cluster(Config::new(4))?;
+        drop(simulation.crash(target));
+        simulation.run_for(2 * SECOND)?;
+        let running = list_others(&simulation, &[target]);
+        for trace in get_diagnostics(&simulation, running[0]).traces.iter().filter(|trace| trace.slot > 9) {
+            if let Some((full_us, preliminary_us)) = trace.full_us.zip(trace.preliminary_us) {
+                assert!(full_us - preliminary_us < 400_000, "without validator {target}: {trace:?}");
+            }
+        }
+        simulation.wait_for_new_block(&running, Level::Full, 2 * SECOND)?;
     }
     Ok(())
 }
