@@ -12,7 +12,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
     },
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
@@ -92,6 +92,7 @@ impl Progress {
 
 struct Chain {
     progress: Progress,
+    ready_until: Option<Instant>,
     /// Both queues hold consecutive heights and end at the preliminary height.
     finalities: VecDeque<Arc<RecentFinality>>,
     blocks: VecDeque<Arc<Block>>,
@@ -149,6 +150,7 @@ impl Ledger {
             transaction_index,
             chain: Mutex::new(Chain {
                 progress,
+                ready_until: None,
                 finalities: VecDeque::new(),
                 blocks: VecDeque::new(),
                 saved,
@@ -209,6 +211,11 @@ impl Ledger {
         if previous != state {
             Level::ALL.into_iter().for_each(|level| self.notify_listeners(level));
         }
+    }
+
+    /// From `deadline` on, `ready` is reported as `no_quorum`, also if the protocol thread is paused or blocked.
+    pub fn set_ready_until(&self, deadline: Instant) {
+        self.chain.lock().ready_until = Some(deadline);
     }
 
     /// Whether a request that concerns a level other than full is open, or was made in the last 10 s.
@@ -275,7 +282,11 @@ impl Ledger {
     }
 
     pub(crate) fn get_progress(&self) -> Progress {
-        self.chain.lock().progress
+        let Chain { mut progress, ready_until, .. } = *self.chain.lock();
+        if progress.state == State::Ready && ready_until.is_some_and(|deadline| deadline <= Instant::now()) {
+            progress.state = State::NoQuorum;
+        }
+        progress
     }
 
     pub(crate) fn get_recent_finality(&self, height: Height) -> Option<Arc<RecentFinality>> {

@@ -26,6 +26,10 @@ impl Clock {
         }
     }
 
+    pub fn get_instant(&self, monotonic_us: u64) -> Instant {
+        self.origin + Duration::from_micros(monotonic_us)
+    }
+
     /// Returns the instant until which to sleep for a deadline at `monotonic_us`.
     pub fn get_wake_instant(&self, monotonic_us: u64) -> Instant {
         self.origin + Duration::from_micros(monotonic_us).min(self.origin.elapsed() + MAX_SLEEP)

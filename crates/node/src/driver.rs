@@ -93,6 +93,7 @@ impl Driver {
             self.execute_outputs();
         }
         self.log.flush();
+        self.ledger.set_ready_until(self.clock.get_instant(self.validator.get_quorum_expiry_us()));
         self.ledger.set_state(self.validator.get_state(), self.validator.is_voting());
     }
 

@@ -169,6 +169,11 @@ impl Validator {
         self.recovery.allows_vote(self.chain.get_view())
     }
 
+    /// The monotonic time at which [`State::Ready`] ends unless a new proof arrives.
+    pub fn get_quorum_expiry_us(&self) -> u64 {
+        self.quorum_watch.expires_at_us
+    }
+
     pub fn get_state(&self) -> State {
         let known_height = self.chain.highest_preliminary.max(self.chain.highest_full);
         if !self.is_voting() || known_height > self.chain.anchor.header.height + MAX_READY_LAG {

@@ -1,5 +1,7 @@
 //! Finality streams.
 
+use std::time::{Duration, Instant};
+
 use tiercert_types::{Level, Record, State};
 
 use crate::{
@@ -100,6 +102,21 @@ async fn a_validator_that_is_not_ready_ends_streams_after_the_heights_that_it_ha
             validator.send(build_stream_request(query, None)).await.assert_error(503, code);
         }
     }
+}
+
+/// The protocol thread may be paused, or blocked by a hung disk, so nothing signals the expiry.
+#[tokio::test]
+async fn readiness_expires_without_the_protocol_thread() {
+    let mut validator = Validator::start();
+    validator.save_empty_blocks(2);
+    let live = validator.open_stream(build_stream_request("from_height=3", None)).await;
+    validator.ledger.set_ready_until(Instant::now());
+    live.expect_error("no_quorum").await;
+    for path in ["/v1/finality/latest", "/health/ready"] {
+        validator.get(path).await.assert_error(503, "no_quorum");
+    }
+    validator.ledger.set_ready_until(Instant::now() + Duration::from_secs(3600));
+    assert_eq!(validator.get("/v1/finality/latest").await.status, 200);
 }
 
 #[tokio::test]
