@@ -60,6 +60,10 @@ impl Ballots {
         self.ballots.get(statement)?.first_sent_at_us
     }
 
+    pub fn is_hedged(&self, statement: &Statement) -> bool {
+        self.ballots.get(statement).is_some_and(|ballot| ballot.attempt > 1)
+    }
+
     pub fn get_hedge_at_us(&self, statement: &Statement) -> Option<u64> {
         self.ballots.get(statement).filter(|ballot| ballot.attempt > 0).map(|ballot| ballot.send_at_us)
     }

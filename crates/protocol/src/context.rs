@@ -31,6 +31,7 @@ pub struct Context {
     pub presigning: Presigning,
     /// The signers of the latest certificate of t votes.
     pub recent_signers: Bitmap,
+    pub prefers_signers_until_us: u64,
     pub reputation: Reputation,
     pub standby: Standby,
     pub statistics: Statistics,
@@ -57,6 +58,7 @@ impl Context {
             roles: RoleCache::new(topology.clone()),
             unreachable: Bitmap::new(topology.validator_count),
             recent_signers: Bitmap::new(topology.validator_count),
+            prefers_signers_until_us: 0,
             topology,
             presigning: Presigning::default(),
             reputation: Reputation::default(),
@@ -153,16 +155,18 @@ impl Context {
         self.reputation.requests.try_acquire(peer, self.now.monotonic_us)
     }
 
-    /// Returns the first `count` `candidates`, cyclically from `start`. Unreachable and suspected ones come last.
-    pub fn select(&self, candidates: &[ValidatorIndex], start: usize, count: usize) -> Vec<ValidatorIndex> {
-        let rotated =
-            candidates.iter().cycle().skip(start % candidates.len()).take(candidates.len()).copied();
-        let preferred = rotated.clone().filter(|&peer| !self.is_avoided(peer));
-        preferred.chain(rotated.filter(|&peer| self.is_avoided(peer))).take(count).collect()
+    /// Whether many validators may have fallen silent, which the transport is slow to report and the roles to
+    /// follow. Recent signers are then preferred for every role.
+    pub fn prefers_signers(&self) -> bool {
+        self.now.monotonic_us < self.prefers_signers_until_us
     }
 
-    /// Like [`Self::select`], but an odd `attempt` prefers recent signers, since the transport is slow to report
-    /// a silent peer. Even attempts do not, since a signer may withhold.
+    /// Returns the first `count` `candidates`, cyclically from `start`. Unreachable and suspected ones come last.
+    pub fn select(&self, candidates: &[ValidatorIndex], start: usize, count: usize) -> Vec<ValidatorIndex> {
+        self.select_for_attempt(candidates, start, count, 0)
+    }
+
+    /// Odd hedges prefer recent signers. Even ones never do, since a signer may withhold.
     pub fn select_for_attempt(
         &self,
         candidates: &[ValidatorIndex],
@@ -170,11 +174,12 @@ impl Context {
         count: usize,
         attempt: u32,
     ) -> Vec<ValidatorIndex> {
-        if attempt.is_multiple_of(2) {
-            return self.select(candidates, start, count);
-        }
-        let mut peers = self.select(candidates, start, candidates.len());
-        peers.sort_by_key(|&peer| (self.is_avoided(peer), !self.recent_signers.contains(peer)));
+        let prefers_signers = attempt % 2 == 1 || (attempt == 0 && self.prefers_signers());
+        let mut peers = candidates.to_vec();
+        peers.rotate_left(start % candidates.len());
+        peers.sort_by_key(|&peer| {
+            (self.is_avoided(peer), prefers_signers && !self.recent_signers.contains(peer))
+        });
         peers.truncate(count);
         peers
     }

@@ -71,8 +71,13 @@ impl Timeouts {
     }
 
     /// Adapts to the time from a vote to a certificate that arrived on the primary path.
+    ///
+    /// A latency beyond `hedge_us` may be the wait for a hedge past a silent peer, which each stretch would
+    /// prolong. So it counts in full only on an overloaded host.
     pub fn observe_latency(&mut self, latency_us: u64) {
-        self.stretch_towards(latency_us * 5 / 4);
+        let is_ambiguous = latency_us > self.hedge_us && self.overload_percent == 0;
+        let max_us = if is_ambiguous { get_base_hedge_us(self.delay_us) * 5 / 4 } else { u64::MAX };
+        self.stretch_towards(max_us.min(latency_us * 5 / 4));
     }
 
     /// Adapts to the fraction of its time that the protocol thread waits for a core.

@@ -172,7 +172,10 @@ impl Merger {
         let mut coordinators = roles.get_coordinators(context.index);
         // A small region that has lost a merger may be unable to split the merge, so all mergers offer theirs.
         for region in roles.regions.iter().filter(|region| region.mergers.len() <= SMALL_MERGER_COUNT) {
-            if region.mergers.iter().any(|&merger| context.is_avoided(merger)) {
+            if self.hedge_count > 0
+                || context.prefers_signers()
+                || region.mergers.iter().any(|&merger| context.is_avoided(merger))
+            {
                 coordinators.extend(&region.aggregators);
             }
         }

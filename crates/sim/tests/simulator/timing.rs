@@ -99,6 +99,17 @@ fn offline_validators_cost_no_slot_after_5_s() -> TestResult {
     })
 }
 
+/// No connection reports a paused validator, and every certificate needs all the others.
+#[test]
+fn f_validators_that_fall_silent_cost_at_most_6_s() -> TestResult {
+    run_trials(|trial| {
+        (0..4).try_for_each(|_| {
+            let (mut simulation, observers) = trial.start_with_random_targets(FAULT_BOUND, PAUSE)?;
+            assert_latency(&mut simulation, &observers, 6, 6000)
+        })
+    })
+}
+
 #[test]
 fn proposer_that_fails_at_its_turn_costs_at_most_1500_ms() -> TestResult {
     run_trials(|trial| {
