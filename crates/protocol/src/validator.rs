@@ -176,7 +176,11 @@ impl Validator {
 
     pub fn get_state(&self) -> State {
         let known_height = self.chain.highest_preliminary.max(self.chain.highest_full);
-        if !self.is_voting() || known_height > self.chain.anchor.header.height + MAX_READY_LAG {
+        // A validator that cannot pull may still hear the proofs of new views, and no certificate of a height.
+        let view_lag = self.chain.highest_view.saturating_sub(self.chain.anchor.header.view);
+        let is_behind = known_height > self.chain.anchor.header.height + MAX_READY_LAG
+            || view_lag > self.chain.skipped.len() as u64 + MAX_READY_LAG + 1;
+        if !self.is_voting() || is_behind {
             State::Syncing
         } else if self.context.now.monotonic_us < self.quorum_watch.expires_at_us {
             State::Ready

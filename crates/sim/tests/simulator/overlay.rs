@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_protocol::{Hop, Message};
 use tiercert_sim::{Config, SECOND, Traffic};
-use tiercert_types::{Level, development::Faults, get_threshold};
+use tiercert_types::{Level, State, development::Faults, get_threshold};
 
 use crate::support::*;
 
@@ -19,6 +19,20 @@ fn timeouts_outlast_the_hedging() -> TestResult {
     let last = &simulation.get_chain().last().unwrap().header;
     assert!(last.height > height as u64 + 5 && last.view == last.height, "{last:?}");
     assert!(get_diagnostics(&simulation, 15).statistics.hedges > 5);
+    Ok(())
+}
+
+#[test]
+fn validator_that_hears_new_views_but_no_finality_is_not_ready() -> TestResult {
+    let mut simulation = start_cluster(Config::new(10))?;
+    let (others, height) = (list_others(&simulation, &[5]), simulation.get_height(5, Level::Full));
+    drop_traffic(&mut simulation, &[5], &others, &Traffic::ALL);
+    let unheard =
+        Traffic::ALL.into_iter().filter(|kind| ![Traffic::PrepareProofs, Traffic::SkipProofs].contains(kind));
+    drop_traffic(&mut simulation, &others, &[5], &Vec::from_iter(unheard));
+    simulation.run_for(4 * SECOND)?;
+    assert!(simulation.get_height(0, Level::Full) > height + 5);
+    assert_eq!(simulation.get_state(5), Some(State::Syncing));
     Ok(())
 }
 
