@@ -9,8 +9,6 @@ use crate::{Message, Subject, Validator, context::Context, overlay::roles::Roles
 
 /// Votes and proposals further ahead of the current view are dropped.
 pub const VIEW_WINDOW: View = 4;
-/// About how long the roles take to exclude validators that fell silent.
-const SIGNER_PREFERENCE_US: u64 = 6_000_000;
 /// The most proofs kept while the anchor lags.
 const MAX_PROOF_COUNT: usize = 4096;
 
@@ -151,16 +149,7 @@ impl Validator {
             let may_be_slow = sender != self.context.index && matches!(statement, Statement::Prepare { .. });
             self.quorum_watch.record_proof(&self.context, may_be_slow);
         }
-        if !matches!(statement, Statement::Store { .. }) {
-            self.context.recent_signers.clone_from(&certificate.aggregate.signers);
-        }
-        // One failed proposer needs no hedge. A skip proof that did shows that role holders have failed too.
-        if matches!(statement, Statement::Skip { .. })
-            && self.ballots.is_hedged(&statement)
-            && !self.context.timeouts.is_stretched()
-        {
-            self.context.prefers_signers_until_us = self.context.now.monotonic_us + SIGNER_PREFERENCE_US;
-        }
+        self.context.observe_certificate(&certificate, self.ballots.is_hedged(&statement));
         let mut recipients = self.list_recipients(&roles, sender);
         if roles.is_aggregator(self.context.index) && statement.get_view().is_some() {
             recipients.splice(0..0, self.get_proposers(self.chain.get_view() + 1, 1));

@@ -31,7 +31,6 @@ pub struct Context {
     pub presigning: Presigning,
     /// The signers of the latest certificate of t votes.
     pub recent_signers: Bitmap,
-    pub prefers_signers_until_us: u64,
     pub reputation: Reputation,
     pub standby: Standby,
     pub statistics: Statistics,
@@ -58,7 +57,6 @@ impl Context {
             roles: RoleCache::new(topology.clone()),
             unreachable: Bitmap::new(topology.validator_count),
             recent_signers: Bitmap::new(topology.validator_count),
-            prefers_signers_until_us: 0,
             topology,
             presigning: Presigning::default(),
             reputation: Reputation::default(),
@@ -153,12 +151,6 @@ impl Context {
     /// Whether an expensive request of `peer` is within its rate limit.
     pub fn admit_request(&mut self, peer: ValidatorIndex) -> bool {
         self.reputation.requests.try_acquire(peer, self.now.monotonic_us)
-    }
-
-    /// Whether many validators may have fallen silent, which the transport is slow to report and the roles to
-    /// follow. Recent signers are then preferred for every role.
-    pub fn prefers_signers(&self) -> bool {
-        self.now.monotonic_us < self.prefers_signers_until_us
     }
 
     /// Returns the first `count` `candidates`, cyclically from `start`. Unreachable and suspected ones come last.

@@ -78,6 +78,10 @@ impl Context {
             _ => Vec::new(),
         };
         candidates.retain(|&peer| peer != self.index && !self.is_avoided(peer));
+        let is_signer = |peer: &ValidatorIndex| self.recent_signers.contains(*peer);
+        if self.prefers_signers() && candidates.iter().any(is_signer) {
+            candidates.retain(is_signer);
+        }
         if candidates.is_empty() {
             let validator_count = self.topology.validator_count as ValidatorIndex;
             return (self.index + self.rng.random_range(1..validator_count.max(2))) % validator_count;

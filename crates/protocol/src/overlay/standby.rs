@@ -8,12 +8,14 @@
 
 use std::collections::BTreeMap;
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{Certificate, Statement, ValidatorIndex};
 
 use crate::{Progress, Validator, context::Context};
 
 /// How long a peer gets certificates after its last vote or aggregate on a standby path.
 const SUBSCRIPTION_US: u64 = 4_000_000;
+/// About how long the roles take to exclude validators that fell silent.
+const FAILURE_MEMORY_US: u64 = 6_000_000;
 
 #[derive(Default)]
 pub struct Standby {
@@ -21,9 +23,32 @@ pub struct Standby {
     pub is_enabled: bool,
     /// The peers that get every certificate although the roles do not say so, each with its expiry time.
     subscribers: BTreeMap<ValidatorIndex, u64>,
+    /// Until when the last skipped view, and the last certificate that needed a hedge, count as recent.
+    skip_expiry_us: u64,
+    hedge_expiry_us: u64,
 }
 
 impl Context {
+    /// Notes a new, verified certificate. `is_hedged` tells whether this validator had to repeat its vote.
+    pub fn observe_certificate(&mut self, certificate: &Certificate, is_hedged: bool) {
+        let expiry_us = self.now.monotonic_us + FAILURE_MEMORY_US;
+        match certificate.statement {
+            Statement::Store { .. } => return,
+            Statement::Skip { .. } => self.standby.skip_expiry_us = expiry_us,
+            Statement::Prepare { .. } | Statement::Commit { .. } => {}
+        }
+        if is_hedged && !self.timeouts.is_stretched() {
+            self.standby.hedge_expiry_us = expiry_us;
+        }
+        self.recent_signers.clone_from(&certificate.aggregate.signers);
+    }
+
+    /// Whether recent signers are preferred for every role. Skips together with hedges show that many validators
+    /// have fallen silent, which the transport is slow to report and the roles to follow.
+    pub fn prefers_signers(&self) -> bool {
+        self.now.monotonic_us < self.standby.skip_expiry_us.min(self.standby.hedge_expiry_us)
+    }
+
     /// A certificate from a combiner of this shard shows that the primary path works.
     pub fn observe_certificate_sender(&mut self, sender: ValidatorIndex) {
         if self.standby.is_enabled
