@@ -29,6 +29,8 @@ use crate::{
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// How long the retry of an expired transaction waits for the blocks that were sealed before its expiry.
 const EXPIRY_GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// With a larger lead over the latest block, the clock of a ready validator is presumably wrong.
+const MAX_CLOCK_LEAD_MS: u64 = 10_000;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -128,6 +130,12 @@ impl<'a> Wait<'a> {
             return Err(build_expired_error(&id, expires_at_ms));
         }
         if expires_at_ms < now_ms {
+            let lead_ms = now_ms.saturating_sub(progress.next_slot_time_ms);
+            if progress.next_slot_time_ms > 0 && lead_ms > MAX_CLOCK_LEAD_MS {
+                return Err(ErrorCode::Syncing.with_message(format!(
+                    "the validator's clock is {lead_ms} ms ahead of its latest block, so it cannot judge expires_at_ms"
+                )));
+            }
             // It may be in a block that another validator has already shown as final.
             self.reserve_slot()?;
             let inclusion = api.waits.wait_for_inclusion(id, Some(expires_at_ms));

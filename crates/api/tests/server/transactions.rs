@@ -157,6 +157,14 @@ async fn a_retry_just_after_the_expiry_awaits_the_block_that_is_still_in_progres
 }
 
 #[tokio::test]
+async fn a_validator_whose_clock_is_far_ahead_refuses_instead_of_reporting_an_expiry() {
+    let mut validator = Validator::start();
+    validator.save_block(Some(get_time_ms()), &[]);
+    validator.ledger.set_clock_offset_us(3 * 3_600_000_000);
+    validator.send(build_submission("", &build_transactions(1, 8)[0])).await.assert_error(503, "syncing");
+}
+
+#[tokio::test]
 async fn a_wait_ends_with_expired_once_no_later_slot_can_include_the_transaction() {
     let mut validator = Validator::start();
     let transaction = &build_transactions(1, 8)[0];
