@@ -126,6 +126,25 @@ fn restart_and_f_later_failures_do_not_halt_the_chain() -> TestResult {
     Ok(())
 }
 
+/// The view of the floor ends with a skip proof, which only the next proposer logs at once.
+#[test]
+fn floor_is_recorded_with_the_proof_that_passed_it() -> TestResult {
+    for (seed, failed) in (0..9).zip((1..4).cycle()) {
+        let mut simulation = start_cluster(Config { seed: seed / 3, ..Config::new(4) })?;
+        drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::Proposals]);
+        simulation.crash(0);
+        simulation.start(0);
+        simulation
+            .wait_until("validator 0 passes its floor", 10 * SECOND, |simulation| is_voting(simulation, 0))?;
+        ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+        simulation.network.drop_rules.clear();
+        let running = list_others(&simulation, &[failed]);
+        running.iter().for_each(|&process| simulation.start(process));
+        simulation.wait_for_new_block(&running, Level::Saved, 15 * SECOND)?;
+    }
+    Ok(())
+}
+
 /// The checker rejects a vote in a view that the voter's disk cannot prove. Validator 0 lacks an ancestor, so
 /// it logs no later block, and leaves a view through the preliminary certificate before it skips the next.
 #[test]
