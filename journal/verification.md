@@ -68,6 +68,10 @@ sooner than waiting for two certificates, which is why both kinds of check exist
 | 10 | f validators killed: 4 slots missed after 5 s, because reports lag five views | Timing test | Draw proposers from the signers of the skip proof |
 | 11 | A validator behind withholding combiners fell 13 s behind | Timing test, 2 of 30 seeds | Pull first from the last source: worst case 7.3 s |
 | 12 | A proposer with a clock hours ahead cost 1.8 s | Timing test | Short timeout if the proposal cannot get a vote: 0.76 s |
+| 13 | Hedges stretched to 8 times by the latency of certificates that had needed those hedges, and then outlasted a collector's term: 10 to 20 s a view with exactly t left | 2 of 100,000 seeds, after the stretch was raised from 3 | At most 3 times unless the host is overloaded |
+
+Each named test of bugs 1 to 9 and 13 was run once with its fix undone. Three passed anyway, and were rewritten until
+they failed.
 
 Two alarms were the simulator's own. It delivered the events of a resumed process after a newer input. And it required
 that no block become final late in a partition, although votes from before the cut may complete one at any time: it now
@@ -91,5 +95,9 @@ built. The random seeds allow 5 s for this reason, as they did from the start; w
 
 - A paused proposer puts a round over 1.5 s at the slowest of 99 validators in 2 of 40 seeds. The chain itself is on
   time in both traces; some validators fall behind. The cause is not established.
+- At n = 4 with one validator paused, a full certificate can take 1.7 s, because a share reaches a running merger only on
+  its fourth hedge. This made the test of shrinking timeouts depend on its phase (0.9 or 2.5 s against a limit of 2 s). It
+  now measures the preliminary level, with a limit of 1 s and exactly one missed slot.
+- With exactly t of 18 left in shards of 2, and the others paused, the first new block takes 15 to 31 s.
 - With f validators withholding, rounds take 2 to 8 s, since those validators keep voting and so keep their roles.
 - The model reads the answers of one recovery in one step, and an old disk is always the first log.

@@ -17,6 +17,9 @@ pub const FALLBACK_TERM_US: u64 = 2_000_000;
 pub const DIRECT_ATTEMPT: u32 = 3;
 const MAX_BACKOFF_LEVEL: u64 = 6;
 const MAX_STRETCH: u64 = 8;
+/// Without overload, a late certificate is often late because it needed the hedges that it would delay. The
+/// stretched `hedge_us` also stays below `FALLBACK_TERM_US`, so that all senders meet at each collector.
+const MAX_IDLE_STRETCH: u64 = 3;
 /// A thread that waits for a core for more than this part of its time is on an overloaded host.
 const OVERLOAD_FRACTION: f64 = 0.3;
 
@@ -96,7 +99,8 @@ impl Timeouts {
     /// So their intervals grow quickly and shrink slowly. See `journal/overload.md`.
     fn stretch_towards(&mut self, target_us: u64) {
         let base_us = get_base_hedge_us(self.delay_us);
-        let target_us = target_us.clamp(self.scale_by_overload(base_us), MAX_STRETCH * base_us);
+        let max_stretch = if self.overload_percent > 0 { MAX_STRETCH } else { MAX_IDLE_STRETCH };
+        let target_us = target_us.clamp(self.scale_by_overload(base_us), max_stretch * base_us);
         let weight = if target_us > self.hedge_us { 2 } else { 4 };
         self.hedge_us = (self.hedge_us * (weight - 1) + target_us) / weight;
         self.pull_us = self.delay_us * self.hedge_us / base_us;

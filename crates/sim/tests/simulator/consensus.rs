@@ -141,8 +141,9 @@ fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
     let proposer = get_diagnostics(&simulation, 0).roles.proposers[1] as usize;
     simulation.pause(proposer);
     let observers = list_others(&simulation, &[proposer]);
-    let rounds = measure_rounds(&mut simulation, &observers, 2 * SECOND)?;
-    assert!(rounds.missed_slot_count > 0 && rounds.max_latency_ms < 2000);
+    // The preliminary level shows the view timeout alone, without the hedges of the merge.
+    let rounds = measure_rounds_at_level(&mut simulation, &observers, Level::Preliminary, 2 * SECOND)?;
+    assert!(rounds.missed_slot_count == 1 && rounds.max_latency_ms < 1000, "{rounds:?}");
     Ok(())
 }
 

@@ -64,6 +64,22 @@ fn any_t_connected_validators_make_progress() -> TestResult {
     simulation.wait_for_new_block(&running, Level::Saved, 30 * SECOND).map(drop)
 }
 
+/// Exactly t validators run, so each certificate needs hedges, and their delay must not feed on itself.
+#[test]
+fn late_certificates_do_not_postpone_the_hedges_without_bound() -> TestResult {
+    for seed in 0..10 {
+        let mut config = Config { seed, regions: vec![0; 18], ..Config::new(18) };
+        config.parameters.shard_size = 2;
+        let mut simulation = start_cluster(config)?;
+        (0..5).for_each(|process| simulation.pause(process));
+        let running = Vec::from_iter(5..18);
+        for _ in 0..3 {
+            println!("{} us", simulation.wait_for_new_block(&running, Level::Saved, 40 * SECOND)?);
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn silent_aggregators_lose_their_roles() -> TestResult {
     let silent = to_processes(get_initial_roles(31).aggregators);

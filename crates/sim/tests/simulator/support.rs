@@ -78,30 +78,39 @@ pub fn wait_until_ready(
 
 #[derive(Debug)]
 pub struct Rounds {
-    /// The longest time from a slot until every observer has a full block of that slot or a later one.
+    /// The longest time from a slot until every observer has a block of that slot or a later one.
     pub max_latency_ms: u64,
     pub missed_slot_count: usize,
 }
 
-/// Runs for `duration_us`, then until the last of those slots is complete, and measures all of them.
 pub fn measure_rounds(
     simulation: &mut Simulation,
     observers: &[ProcessId],
     duration_us: u64,
 ) -> Result<Rounds, Violation> {
+    measure_rounds_at_level(simulation, observers, Level::Full, duration_us)
+}
+
+/// Runs for `duration_us`, then until the last of those slots is complete, and measures all of them.
+pub fn measure_rounds_at_level(
+    simulation: &mut Simulation,
+    observers: &[ProcessId],
+    level: Level,
+    duration_us: u64,
+) -> Result<Rounds, Violation> {
     let (interval_us, start_us) =
         (simulation.config.block_interval_ms * MILLISECOND, simulation.get_time_us());
     simulation.run_for(duration_us)?;
-    simulation.wait_for_new_block(observers, Level::Full, 60 * SECOND)?;
+    simulation.wait_for_new_block(observers, level, 60 * SECOND)?;
     let mut rounds = Rounds { max_latency_ms: 0, missed_slot_count: 0 };
     for slot in start_us.div_ceil(interval_us)..(start_us + duration_us) / interval_us {
         let block = simulation
             .get_chain()
             .iter()
             .find(|block| block.header.slot >= slot)
-            .expect("a later block is full");
+            .expect("a later block was delivered");
         let deliveries = simulation.deliveries.iter().filter(|delivery| {
-            delivery.level == Level::Full
+            delivery.level == level
                 && delivery.height == block.header.height
                 && observers.contains(&delivery.process)
         });
