@@ -126,7 +126,7 @@ impl<'a> Wait<'a> {
             )));
         }
         progress.ensure_ready()?;
-        if expires_at_ms < progress.next_slot_time_ms {
+        if expires_at_ms < progress.next_slot_time_ms.max(api.ledger.genesis.genesis_time_ms) {
             return Err(build_expired_error(&id, expires_at_ms));
         }
         if expires_at_ms < now_ms {
@@ -140,7 +140,12 @@ impl<'a> Wait<'a> {
             self.reserve_slot()?;
             let inclusion = api.waits.wait_for_inclusion(id, Some(expires_at_ms));
             let result = timeout_at(self.deadline.min(Instant::now() + EXPIRY_GRACE_PERIOD), inclusion).await;
-            return result.map_err(|_| build_expired_error(&id, expires_at_ms))?.map(drop);
+            let message = || {
+                format!(
+                    "transaction {id} is past its expires_at_ms, but a block that is not yet final may hold it; the outcome is unknown"
+                )
+            };
+            return result.map_err(|_| ErrorCode::Timeout.with_message(message()))?.map(drop);
         }
         Ok(api.commands.call(self.deadline, |reply| Command::Submit { id, transaction, reply }).await??)
     }

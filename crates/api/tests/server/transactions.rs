@@ -165,6 +165,13 @@ async fn a_validator_whose_clock_is_far_ahead_refuses_instead_of_reporting_an_ex
 }
 
 #[tokio::test]
+async fn an_expiry_is_not_reported_while_a_pending_block_may_hold_the_transaction() {
+    let validator = Validator::start();
+    let transaction = Transaction { payload: "late".into(), expires_at_ms: get_time_ms() - 10 };
+    validator.send(build_submission("?timeout_ms=10", &transaction)).await.assert_error(504, "timeout");
+}
+
+#[tokio::test]
 async fn a_wait_ends_with_expired_once_no_later_slot_can_include_the_transaction() {
     let mut validator = Validator::start();
     let transaction = &build_transactions(1, 8)[0];
