@@ -34,6 +34,7 @@ pub struct Driver {
     pub network: Network,
     pub ledger: std::sync::Arc<Ledger>,
     pub clock: Clock,
+    pub priority: crate::priority::Priority,
     pub contention: Contention,
     pub log: LogWriter,
     pub worker: Worker,
@@ -93,6 +94,7 @@ impl Driver {
             self.execute_outputs();
         }
         self.log.flush();
+        self.priority.set_raised(self.validator.has_role());
         self.ledger.set_ready_until(self.clock.get_instant(self.validator.get_quorum_expiry_us()));
         self.ledger.set_state(self.validator.get_state(), self.validator.is_voting());
     }

@@ -13,6 +13,7 @@ mod contention;
 mod driver;
 mod history;
 mod log_writer;
+mod priority;
 mod worker;
 
 use std::{net::TcpListener, path::Path, sync::Arc, thread};
@@ -111,6 +112,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         network,
         ledger,
         clock,
+        priority: priority::Priority::new(),
         contention: contention::Contention::new(),
         log: LogWriter::start(writer)?,
         worker: worker::Worker::start(genesis, scheme, completion_sender.clone())?,

@@ -29,6 +29,7 @@ impl Worker {
         let combine_cpu_us = Arc::new(AtomicU64::new(0));
         let counter = combine_cpu_us.clone();
         crate::spawn_thread("combine", move || {
+            crate::priority::Priority::new().set_raised(true);
             for job in receiver {
                 let start = get_thread_cpu_time();
                 let result = job.run(&genesis, &*scheme);

@@ -25,6 +25,8 @@ use crate::{
 
 /// How many views ahead connections are opened for a role.
 const CONNECT_AHEAD_VIEWS: View = 5;
+/// The relays of a shard that carry the stripes of an ordinary block.
+const BUSY_RELAY_COUNT: usize = 3;
 /// With more final heights undelivered, the validator reports that it is syncing.
 const MAX_READY_LAG: u64 = 4;
 
@@ -47,6 +49,7 @@ pub struct Validator {
     pub(crate) quorum_watch: QuorumWatch,
     pub(crate) needs_view_upkeep: bool,
     peers: BTreeSet<ValidatorIndex>,
+    has_role: bool,
 }
 
 /// In order of urgency. Their outputs are executed before any later step runs.
@@ -108,6 +111,7 @@ impl Validator {
             quorum_watch: QuorumWatch::default(),
             needs_view_upkeep: true,
             peers: BTreeSet::new(),
+            has_role: false,
         };
         // Logged votes may never have arrived, and repeating them is always safe.
         state.votes.into_iter().for_each(|vote| validator.queue_vote(vote, 0));
@@ -163,6 +167,11 @@ impl Validator {
     /// The monotonic time by which to advance again, valid after [`Validator::advance`] returned `false`.
     pub fn get_deadline_us(&self) -> u64 {
         self.context.deadline_us
+    }
+
+    /// Whether other validators depend on this one in the current view.
+    pub fn has_role(&self) -> bool {
+        self.has_role
     }
 
     pub fn is_voting(&self) -> bool {
@@ -355,6 +364,14 @@ impl Validator {
                 peers.extend(roles.regions.iter().flat_map(|region| &region.relays));
             }
         }
+        let (roles, shard) = (self.context.roles.get_current(), self.context.get_shard());
+        self.has_role = proposers[..2].contains(&index)
+            || roles.shards[shard].relays[..BUSY_RELAY_COUNT].contains(&index)
+            || roles.regions[self.context.get_region()].relays.contains(&index)
+            || roles.regions[self.context.get_region()].mergers.contains(&index)
+            || roles.get_checkers(index)[0] == index
+            || roles.is_combiner(index)
+            || roles.is_aggregator(index);
         peers.remove(&index);
         if peers != self.peers {
             self.context.outputs.push_back(Output::Peers(peers.iter().copied().collect()));
