@@ -14,6 +14,9 @@ not built. It would save that 150 ms pull when a relay fails, at the price of de
 | Stripes, default receive buffer | 371 ms | 2,858 ms; 22 times the block size sent |
 | Stripes, 2 MiB receive buffer | 366 ms | 571 ms; 8.6 times |
 
+With the large buffer, at 500 validators on 12 machines and 1,000 transactions a second, whole blocks and stripes are equal: 365 and 358 ms
+on the Zaredo scenario, and a slowest round of 442 and 444 ms on `combiners.toml`. **Stripes stay**, because only they meet the bandwidth limit.
+
 **What injected delay had hidden.** Loopback has no round trip, so its windows never matter. On real links, the proposer's
 connections are new, and two limits of a new connection showed:
 

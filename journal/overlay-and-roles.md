@@ -32,3 +32,14 @@ and fewer as the load rose. With 32 spawning threads and the changes in `overloa
 | Shards of 16, redundancy 2 | 342 / 367 / 433 | 9.1 ms |
 
 The differences in latency are within the spread of runs. Smaller shards double the aggregators' connections.
+
+12 machines, 500 validators, one run each, at `41b96b4`:
+
+| Variant | Zaredo: full p99 | `combiners.toml`: slowest round | Its hedges | CPU per validator and block |
+|---|---|---|---|---|
+| Redundancy 2 | 358 ms | 444 ms | 91 | 8.9 ms |
+| Redundancy 1, hedging on a timer | 357 ms | 446 ms | 289 | 8.2 ms |
+
+**Choice.** Redundancy 2, for 8% more CPU. I expected redundancy 1 to lose clearly under faults, and the rounds do not show that: the
+quorum forms without three shards, and no observer sat on one of them. But each such shard's own clients wait for a 400 ms hedge at every
+step, which the tripled hedge count reflects, and with a thin margin the quorum needs those shards. Shards of 16 were not run under faults.
