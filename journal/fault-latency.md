@@ -66,3 +66,8 @@ check, and is 0.67.
   proofs no longer get the allowance for overload, and the timeout went from 2.4 to 2.2 s. The slowest refusal is now 2.4 s.
 - `ready` was whatever the protocol thread had last set, so it survived a pause or a hung disk. It now carries its expiry time.
 - A validator that heard proofs but could not pull stayed ready at a frozen height. It now compares views as well as heights.
+- A retry got `expired` after 3 s without finality, although a pending block held the transaction. It now gets `timeout`.
+
+**Still missed on an overloaded host.** With a load average of 300 to 540 from other work, `one-way-partition.toml` at 100 validators
+had 8 validators serving up to 3.8 s after the cut, and `exactly-t.toml` had 14 timeouts. Both passed at about 80% CPU. The allowance
+for overload in `quorum_watch.rs` is the presumed cause of the first; without it, slow views would cause refusals.
