@@ -93,11 +93,11 @@ built. The random seeds allow 5 s for this reason, as they did from the start; w
 
 ## Open
 
-- A paused proposer puts a round over 1.5 s at the slowest of 99 validators in 2 of 40 seeds. The chain itself is on
-  time in both traces; some validators fall behind. The cause is not established.
+- A paused proposer puts a round over 1.5 s at the slowest of 99 validators in 1 or 2 of 40 seeds. The chain itself is on
+  time in the two traces read; some validators fall behind. The cause is not established.
 - At n = 4 with one validator paused, a full certificate can take 1.7 s, because a share reaches a running merger only on
   its fourth hedge. This made the test of shrinking timeouts depend on its phase (0.9 or 2.5 s against a limit of 2 s). It
   now measures the preliminary level, with a limit of 1 s and exactly one missed slot.
 - With exactly t of 18 left in shards of 2, and the others paused, the first new block takes 15 to 31 s.
-- With f validators withholding, rounds take 2 to 8 s, since those validators keep voting and so keep their roles.
+- With f validators withholding, rounds take up to 7 s, since those validators keep voting and so keep their roles.
 - The model reads the answers of one recovery in one step, and an old disk is always the first log.
