@@ -49,10 +49,8 @@ fn measure_primitives() {
     println!("| 1,000 validators, width 4 | Fastest (ms) | Median (ms) |\n|---|---|---|");
     print_cost("sign_vote, new statement", |height| scheme.sign_vote(&Statement::Store { height }));
     print_cost("sign_share, new statement", |height| scheme.sign_share(&Statement::Store { height }));
-    let proposal_signature = scheme.sign_proposal(&Hash::default());
-    print_cost("verify_proposal", |_| {
-        assert!(scheme.verify_proposal(0, &Hash::default(), &proposal_signature))
-    });
+    let proposal_signature = scheme.sign_digest(&Hash::default());
+    print_cost("verify_digest", |_| assert!(scheme.verify_digest(0, &Hash::default(), &proposal_signature)));
     let group_signature = chain.sign_as_group(&STATEMENT);
     let group_claim = Claim::Group(&STATEMENT, &group_signature);
     print_cost("verify, group signature", |_| assert!(scheme.verify(&[group_claim])));

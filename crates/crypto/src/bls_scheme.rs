@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use tiercert_types::{
-    Aggregate, Bitmap, ByteArray, Genesis, Hash, ProposalSignature, Signature, Statement, ValidatorIndex,
+    Aggregate, Bitmap, ByteArray, Genesis, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
     development::CombineMode,
 };
 
@@ -199,18 +199,13 @@ impl Scheme for BlsScheme {
         self.share_secret.sign_point(&self.hash_statement(Domain::Group, statement))
     }
 
-    fn sign_proposal(&self, digest: &Hash) -> ProposalSignature {
+    fn sign_digest(&self, digest: &Hash) -> TransportSignature {
         let signature = self.transport_key_pair.sign(&self.encode_proposal(digest));
         ByteArray(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
     }
 
-    fn verify_proposal(
-        &self,
-        proposer: ValidatorIndex,
-        digest: &Hash,
-        signature: &ProposalSignature,
-    ) -> bool {
-        let key = self.genesis.validators.get(proposer as usize).and_then(|entry| entry.transport_key);
+    fn verify_digest(&self, signer: ValidatorIndex, digest: &Hash, signature: &TransportSignature) -> bool {
+        let key = self.genesis.validators.get(signer as usize).and_then(|entry| entry.transport_key);
         key.is_some_and(|key| {
             UnparsedPublicKey::new(&ED25519, key.0)
                 .verify(&self.encode_proposal(digest), &signature.0)

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tiercert_types::{
-    Aggregate, Bitmap, ByteArray, Hash, ProposalSignature, Signature, Statement, ValidatorIndex,
+    Aggregate, Bitmap, ByteArray, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
 };
 
 /// A validator's threshold share as it sends it: `share_width` compressed points.
@@ -47,10 +47,10 @@ pub trait Scheme: Send + Sync {
 
     fn sign_share(&self, statement: &Statement) -> Share;
 
-    fn sign_proposal(&self, digest: &Hash) -> ProposalSignature;
+    /// Signs with the transport key. `digest` must include a domain tag.
+    fn sign_digest(&self, digest: &Hash) -> TransportSignature;
 
-    fn verify_proposal(&self, proposer: ValidatorIndex, digest: &Hash, signature: &ProposalSignature)
-    -> bool;
+    fn verify_digest(&self, signer: ValidatorIndex, digest: &Hash, signature: &TransportSignature) -> bool;
 
     /// Whether all `claims` hold. Several claims cost less together than apart.
     fn verify(&self, claims: &[Claim<'_>]) -> bool;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tiercert_crypto::{CheckedShare, Share};
 use tiercert_types::{
     Aggregate, Bitmap, Block, Certificate, FinalBlock, FullCertificate, Genesis, Hash, Header, Height,
-    ProposalSignature, Signature, Statement, Transaction, ValidatorIndex, View,
+    Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
 /// The block on which threshold shares are signed.
@@ -33,7 +33,7 @@ pub struct Proposal {
     pub header: Header,
     pub metadata: Bytes,
     pub stripe_hashes: Vec<Hash>,
-    pub signature: ProposalSignature,
+    pub signature: TransportSignature,
     /// The most recent proofs that justify the parent. They prove themselves, so they are not signed.
     pub proofs: Vec<Certificate>,
 }
@@ -112,7 +112,7 @@ impl Answer {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attestation {
     pub answer: Answer,
-    pub signature: ProposalSignature,
+    pub signature: TransportSignature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

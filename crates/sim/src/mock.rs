@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rand::{Rng, RngExt};
 use tiercert_crypto::{Aggregation, CheckMethod, CheckedShare, Claim, Scheme, Share};
 use tiercert_types::{
-    Aggregate, Bitmap, ByteArray, Hash, ProposalSignature, Signature, Statement, ValidatorIndex,
+    Aggregate, Bitmap, ByteArray, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
 };
 
 const MODULUS: u64 = (1 << 61) - 1;
@@ -120,7 +120,7 @@ impl MockScheme {
         &self,
         proposer: ValidatorIndex,
         digest: &Hash,
-    ) -> Option<ProposalSignature> {
+    ) -> Option<TransportSignature> {
         Some(encode_point(hash_digest(5, *self.secrets.votes.get(proposer as usize)?, digest)))
     }
 
@@ -154,17 +154,12 @@ impl Scheme for MockScheme {
         Share(self.compute_share(self.index, statement).expect("index is a validator"))
     }
 
-    fn sign_proposal(&self, digest: &Hash) -> ProposalSignature {
+    fn sign_digest(&self, digest: &Hash) -> TransportSignature {
         self.compute_proposal_signature(self.index, digest).expect("index is a validator")
     }
 
-    fn verify_proposal(
-        &self,
-        proposer: ValidatorIndex,
-        digest: &Hash,
-        signature: &ProposalSignature,
-    ) -> bool {
-        self.compute_proposal_signature(proposer, digest) == Some(*signature)
+    fn verify_digest(&self, signer: ValidatorIndex, digest: &Hash, signature: &TransportSignature) -> bool {
+        self.compute_proposal_signature(signer, digest) == Some(*signature)
     }
 
     fn verify(&self, claims: &[Claim<'_>]) -> bool {

@@ -31,7 +31,7 @@ pub type PublicKey = ByteArray<96>;
 /// An Ed25519 public key, which authenticates a validator's connections and proposals.
 pub type TransportKey = ByteArray<32>;
 /// An Ed25519 signature by a transport key.
-pub type ProposalSignature = ByteArray<64>;
+pub type TransportSignature = ByteArray<64>;
 
 impl Hash {
     /// Returns the SHA-256 digest of the concatenation of `parts`.

@@ -19,7 +19,7 @@ mod transaction_index;
 
 pub use bitmap::Bitmap;
 pub use block::{Block, BlockError, Header};
-pub use byte_array::{ByteArray, Hash, ProposalSignature, PublicKey, Signature, TransportKey};
+pub use byte_array::{ByteArray, Hash, PublicKey, Signature, TransportKey, TransportSignature};
 pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
     TransactionProof,

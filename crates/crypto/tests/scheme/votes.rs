@@ -183,8 +183,8 @@ fn required_the_forgeable_plain_sum_of_shares_is_not_a_certificate() {
 fn a_proposal_signature_binds_the_proposer_and_the_digest() {
     let chain = TestChain::new(4, 1);
     let (digest, scheme) = (Hash::compute(&[b"proposal"]), chain.get_scheme(0));
-    let signature = chain.get_scheme(2).sign_proposal(&digest);
-    let verdicts = [2, 1, 4, u32::MAX].map(|proposer| scheme.verify_proposal(proposer, &digest, &signature));
+    let signature = chain.get_scheme(2).sign_digest(&digest);
+    let verdicts = [2, 1, 4, u32::MAX].map(|proposer| scheme.verify_digest(proposer, &digest, &signature));
     assert_eq!(verdicts, [true, false, false, false]);
-    assert!(!scheme.verify_proposal(2, &Hash::default(), &signature));
+    assert!(!scheme.verify_digest(2, &Hash::default(), &signature));
 }

@@ -139,7 +139,7 @@ impl Stripes {
         let digest = proposal.compute_digest(&context.genesis.chain_id);
         let is_authentic = (1..=MAX_STRIPE_COUNT).contains(&stripe_count)
             && Hash::compute(&[&proposal.metadata]) == header.metadata_hash
-            && context.scheme.verify_proposal(header.proposer, &digest, &proposal.signature);
+            && context.scheme.verify_digest(header.proposer, &digest, &proposal.signature);
         if !is_authentic {
             context.blame_relay(sender);
             return false;
@@ -262,8 +262,7 @@ impl Stripes {
             signature: Default::default(),
             proofs,
         };
-        proposal.signature =
-            context.scheme.sign_proposal(&proposal.compute_digest(&context.genesis.chain_id));
+        proposal.signature = context.scheme.sign_digest(&proposal.compute_digest(&context.genesis.chain_id));
         let (index, roles) = (context.index, context.roles.get(block.header.view));
         let assembly =
             self.insert_assembly(context, index, Arc::new(proposal), stripes.into_iter().map(Some).collect());

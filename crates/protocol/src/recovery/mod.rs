@@ -103,7 +103,7 @@ impl Validator {
             let signature = self
                 .context
                 .scheme
-                .sign_proposal(&answer.compute_digest(&self.context.genesis.chain_id, &challenge));
+                .sign_digest(&answer.compute_digest(&self.context.genesis.chain_id, &challenge));
             self.context.send(
                 [delegate],
                 Message::Attestation { challenge, attestation: Attestation { answer, signature } },
@@ -130,7 +130,7 @@ impl Validator {
         for (member, Attestation { answer, signature }) in attestations.iter().take(members.len()) {
             if members.contains(member)
                 && survey.is_news(*member, answer)
-                && context.scheme.verify_proposal(
+                && context.scheme.verify_digest(
                     *member,
                     &answer.compute_digest(&context.genesis.chain_id, &challenge),
                     signature,

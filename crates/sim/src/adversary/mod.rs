@@ -145,7 +145,7 @@ impl Adversary {
             Message::Attestation { challenge, attestation } if self.tactics.lies_in_recovery => {
                 attestation.answer = self.draw_answer();
                 let digest = attestation.answer.compute_digest(&self.keys.genesis.chain_id, challenge);
-                attestation.signature = self.keys.schemes[sender as usize].sign_proposal(&digest);
+                attestation.signature = self.keys.schemes[sender as usize].sign_digest(&digest);
             }
             _ if self.rng.random_bool(self.tactics.mutation_probability) => self.mutate(message),
             _ => {}

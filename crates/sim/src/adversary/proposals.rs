@@ -62,7 +62,7 @@ impl Adversary {
             ..original.clone()
         };
         let scheme = &self.keys.schemes[proposal.header.proposer as usize];
-        proposal.signature = scheme.sign_proposal(&proposal.compute_digest(&genesis.chain_id));
+        proposal.signature = scheme.sign_digest(&proposal.compute_digest(&genesis.chain_id));
         Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Direct }
     }
 }
