@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rayon::prelude::*;
 use tiercert_crypto::{Verifier, VerifyError};
-use tiercert_report::results::Violation;
+use tiercert_report::results::{UnexpectedExit, Violation};
 use tiercert_types::{Hash, Height, Level, ValidatorIndex};
 
 use crate::{
@@ -15,6 +15,9 @@ use crate::{
 
 const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
 const REFUSAL_LIMIT_US: i64 = 3_000_000;
+/// The exit statuses that an external signal causes. A validator exits with 0 only after SIGINT or SIGTERM.
+const EXTERNAL_EXIT_STATUSES: [&str; 4] =
+    ["exit status: 0", "signal: 2 (SIGINT)", "signal: 9 (SIGKILL)", "signal: 15 (SIGTERM)"];
 
 #[derive(Default)]
 struct Violations(Vec<Violation>);
@@ -38,6 +41,7 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         check_outages,
         check_accounting,
         check_transactions,
+        check_exits,
     ];
     checks.iter().for_each(|check| check(recording, &mut violations));
     violations.0
@@ -229,6 +233,19 @@ fn check_transactions(recording: &Recording, violations: &mut Violations) {
             let message =
                 format!("transaction {ordinal} of host {host} has proofs for (height, index) {positions:?}");
             violations.add("transactions", message);
+        }
+    }
+}
+
+/// No validator exits by itself. An unfinished history is exempt: what ended it may have caused the exit.
+fn check_exits(recording: &Recording, violations: &mut Violations) {
+    let finished = recording.histories.iter().filter(|history| history.is_finished());
+    for event in finished.flat_map(|history| &history.events) {
+        let Event::Exit(exit) = event else { continue };
+        let UnexpectedExit { validator, time_s, status, .. } = &**exit;
+        if !EXTERNAL_EXIT_STATUSES.contains(&status.as_str()) {
+            let message = format!("validator {validator} exited by itself at {time_s:.3} s ({status})");
+            violations.add("availability", message);
         }
     }
 }

@@ -160,6 +160,11 @@ pub struct History {
 }
 
 impl History {
+    /// Whether the process that recorded it reached the end of the run.
+    pub(crate) fn is_finished(&self) -> bool {
+        self.events.iter().any(|event| matches!(event, Event::Finished))
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read_history = || {
             let (header, lines) = open_history(path)?;

@@ -87,32 +87,42 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
     let (combine, resources) = (&summary.combine, &summary.resources);
     let busiest =
         summary.hosts.iter().max_by(|left, right| left.cpu_utilization.total_cmp(&right.cpu_utilization));
+    let absence_reason = (resources.per_validator.validator_count == 0).then_some("no validator statistics");
+    let per_block_absence_reason =
+        absence_reason.or((resources.block_count == 0).then_some("no block in the measured window"));
+    let format_measured = |absence_reason: Option<&str>, text: String| {
+        absence_reason.map_or(text, |reason| format!("no value ({reason})"))
+    };
+    let combine_cost =
+        format_measured(per_block_absence_reason, format!("{:.1} ms a block", combine.cpu_ms_per_block));
+    let share_counts = format!(
+        ", share fraction {:.2}, bad shares {} sent {} rejected, {} honest blamed",
+        combine.max_share_fraction,
+        combine.bad_shares_sent,
+        combine.bad_shares_rejected,
+        combine.honest_blamed.len()
+    );
+    let share_counts = if absence_reason.is_none() { &share_counts } else { "" };
+    let validator_cost = format!(
+        "CPU {:.2} ms ({:.2} without combining), run queue {:.1} ms, {:.1} syncs of {:.1} ms",
+        resources.cpu_ms_per_validator_block,
+        resources.cpu_ms_per_validator_block_without_combine,
+        resources.run_queue_wait_ms_per_validator_block,
+        resources.syncs_per_validator_block,
+        resources.sync_wait_ms
+    );
+    let cluster_usage = format!(
+        "{:.1} cores, max RSS {:.0} MB, amplification {:.1}, {} view timeouts, {} hedges",
+        resources.cpu_cores,
+        resources.max_validator_rss_mb,
+        resources.max_block_amplification,
+        resources.view_timeouts,
+        resources.hedges
+    );
     [
-        format!(
-            "combine: {:.1} ms a block, backlog {}, share fraction {:.2}, bad shares {} sent {} rejected, {} honest blamed",
-            combine.cpu_ms_per_block,
-            combine.max_backlog,
-            combine.max_share_fraction,
-            combine.bad_shares_sent,
-            combine.bad_shares_rejected,
-            combine.honest_blamed.len()
-        ),
-        format!(
-            "a validator and block: CPU {:.2} ms ({:.2} without combining), run queue {:.1} ms, {:.1} syncs of {:.1} ms",
-            resources.cpu_ms_per_validator_block,
-            resources.cpu_ms_per_validator_block_without_combine,
-            resources.run_queue_wait_ms_per_validator_block,
-            resources.syncs_per_validator_block,
-            resources.sync_wait_ms
-        ),
-        format!(
-            "cluster: {:.1} cores, max RSS {:.0} MB, amplification {:.1}, {} view timeouts, {} hedges",
-            resources.cpu_cores,
-            resources.max_validator_rss_mb,
-            resources.max_block_amplification,
-            resources.view_timeouts,
-            resources.hedges
-        ),
+        format!("combine: {combine_cost}, backlog {}{share_counts}", combine.max_backlog),
+        format!("a validator and block: {}", format_measured(per_block_absence_reason, validator_cost)),
+        format!("cluster: {}", format_measured(absence_reason, cluster_usage)),
         format!(
             "busiest host: {:.0}% CPU{}, harness {:.2} cores; largest clock offset {:.1} ms",
             busiest.map_or(0.0, |host| host.cpu_utilization * 100.0),
@@ -138,10 +148,9 @@ fn list_fault_lines(summary: &Summary) -> Vec<String> {
     for expectation in &summary.expectations {
         let (verdict, measured) = (if expectation.is_met { "met" } else { "MISSED" }, expectation.measured);
         let (key, limit) = (&expectation.key, expectation.limit);
-        lines.push(format!(
-            "expect.{key} = {limit}: {verdict}, measured {}",
-            format_value(measured, "timeout")
-        ));
+        let precision = if key.ends_with("_fraction") { 3 } else { 1 };
+        let measured = measured.map_or("timeout".into(), |value| format!("{value:.precision$}"));
+        lines.push(format!("expect.{key} = {limit}: {verdict}, measured {measured}"));
     }
     lines.extend(
         summary.violations.iter().map(|entry| format!("VIOLATION of {}: {}", entry.promise, entry.message)),

@@ -115,10 +115,8 @@ impl Recording {
 
     /// Whether one process of `host` recorded the run from its start to its end.
     pub(crate) fn is_complete(&self, host: usize) -> bool {
-        let is_finished =
-            |history: &History| history.events.iter().any(|event| matches!(event, Event::Finished));
         let mut histories = self.histories.iter().filter(|history| history.header.host == host);
-        histories.any(|history| is_finished(history) && !history.header.has_joined_late)
+        histories.any(|history| history.is_finished() && !history.header.has_joined_late)
     }
 
     /// Returns each fault that started, with its index. It spans the time in which all hosts had it in force.

@@ -1,16 +1,16 @@
 //! The summary and the check, on a really certified history that each test doctors.
 
-use std::{fs, io::Write};
+use std::{fs, io::Write, os::unix::process::ExitStatusExt, path::Path, process::ExitStatus};
 
 use flate2::{Compression, write::GzEncoder};
 use tiercert_bench::{
-    Host, Recording, check_promises,
-    history::{Answer, Event, Header, History, Observation, Outcome, Probe},
+    Host, Recording, check_promises, format_summary,
+    history::{Answer, Event, Header, History, HostUsage, Observation, Outcome, Probe, ValidatorUsage},
     scenario::Scenario,
     summarize,
 };
 use tiercert_crypto::testing::TestChain;
-use tiercert_report::results::Summary;
+use tiercert_report::results::{Summary, UnexpectedExit};
 use tiercert_types::{Bitmap, FinalBlock, Hash, Height, Level};
 
 const FIRST_SLOT: u64 = 100;
@@ -95,6 +95,23 @@ impl Run {
 
     fn add_probe(&mut self, sent_us: i64, answer: Answer) {
         self.add_event(Event::Probe(Probe { validator: 2, sent_us, ended_us: sent_us + 1000, answer }));
+    }
+
+    /// `wait_status` is as from `waitpid`: a signal's number, or an exit code times 256.
+    fn add_exit(&mut self, wait_status: i32) {
+        let status = ExitStatus::from_raw(wait_status).to_string();
+        let exit = UnexpectedExit { validator: 2, time_s: 1.0, status, log_tail: String::new() };
+        self.add_event(Event::Exit(Box::new(exit)));
+    }
+
+    fn refuse_transactions_from(&mut self, first_ordinal: u64) {
+        for event in &mut self.history.events {
+            if let Event::Transaction(ordinal, outcome) = event
+                && *ordinal >= first_ordinal
+            {
+                *outcome = Outcome::Refused;
+            }
+        }
     }
 
     fn summarize(&self) -> Summary {
@@ -280,6 +297,81 @@ fn transaction_in_two_blocks_is_a_violation() {
     run.assert_violation("transactions", "[(1, 4), (2, 0)]");
     run.add_event(Event::RepeatedTransaction(Hash::default(), [1, 2]));
     run.assert_violation("transactions", "is in the blocks [1, 2]");
+}
+
+#[test]
+fn completed_fraction_below_its_limit_is_missed() {
+    let mut run = Run::new();
+    run.history.header.scenario.expect.min_completed_transaction_fraction = Some(0.25);
+    let required_count = run.summarize().transactions.scheduled.div_ceil(4);
+    for (completed_count, is_met) in [(required_count, true), (required_count - 1, false)] {
+        run.refuse_transactions_from(completed_count);
+        assert_eq!(run.summarize().expectations[0].is_met, is_met, "{completed_count} completed");
+    }
+    run.history.header.scenario.load.transactions_per_second = 0.0;
+    assert_eq!(run.summarize().expectations, []);
+}
+
+#[test]
+fn refusal_of_every_transaction_fails_every_fault_scenario() {
+    let mut run = Run::new();
+    run.refuse_transactions_from(0);
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/faults");
+    for path in directory.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        run.history.header.scenario.expect = Scenario::read(&path, &[]).unwrap().expect;
+        let text = format_summary(&run.summarize());
+        let expected = "min_completed_transaction_fraction = 0.25: MISSED, measured 0.000";
+        assert!(text.contains(expected), "{}: {text}", path.display());
+    }
+}
+
+#[test]
+fn exit_with_an_error_or_a_crash_is_a_violation_unless_the_history_is_unfinished() {
+    for wait_status in [1 << 8, 101 << 8, 6, 11] {
+        let mut run = Run::new();
+        run.add_exit(wait_status);
+        run.assert_violation("availability", "validator 2 exited by itself at 1.000 s");
+        run.history.events.retain(|event| !matches!(event, Event::Finished));
+        assert_eq!(run.summarize().violations, []);
+    }
+}
+
+#[test]
+fn exit_after_an_external_signal_is_reported_without_a_violation() {
+    let mut run = Run::new();
+    [0, 2, 9, 15].into_iter().for_each(|wait_status| run.add_exit(wait_status));
+    let summary = run.summarize();
+    assert_eq!((summary.unexpected_exits.len(), summary.violations), (4, vec![]));
+}
+
+#[test]
+fn costs_have_no_value_without_statistics_or_without_a_block() {
+    let mut run = Run::new();
+    let assert_costs = |run: &Run, combine_cost: &str, validator_cost: &str| {
+        let text = format_summary(&run.summarize());
+        assert!(text.contains(&format!("combine: {combine_cost}")), "{text}");
+        assert!(text.contains(&format!("a validator and block: {validator_cost}")), "{text}");
+    };
+    assert_costs(&run, "no value (no validator statistics)", "no value (no validator statistics)");
+    assert!(run.summarize().combine.cpu_ms_per_block.is_sign_positive());
+    run.add_event(Event::HostUsage(HostUsage { span_s: 2.0, ..Default::default() }));
+    let usage = ValidatorUsage { running_s: 2.0, cpu_us: 8000, ..Default::default() };
+    run.add_event(Event::ValidatorUsage(Box::new(usage)));
+    assert_costs(&run, "0.0 ms a block", "CPU 2.00 ms");
+    run.remove_observations(|_| true);
+    assert_costs(&run, "no value (no block", "no value (no block");
+}
+
+#[test]
+fn first_refusal_after_three_seconds_is_no_violation_unless_a_late_probe_was_served() {
+    let mut run = Run::new();
+    run.lose_quorum(2_000_000);
+    run.add_probe(5_000_000, Answer::Served);
+    run.add_probe(5_201_000, Answer::Refused);
+    let summary = run.summarize();
+    assert_eq!((summary.violations, summary.outages[0].refusal_s), (vec![], Some(3.202)));
+    run.add_probe(5_000_001, Answer::Served);
+    run.assert_violation("P5", "served a request");
 }
 
 #[test]

@@ -204,7 +204,7 @@ pub struct Spread {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
-    /// `P1` to `P5`, or `transactions`.
+    /// `P1` to `P5`, `transactions` or `availability`.
     pub promise: String,
     pub message: String,
 }

@@ -1,9 +1,9 @@
 //! Compares a summary with the limits in the scenario's `[expect]` table.
 
-use tiercert_report::results::{Expectation, Summary};
+use tiercert_report::results::{Expectation, Summary, Transactions};
 
 use super::find_slowest;
-use crate::Recording;
+use crate::{Recording, scenario::Expect};
 
 /// A limit on something that never happened, such as a recovery, is missed.
 pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) -> Vec<Expectation> {
@@ -36,5 +36,16 @@ pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) ->
             is_met: measured.is_some_and(|value| value <= limit),
         })
     });
-    expectations.collect()
+    expectations.chain(evaluate_completed_fraction(expect, &summary.transactions)).collect()
+}
+
+fn evaluate_completed_fraction(expect: &Expect, transactions: &Transactions) -> Option<Expectation> {
+    let limit = expect.min_completed_transaction_fraction.filter(|_| transactions.scheduled > 0)?;
+    let fraction = transactions.completed as f64 / transactions.scheduled as f64;
+    Some(Expectation {
+        key: "min_completed_transaction_fraction".into(),
+        limit,
+        measured: Some(fraction),
+        is_met: fraction >= limit,
+    })
 }

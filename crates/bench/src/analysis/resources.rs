@@ -52,7 +52,9 @@ impl<'a> ClusterUsage<'a> {
 
     /// Returns the cluster's total for each second.
     fn compute_rate(&self, get_value: impl Fn(&ValidatorUsage) -> f64) -> f64 {
-        self.validators.iter().map(|(usage, span_s)| divide_or_zero(get_value(usage), *span_s)).sum()
+        let rates = self.validators.iter().map(|(usage, span_s)| divide_or_zero(get_value(usage), *span_s));
+        // `sum` returns -0.0 for an empty iterator.
+        rates.fold(0.0, |total, rate| total + rate)
     }
 
     fn compute_per_block(&self, get_counter: fn(&ValidatorUsage) -> u64) -> f64 {

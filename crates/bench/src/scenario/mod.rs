@@ -95,7 +95,7 @@ pub struct Burst {
     pub transactions_per_second: f64,
 }
 
-/// Upper limits. A run that exceeds one fails, and a timeout exceeds every latency.
+/// A run fails if it is below a `min_` limit or above any other. A timeout exceeds every latency.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Expect {
@@ -112,6 +112,10 @@ pub struct Expect {
     pub max_backlog: Option<f64>,
     pub max_honest_blamed: Option<f64>,
     pub max_transaction_p99_ms: Option<f64>,
+    /// Completed divided by scheduled transactions. It is not evaluated if none is scheduled.
+    // Omitted while unset, so that versions without this key can read the history.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_completed_transaction_fraction: Option<f64>,
 }
 
 impl Default for Scenario {

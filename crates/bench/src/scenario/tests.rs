@@ -30,6 +30,7 @@ fn errors_name_the_key_and_the_line() {
         ),
         ("validators = 4\nregions = [{ name = \"x\" }, { name = \"y\" }]", "no link between \"x\" and \"y\""),
         ("validators = 4\nname = ", "line 2"),
+        ("validators = 4\nexpect.min_completed_transaction_fraction = 25", "must be from 0 to 1, not 25"),
     ] {
         let message = parse(text, &[]).unwrap_err();
         assert!(message.contains(expected), "{message}");

@@ -47,6 +47,8 @@ impl Scenario {
         check_range("deadline_ms", self.deadline_ms as f64, 1.0..=600_000.0)?;
         check_range("combine.share_cost_ms", self.combine.share_cost_ms, 0.01..=100.0)?;
         check_range("combine.share_width", self.combine.share_width.map(|width| width as f64), 1.0..=64.0)?;
+        let min_fraction = self.expect.min_completed_transaction_fraction;
+        check_range("expect.min_completed_transaction_fraction", min_fraction, 0.0..=1.0)?;
         self.validate_network()?;
         self.validate_load()?;
         let mut faults = self.faults.iter().enumerate();
