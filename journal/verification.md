@@ -101,3 +101,23 @@ built. The random seeds allow 5 s for this reason, as they did from the start; w
 - With exactly t of 18 left in shards of 2, and the others paused, the first new block takes 15 to 31 s.
 - With f validators withholding, rounds take up to 7 s, since those validators keep voting and so keep their roles.
 - The model reads the answers of one recovery in one step, and an old disk is always the first log.
+
+## Review of the replaced checks
+
+The reviewer is a model that wrote none of these changes. It read the code and its history, and ran nothing.
+
+1. **Shrinking timeouts (d783a18): stricter on the view timeout, but not as strict overall.** The old test also bounded the
+   full level at n = 4 with a paused validator, and its 2.5 s was a real delay. Fix the merge hedges and restore that 2 s bound.
+2. **P5 growth (510b519): accepted.** Votes from before the partition may validly finalize a block late. Later slots are now
+   forbidden from 0 to 7.5 s; before, growth was forbidden only from 5 to 6.5 s. The first refusal probe stays at 5 s (3 + 2
+   before), so the random seeds have never checked the 3 s of `INTERFACE.md`, which is known to be missed (bug 7).
+3. **Nothing else was loosened.** No file in `scenarios/faults` was edited. 8fb51a8 is stricter. 3a06020 splits one restart
+   workload into two with the same 20 s limit. No test used `AnswerBelowFloor`. New random draws changed what each seed runs.
+   The timing tests default to one seed, so they do not show the failures at other seeds that this file records.
+4. **Provisional floor: no new violation found.** No vote of rules 2 to 4 is cast while it is pending. Abandoning it records
+   nothing, so an old log still counts among the f. A lost log never resumes. A floor is synced before the next vote.
+   **One unconfirmed gap, in the design's second path (n = 4):** A alone holds the proof of v-1, prepares X in v, resumes from
+   an old disk and prepares Y. After another disk loss it gets P = v-2, and passes floor v with the proof of X (A, B, C), so it
+   no longer counts. B resumes from an old disk on answers of v-1 from C and D, and Y is prepared too (A, B, D). I did not
+   derive a P1 violation from that. Run `model --views 3 --disk-faults 3` without `--single-payload`, or script the trace.
+   Counting A among the f until view floor+1 is proved would exclude it.
