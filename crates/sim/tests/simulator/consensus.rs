@@ -129,6 +129,12 @@ fn transaction_is_included_once_and_never_after_its_expiry() -> TestResult {
 
 #[test]
 fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
+    // The preliminary level shows the view timeout alone, and the full level adds the hedges of the merge.
+    check_rounds_after_slow_period(Level::Preliminary, 1000)?;
+    check_rounds_after_slow_period(Level::Full, 2000)
+}
+
+fn check_rounds_after_slow_period(level: Level, limit_ms: u64) -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     ALL.into_iter()
         .for_each(|process| simulation.set_faults(process, Faults { delay_ms: 700, ..Faults::default() }));
@@ -141,9 +147,8 @@ fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
     let proposer = get_diagnostics(&simulation, 0).roles.proposers[1] as usize;
     simulation.pause(proposer);
     let observers = list_others(&simulation, &[proposer]);
-    // The preliminary level shows the view timeout alone, without the hedges of the merge.
-    let rounds = measure_rounds_at_level(&mut simulation, &observers, Level::Preliminary, 2 * SECOND)?;
-    assert!(rounds.missed_slot_count == 1 && rounds.max_latency_ms < 1000, "{rounds:?}");
+    let rounds = measure_rounds_at_level(&mut simulation, &observers, level, 2 * SECOND)?;
+    assert!(rounds.missed_slot_count == 1 && rounds.max_latency_ms < limit_ms, "{rounds:?}");
     Ok(())
 }
 
