@@ -54,6 +54,34 @@ The status is that at commit a1c1bd9.
 | 6 | A validator whose clock is hours ahead answers a valid transaction with 400 instead of 503 | Open, minor |
 | 7 | Beside 12,000 subscribers that never read, a 2 MiB block read gets 429 | A refusal at a stated limit |
 
+## Repeat at commit 9995274
+
+A second model that wrote none of the node's code ran the unchanged check once for each of two seeds, with 31 validators and a
+release build. **Seed 3 failed and seed 4 passed.**
+
+| | Seed 3 | Seed 4 |
+|---|---|---|
+| Load average, start to end | 492 to 53 | 53 to 19 |
+| Longest stall of the recorder | 0.58 s | 1.15 s |
+| Heights, proven transactions | 135, 19,994 | 155, 20,327 |
+| P1 to P4, transactions, recovery, hung disk | Held | Held |
+| P5: last accepted request without a quorum | 2.52 s | 2.53 s |
+| Longest gap between full certificates, f partitioned / paused | 2.53 / 1.60 s | 2.31 / 4.07 s |
+| `latest` superseded over 3 s earlier | **4 answers** | None |
+
+A run shortly before, on an overloaded host, had 7 such answers, and its record was examined too. The product is at fault in all
+11. A stall of the recorder only delays the first sighting of the next height, which shortens the measured age, and the
+validators' own status agrees with the answers. Each answer was a valid, certified block, only an old one.
+
+| Case | Answers (seed 3, earlier run) | Age | Cause, from reading `Validator::get_state` |
+|---|---|---|---|
+| Just after a partition healed, `ready` with full height 57 and saved height 50, for under 0.5 s | 3, 0 | 3.6 to 3.8 s | The state ignores the saved height |
+| A validator that hears a few peers but cannot send, `ready` at a frozen height for 2 to 4 s (the remainder of finding 5) | 1, 1 | 3.2 and 3.6 s | `MAX_READY_LAG` bounds the lag in heights and views, not in time |
+| `ready` 2 to 4 heights behind, after f validators were paused | 0, 3 | 3.2 to 8.2 s | The same bound |
+| After a restart of all, `ready` one height below a block that was preliminary at the kill, for under 0.5 s | 0, 3 | 11.4 s | Probably, the validator is `ready` before it has that certificate again |
+
+All four were open at that commit.
+
 ## What `bench check` and `[expect]` can miss
 
 From reading the code at 7a704fa:
@@ -64,6 +92,10 @@ From reading the code at 7a704fa:
 - No fault scenario limits transactions, so a cluster that refuses all of them and seals empty blocks passes.
 - `max_catch_up_s` after a short outage does not test the catch-up rate.
 - A validator that exits by itself is reported, but is not a violation.
+
+Commit 3dbb9d4 closed the gaps on transactions and exits, and `docs/benchmarking.md` lists the others. A summary's "refusal 3.05 s"
+with no violation is consistent: the summary gives the arrival of the first refusal, the check judges the sending of the last served
+request, and the two are at least the probe interval of 200 ms apart.
 
 ## Disk faults and overload
 
