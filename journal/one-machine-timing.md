@@ -1,0 +1,103 @@
+# One machine: what each change gains
+
+**Problem.** The targets for 1,000 validators on one 32-core machine are a p99 of 450 / 520 / 650 ms (preliminary, full, saved),
+800 ms to the full level in `individual` mode, and 5 ms of CPU per validator and block without combining. **All are missed.**
+`batch` mode has a full p99 of 1.4 to 2.9 s and uses 11 to 13.5 ms; `individual` mode completes no round within 3 s.
+With 500 validators, the full p99 is 413 to 437 ms.
+
+## Method
+
+Release builds of two commits ran alternately, three times each, on an otherwise idle 32-core machine (AMD EPYC, virtual):
+
+    tiercert bench run scenarios/zaredo.toml --out results --set validators=N --set duration_s=D --set warmup_s=8 \
+        --set deadline_ms=3000 --set combine.share_width=6 --set seed=S
+
+- Both commits get the same new seeds. Width 6 costs 6.2 to 6.4 ms a share. Every run is listed; none reported a violation.
+- Latencies are p50 / p99 in ms. A run has 24 to 40 rounds, so **its p99 is its slowest round**.
+- CPU is in ms per validator and block; the value in parentheses excludes combining.
+- A difference counts if the new median lies outside the old commit's range. With three runs, that is a weak test.
+- Each comparison had a fresh machine, so compare within a table only. In runs marked \*, the virtual CPUs waited over 10 s in
+  total for the physical ones. That mostly hit the first run, which biases a comparison against the old commit.
+
+## Deferred certificate checks: 500 validators, 12 s
+
+| Commit | Seed | Preliminary | Full | Saved | CPU | Timeouts |
+|---|---|---|---|---|---|---|
+| `fc400e9` | 401\* | 375 / 388 | 419 / 435 | 456 / 535 | 16.52 (14.95) | 0 |
+| | 402 | 376 / 386 | 416 / 433 | 452 / 515 | 16.24 (14.69) | 0 |
+| | 403 | 370 / 386 | 411 / 428 | 449 / 532 | 16.26 (14.67) | 0 |
+| `94e42e7` | 401 | 366 / 380 | 402 / 437 | 431 / 498 | 14.19 (12.64) | 0 |
+| | 402 | 362 / 375 | 399 / 413 | 425 / 486 | 14.12 (12.57) | 0 |
+| | 403 | 366 / 373 | 404 / 429 | 431 / 496 | 14.09 (12.52) | 0 |
+
+CPU falls by 13%, the p50 by 9 / 13 / 21 ms, the preliminary p99 by 11 ms and the saved p99 by 36 ms, all outside the range.
+The full p99 is inside it. The change is `e931161` and `94e42e7`, and the 12 commits between them are included. Four of those change
+a validator: `d44f182` (log writes from a huge page), `0e57884` (hedge back-off; no run had a hedge), `d359e26` (quorum
+detection) and `837d22c` (pulls). `d44f182` may account for part of the gain: a sync took 7.1 to 7.6 ms before, and 5.3 to 6.3 ms after.
+
+## `SCHED_BATCH`: 500 validators, 12 s
+
+| Commit | Seed | Preliminary | Full | Saved | CPU | Timeouts |
+|---|---|---|---|---|---|---|
+| `78a8832` | 301\* | 360 / 374 | 393 / 433 | 421 / 518 | 14.26 (12.79) | 0 |
+| | 302 | 360 / 381 | 399 / 425 | 424 / 491 | 13.76 (12.31) | 0 |
+| | 303 | 358 / 375 | 400 / 422 | 422 / 489 | 13.54 (12.06) | 0 |
+| `0f8021e` | 301 | 357 / 367 | 388 / 427 | 414 / 492 | 13.39 (11.96) | 0 |
+| | 302 | 359 / 371 | 394 / 426 | 421 / 493 | 13.25 (11.80) | 0 |
+| | 303 | 353 / 366 | 389 / 413 | 416 / 482 | 12.70 (11.29) | 0 |
+
+CPU falls by 4%, the p50 by 3 / 9 / 7 ms and the preliminary p99 by 8 ms, all outside the range. The full and saved p99 are inside it.
+
+## Overload detection and longer batches: 1,000 validators, 15 s
+
+| Commit | Seed | Preliminary | Full | Saved | CPU | Round timeouts of 30 | Transaction timeouts | Hedges |
+|---|---|---|---|---|---|---|---|---|
+| `0f8021e` | 101\* | timeout | timeout | timeout | 65.07 (40.73) | 30 | 13,519 | 77,094 |
+| | 102 | timeout | timeout | timeout | 66.35 (38.40) | 30 | 11,003 | 97,397 |
+| | 103 | timeout | timeout | timeout | 96.33 (41.53) | 30 | 11,744 | 162,833 |
+| `08edcad` | 101 | 1051 / 1557 | 1734 / 2377 | 2042 / 2859 | 13.99 (11.97) | 0 | 3,832 | 6,588 |
+| | 102 | 664 / 995 | 889 / 1442 | 1023 / 1786 | 12.86 (11.17) | 0 | 58 | 789 |
+| | 103 | 1092 / 1364 | 1659 / 2124 | 1976 / 2316 | 14.29 (12.17) | 0 | 1,656 | 4,676 |
+
+The change ends the collapse of [overload.md](overload.md), far outside the range. `SCHED_BATCH` alone did not: `0f8021e` has it, and
+refused all those of about 15,000 transactions that did not time out. The host stays at 84 to 87% CPU, with a run-queue wait of 159 to 221 ms
+per validator and block. The commit's parts (detection, batch lengths, one combiner for store votes) were not timed separately.
+
+## Later changes together: 1,000 validators, 20 s
+
+No `baseline` tag existed yet, so `08edcad` is the reference.
+
+| Commit | Seed | Preliminary | Full | Saved | CPU | Round timeouts of 40 | Transaction timeouts of about 20,000 | View timeouts |
+|---|---|---|---|---|---|---|---|---|
+| `08edcad` | 601\* | 1312 / 1760 | 1976 / 2917 | 2307 / timeout | 15.18 (12.98) | 3 | 11,637 | 4 |
+| | 602 | 1064 / 1667 | 1598 / 2248 | 1834 / 2687 | 13.64 (11.74) | 0 | 1,793 | 0 |
+| | 603 | 829 / 1307 | 1209 / 1813 | 1319 / 2091 | 12.58 (10.86) | 0 | 432 | 1 |
+| `c7b5463` | 601 | 1335 / 1919 | 1623 / 2342 | 1875 / 2769 | 15.38 (13.43) | 0 | 8,972 | 664 |
+| | 602 | 1300 / 1766 | 1555 / 1961 | 1699 / 2202 | 15.60 (13.49) | 0 | 9,495 | 15 |
+| | 603 | 1153 / 1960 | 1456 / 2526 | 1644 / 2803 | 14.95 (12.95) | 0 | 6,381 | 743 |
+
+**No gain, and several regressions.** The full and saved levels and the transaction timeouts are inside the range. Outside it, and worse,
+are the preliminary p99, CPU, view timeouts, the run-queue wait (174 to 240 ms before, 338 to 383 ms after), the time until blocks are
+saved at the start (5.5 to 6.0 s, then 11 to 16 s), and the p50 of the validators' own `saved` stage (1.3 to 2.2 s, then 4.5 to 5.8 s).
+In the `c7b5463` runs, 3, 108 and 47 validators sent no final diagnostics, so those counters are inexact.
+
+The suspect is `6ebd07d`, which raises the priority of validators that hold a role: on a saturated host that would starve the others,
+which also serve clients. It was not timed by itself.
+
+## `individual` mode: 1,000 validators, 15 s
+
+| Commit | Seed | All levels | CPU | Round timeouts of 30 | Missed slots | Hedges |
+|---|---|---|---|---|---|---|
+| `08edcad` | 201 | timeout | 485 (154) | 30 | 30 | 91,082 |
+| | 202\* | timeout | no value | 30 | 29 | 43,507 |
+| | 203 | timeout | no value | 30 | 30 | 125,821 |
+| `a1c1bd9` | 201\* | timeout | no value | 30 | 30 | 60,851 |
+| | 202 | timeout | no value | 30 | 30 | 65,380 |
+| | 203 | timeout | 243 (96) | 30 | 26 | 36,543 |
+
+Both commits collapse, at 100% CPU and with a combine backlog of 9 to 11. The harness printed 0.00 ms for "no value", which is not a
+measurement. This mode was not timed again after `a1c1bd9`.
+
+## Not timed
+
+Presigning (`d8c4893`) and the allocator setting (`334270f`) have no figure of their own here.
