@@ -17,6 +17,7 @@ mod context;
 mod deferral;
 mod faults;
 mod finality;
+mod freshness;
 mod interface;
 mod message;
 mod overlay;

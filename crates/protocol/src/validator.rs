@@ -16,6 +16,7 @@ use crate::{
     context::Context,
     deferral::Deferral,
     finality::Finality,
+    freshness::Freshness,
     overlay::{activity::Activity, aggregation::Aggregation, stripes::Stripes},
     pool::Pool,
     pull::Pull,
@@ -50,6 +51,7 @@ pub struct Validator {
     pub(crate) needs_view_upkeep: bool,
     peers: BTreeSet<ValidatorIndex>,
     has_role: bool,
+    freshness: Freshness,
 }
 
 /// In order of urgency. Their outputs are executed before any later step runs.
@@ -112,6 +114,7 @@ impl Validator {
             needs_view_upkeep: true,
             peers: BTreeSet::new(),
             has_role: false,
+            freshness: Freshness::default(),
         };
         // Logged votes may never have arrived, and repeating them is always safe.
         state.votes.into_iter().for_each(|vote| validator.queue_vote(vote, 0));
@@ -156,6 +159,8 @@ impl Validator {
                 return true;
             }
         }
+        self.freshness.update(&self.context, &self.chain);
+        self.context.is_due(self.freshness.get_expiry_us());
         self.context.is_due(self.quorum_watch.expires_at_us);
         false
     }
@@ -191,10 +196,12 @@ impl Validator {
             || view_lag > self.chain.skipped.len() as u64 + MAX_READY_LAG + 1;
         if !self.is_voting() || is_behind {
             State::Syncing
-        } else if self.context.now.monotonic_us < self.quorum_watch.expires_at_us {
-            State::Ready
-        } else {
+        } else if self.context.now.monotonic_us >= self.quorum_watch.expires_at_us {
             State::NoQuorum
+        } else if self.context.now.monotonic_us >= self.freshness.get_expiry_us() {
+            State::Syncing
+        } else {
+            State::Ready
         }
     }
 

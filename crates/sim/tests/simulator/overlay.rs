@@ -37,6 +37,22 @@ fn validator_that_hears_new_views_but_no_finality_is_not_ready() -> TestResult {
 }
 
 #[test]
+fn validator_whose_finality_stands_still_is_not_ready() -> TestResult {
+    let mut simulation = start_cluster(Config::new(10))?;
+    assert_eq!(simulation.get_state(5), Some(State::Ready));
+    let everyone = list_others(&simulation, &[]);
+    drop_traffic(&mut simulation, &everyone, &everyone, &[Traffic::Proposals]);
+    simulation.run_for(7 * SECOND / 2)?;
+    // Skip proofs keep arriving, so only the age of its heights tells the validator to refuse.
+    assert_eq!(simulation.get_state(5), Some(State::Syncing));
+    simulation.network.drop_rules.clear();
+    simulation.wait_for_new_block(&everyone, Level::Saved, 10 * SECOND)?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.get_state(5), Some(State::Ready));
+    Ok(())
+}
+
+#[test]
 fn failure_is_traced_to_the_sender_of_the_bad_input() -> TestResult {
     let roles = get_initial_roles(31);
     let liars = to_processes([roles.combiners[0], roles.aggregators[2], roles.mergers[5]]);
