@@ -95,7 +95,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     let api_runtime = build_runtime()?;
     let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
 
-    let clock = Clock::new();
+    let (clock, priority) = (Clock::new(), priority::Priority::new(&genesis, index));
     let setup = Setup {
         genesis: genesis.clone(),
         index,
@@ -112,10 +112,10 @@ pub fn run(config_path: &Path) -> Result<()> {
         network,
         ledger,
         clock,
-        priority: priority::Priority::new(),
+        priority: priority.clone(),
         contention: contention::Contention::new(),
         log: LogWriter::start(writer)?,
-        worker: worker::Worker::start(genesis, scheme, completion_sender.clone())?,
+        worker: worker::Worker::start(genesis, scheme, priority, completion_sender.clone())?,
         history: history::History::start(reader, completion_sender)?,
     };
     driver.set_faults(config.development.faults);

@@ -12,7 +12,7 @@ use tiercert_protocol::{Input, Job};
 use tiercert_types::Genesis;
 use tokio::sync::mpsc;
 
-use crate::driver::Completion;
+use crate::{driver::Completion, priority::Priority};
 
 pub struct Worker {
     jobs: SyncSender<Job>,
@@ -23,13 +23,14 @@ impl Worker {
     pub fn start(
         genesis: Arc<Genesis>,
         scheme: Arc<BlsScheme>,
+        mut priority: Priority,
         completions: mpsc::Sender<Completion>,
     ) -> Result<Self> {
         let (jobs, receiver) = sync_channel::<Job>(1);
         let combine_cpu_us = Arc::new(AtomicU64::new(0));
         let counter = combine_cpu_us.clone();
         crate::spawn_thread("combine", move || {
-            crate::priority::Priority::new().set_raised(true);
+            priority.set_raised(true);
             for job in receiver {
                 let start = get_thread_cpu_time();
                 let result = job.run(&genesis, &*scheme);

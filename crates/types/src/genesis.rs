@@ -50,6 +50,13 @@ pub struct GenesisValidator {
     pub share_keys: Vec<PublicKey>,
 }
 
+impl GenesisValidator {
+    /// The address without its port.
+    pub fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or("", |(host, _)| host)
+    }
+}
+
 /// Protocol settings on which all validators agree. None of them affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

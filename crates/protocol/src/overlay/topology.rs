@@ -49,9 +49,9 @@ impl Topology {
         let mut hosts = BTreeMap::new();
         let mut regions = BTreeMap::<&str, Vec<ValidatorIndex>>::new();
         for validator in &genesis.validators {
-            let host_name = validator.address.rsplit_once(':').map_or("", |(host, _)| host);
             let host_count = hosts.len() as u32;
-            placements[validator.index as usize].host = *hosts.entry(host_name).or_insert(host_count);
+            placements[validator.index as usize].host =
+                *hosts.entry(validator.get_host()).or_insert(host_count);
             regions.entry(&validator.region).or_default().push(validator.index);
         }
 
