@@ -25,3 +25,10 @@ With the last change, a machine that also ran compilers and simulations degraded
 with a p99 of 2.6 s and 1,131 hedges.
 
 **Cost.** On an overloaded host a dead proposer is skipped up to 8 times later.
+
+## Priority for role holders
+
+Ten nice levels for combiners, aggregators, relays, checkers and mergers (`6ebd07d`) should let the few validators on the critical path
+overtake the rest. At 1,000 validators on 32 cores it was a regression (`one-machine-timing.md`): the others starved and timed out. It
+is now off above 16 validators per core. Its gain on 24 machines was not isolated, and may be nil: the first long run with it had a p99 of
+354 / 388 / 449 ms, and 40 rounds without it 339 / 366 / 432 ms.
