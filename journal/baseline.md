@@ -25,3 +25,15 @@ to them. The client was right to reject those certificates. The run is left out 
 | Fault scenarios, power cut, region cut, machine loss | `a1c1bd9` | Hedging after a mass failure, priority, readiness |
 | The sweep on 24 machines, 2,000 validators, peak load | `6ebd07d`, without `e9d5210` | Readiness; no priority on oversubscribed hosts |
 | 1,000 validators in `batch` mode, unequal regions, 10 validators | `ffd0f89` | The same |
+
+## The final code against the baseline
+
+An otherwise idle 32-core machine, 1,000 validators, `batch`, 24 rounds a run, alternating. p99 preliminary / full / saved, in ms:
+
+| Run | `08edcad` | `343c433` |
+|---|---|---|
+| 1 | 540 / 783 / 918 | 1,608 / 2,303 / 2,573 |
+| 2 | 1,216 / 2,164 / 2,380 | 583 / 667 / 761 |
+| 3 | 1,551 / 2,244 / 2,469 | 670 / 809 / 950 |
+
+Both commits have a fast state and a slow one with thousands of hedges, and the ranges overlap. No gain is claimed.

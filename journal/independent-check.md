@@ -130,3 +130,8 @@ about 470 blocks in 6.8 s, start and recovery included, which is 70 a second. Th
 1,798,248 transactions completed, with no violation. The full level had a p50 of 245 ms and a p99 of 1,367 ms. The mean resident
 memory, sampled every 30 s, was 21.7 to 22.2 MB from 90 s to 753 s. It rose once, while the host was overloaded, and was 24.0 to
 24.4 MB from 784 s to the end. The highest peak was 30 MB.
+
+## After the readiness fix
+
+The author of the fix ran the unchanged checker once on `11b6987`, with 31 validators and seed 3, the seed that had failed. It passed, with no
+stale answer. That fix makes a validator refuse while its preliminary or saved height has not moved for 2.8 s.
