@@ -1,7 +1,7 @@
 //! The work of a tiercert cluster on one thread: checks in groups of 16, and a merge in 12 parts.
 
 use tiercert_crypto::{BlsScheme, CheckMethod, Claim, Scheme, Share, testing::TestChain};
-use tiercert_types::{Bitmap, Hash, Statement, ValidatorIndex};
+use tiercert_types::{Bitmap, Hash, Height, Statement, ValidatorIndex};
 
 use crate::{ForgedPoints, VALIDATOR_COUNT};
 
@@ -14,18 +14,18 @@ pub struct Combiner {
 }
 
 fn create_statement(height: u64) -> Statement {
-    Statement::Commit { height, block_hash: Hash::default() }
+    Statement::Commit { height: Height(height), block_hash: Hash::default() }
 }
 
 impl Combiner {
     pub fn new(share_width: usize) -> Self {
         let chain = TestChain::from_seed(VALIDATOR_COUNT, share_width, rand::random());
-        Self { scheme: chain.get_scheme(0), chain }
+        Self { scheme: chain.get_scheme(ValidatorIndex(0)), chain }
     }
 
     pub fn sign_shares(&self, height: u64, forged: &ForgedPoints) -> Vec<(ValidatorIndex, Share)> {
         let sign_share = |index| (index, self.chain.sign_share(&create_statement(height), index));
-        let mut shares: Vec<_> = (0..VALIDATOR_COUNT as ValidatorIndex).map(sign_share).collect();
+        let mut shares: Vec<_> = ValidatorIndex::iter_all(VALIDATOR_COUNT).map(sign_share).collect();
         let width = self.chain.genesis.share_width;
         for &point in forged {
             shares[point / width].1.0[point % width] =
@@ -42,7 +42,7 @@ impl Combiner {
         let (mut valid, mut rejected) = (Vec::new(), Vec::new());
         for (index, result) in results.enumerate() {
             match result {
-                Some(share) => valid.push((index as ValidatorIndex, share)),
+                Some(share) => valid.push((ValidatorIndex::from_usize(index), share)),
                 None => rejected.push(index),
             }
         }

@@ -112,7 +112,7 @@ fn require_stored<T>(
     result: std::result::Result<Option<T>, tiercert_storage::Error>,
 ) -> Result<T> {
     result
-        .inspect_err(|error| tracing::debug!(height, %error, "a storage read failed"))
+        .inspect_err(|error| tracing::debug!(%height, %error, "a storage read failed"))
         .ok()
         .flatten()
         .ok_or_else(|| {
@@ -178,7 +178,7 @@ impl History {
         let ledger = self.ledger.clone();
         let job = move || {
             let mut finalities = Vec::new();
-            for height in heights {
+            for height in heights.start().iter_through(*heights.end()) {
                 match require_stored(height, ledger.reader.read_finality(height)) {
                     Ok(finality) => finalities.push(ledger.convert_to_level(finality, level)),
                     Err(error) if finalities.is_empty() => return Err(error),

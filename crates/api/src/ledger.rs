@@ -80,7 +80,7 @@ impl Progress {
 
     pub fn ensure_reached(&self, height: Height, level: Level) -> Result<()> {
         let latest = self.get_height(level);
-        if height == 0 {
+        if height == Height::ZERO {
             Err(ErrorCode::NotFound.with_message("there is no block at height 0: heights start at 1"))
         } else if height > latest {
             Err(self.build_missing_error(format!("height {height} is above the {level} height {latest}")))
@@ -101,7 +101,7 @@ struct Chain {
 
 impl Chain {
     fn get_entry<'a, T>(&self, queue: &'a VecDeque<T>, height: Height) -> Option<&'a T> {
-        let depth = self.progress.get_height(Level::Preliminary).checked_sub(height)?;
+        let depth = self.progress.get_height(Level::Preliminary).0.checked_sub(height.0)?;
         queue.iter().nth_back(depth.try_into().ok()?)
     }
 }
@@ -133,7 +133,7 @@ impl Ledger {
         saved: Option<SavedCertificate>,
     ) -> Arc<Self> {
         let tip_height = reader.get_tip_height();
-        let saved_height = saved.as_ref().map_or(0, |saved| saved.height.min(tip_height));
+        let saved_height = saved.as_ref().map_or(Height::ZERO, |saved| saved.get_height().min(tip_height));
         let progress = Progress {
             heights: [tip_height, tip_height, saved_height],
             state: State::Syncing,
@@ -162,7 +162,7 @@ impl Ledger {
 
     /// Panics unless `block` is at the height after the preliminary height.
     pub fn publish_preliminary(&self, block: Arc<Block>, preliminary: Aggregate) {
-        let (height, header, block_hash) = (block.header.height, block.header.clone(), block.hash);
+        let (height, header, block_hash) = (block.header.get_height(), block.header.clone(), block.hash);
         let next_slot_time_ms = self.genesis.get_slot_time_ms(header.slot.saturating_add(1));
         let finality = Arc::new(RecentFinality {
             preliminary: Finality { header, block_hash, preliminary, full: None, saved: None },
@@ -194,9 +194,13 @@ impl Ledger {
 
     /// Panics if `saved` is below the saved height or above the full height.
     pub fn publish_saved(&self, saved: SavedCertificate) {
-        self.advance_level(Level::Saved, saved.height, |chain| {
+        self.advance_level(Level::Saved, saved.get_height(), |chain| {
             let range = chain.progress.get_height(Level::Saved)..=chain.progress.get_height(Level::Full);
-            assert!(range.contains(&saved.height), "saved height {} is outside {range:?}", saved.height);
+            assert!(
+                range.contains(&saved.get_height()),
+                "saved height {} is outside {range:?}",
+                saved.get_height()
+            );
             chain.saved = Some(saved);
         });
     }
@@ -232,7 +236,15 @@ impl Ledger {
         let Progress { heights: [preliminary_height, full_height, saved_height], state, voting, .. } =
             self.get_progress();
         let (index, version) = (self.validator_index, env!("CARGO_PKG_VERSION").to_owned());
-        Status { index, version, state, voting, preliminary_height, full_height, saved_height }
+        Status {
+            index: index.0,
+            version,
+            state,
+            voting,
+            preliminary_height: preliminary_height.0,
+            full_height: full_height.0,
+            saved_height: saved_height.0,
+        }
     }
 
     /// Applies `update`, raises the height of `level`, and evicts the heights that storage now serves.
@@ -242,12 +254,13 @@ impl Ledger {
         update(&mut chain);
         let previous = std::mem::replace(&mut chain.progress.heights[level as usize], height);
         if has_demand && chain.progress.state == State::Ready {
-            let finalities =
-                (previous + 1..=height).filter_map(|height| chain.get_entry(&chain.finalities, height));
+            let finalities = (previous + 1)
+                .iter_through(height)
+                .filter_map(|height| chain.get_entry(&chain.finalities, height));
             finalities.for_each(|finality| self.record_latency(level, finality.preliminary.header.slot));
         }
         let stored_height = tip_height.min(chain.progress.get_height(Level::Full));
-        let unstored_count = chain.progress.get_height(Level::Preliminary) - stored_height;
+        let unstored_count = chain.progress.get_height(Level::Preliminary).distance_from(stored_height);
         keep_newest(&mut chain.finalities, unstored_count + RECENT_FINALITY_COUNT);
         keep_newest(&mut chain.blocks, unstored_count + RECENT_BLOCK_COUNT);
         drop(chain);

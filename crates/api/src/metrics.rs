@@ -86,7 +86,7 @@ fn register_ledger(registry: &mut Registry, api: &ApiState) {
     let (ledger, progress) = (&api.ledger, api.ledger.get_progress());
     let heights = Family::<Label, Gauge>::default();
     for level in Level::ALL {
-        heights.get_or_create(&build_level_label(level)).set(progress.get_height(level) as i64);
+        heights.get_or_create(&build_level_label(level)).set(progress.get_height(level).0 as i64);
     }
     registry.register("height", "The latest height at each level", heights);
     let help =
@@ -99,7 +99,7 @@ fn register_ledger(registry: &mut Registry, api: &ApiState) {
         states.get_or_create(&[("state", name)]).set((progress.state == state).into());
     }
     registry.register("state", "1 for the current state, 0 for the others", states);
-    let backlog = progress.get_height(Level::Preliminary) - progress.get_height(Level::Full);
+    let backlog = progress.get_height(Level::Preliminary).distance_from(progress.get_height(Level::Full));
     let damaged_count = ledger.reader.get_damaged_heights().len() as u64;
     register_gauges(
         registry,

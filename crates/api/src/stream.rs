@@ -41,7 +41,7 @@ pub(crate) struct Subscriber {
 fn encode_events(finalities: &[Finality]) -> Bytes {
     let mut events = Vec::new();
     for finality in finalities {
-        events.extend_from_slice(format!("id: {}\ndata: ", finality.header.height).as_bytes());
+        events.extend_from_slice(format!("id: {}\ndata: ", finality.header.get_height()).as_bytes());
         append_json(&mut events, finality);
         events.extend_from_slice(b"\n\n");
     }
@@ -66,7 +66,7 @@ impl Subscriber {
         );
         let (changes, progress) = (api.waits.subscribe_stream(level), api.ledger.get_progress());
         let latest_height = progress.get_height(level);
-        let next_height = first_height.unwrap_or(latest_height).max(1);
+        let next_height = first_height.unwrap_or(latest_height).max(Height(1));
         if first_height.is_none() || next_height > latest_height {
             progress.ensure_ready()?;
         }
@@ -120,7 +120,7 @@ impl Subscriber {
         let height_count = if reservation.is_some() { REPLAY_BATCH_HEIGHTS } else { 1 };
         let heights = self.next_height..=latest_height.min(self.next_height + height_count - 1);
         let finalities = self.api.history.read_finalities(heights, level).await?;
-        self.next_height += finalities.len() as Height;
+        self.next_height += finalities.len() as u64;
         Ok(attach_guard(encode_events(&finalities), reservation))
     }
 }

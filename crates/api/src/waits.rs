@@ -90,7 +90,7 @@ impl Waits {
         if table.waiters.is_empty() {
             return;
         }
-        for height in table.scanned_height + 1..=latest_height {
+        for height in (table.scanned_height + 1).iter_through(latest_height) {
             let Some(block) = self.ledger.get_recent_block(height) else {
                 must_wake_all = true;
                 break;

@@ -14,7 +14,7 @@ use crate::{
 
 const MAX_RECORDED_REPEATS: usize = 20;
 /// The number of heights between two sweeps of expired transaction ids.
-const SWEEP_INTERVAL: Height = 256;
+const SWEEP_INTERVAL: u64 = 256;
 
 /// Audits the data that a run with its histories in `directory` left on this machine, reading every byte, and
 /// adds the findings to `directory` as another history. Returns the number of audited disks.
@@ -37,11 +37,12 @@ pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
 /// Records each disk's intact prefix, and the transactions that repeat on the longest one. Only with
 /// `reads_all` does it look for damage in the older parts of the other disks.
 pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool) -> anyhow::Result<()> {
-    let open_disk = |validator: ValidatorIndex| {
+    let open_disk = |validator: u32| {
         let path = &header.data_directories[&validator];
-        tiercert_storage::open(path, header.genesis.chain_id, validator).map(|(_, reader, _)| reader)
+        tiercert_storage::open(path, header.genesis.chain_id, ValidatorIndex(validator))
+            .map(|(_, reader, _)| reader)
     };
-    let audit_disk = |&validator: &ValidatorIndex| {
+    let audit_disk = |&validator: &u32| {
         let (height, block_hash) = find_intact_tip(&open_disk(validator)?, reads_all)?;
         recorder.record(Event::Disk { validator, height, block_hash });
         Ok((height, validator))
@@ -50,10 +51,10 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
     let Some((tip_height, validator)) = tips.into_iter().max() else { return Ok(()) };
 
-    let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (Height, u64)>::new());
+    let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (u64, u64)>::new());
     let mut repeat_count = 0;
     for height in 1..=tip_height {
-        let block = reader.read_final(height)?.context("a block below the tip is missing")?.block;
+        let block = reader.read_final(Height(height))?.context("a block below the tip is missing")?.block;
         for (id, expires_at_ms) in block.iter_expiries() {
             if let Some((first_height, _)) = seen.insert(*id, (height, expires_at_ms))
                 && repeat_count < MAX_RECORDED_REPEATS
@@ -70,11 +71,11 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     Ok(())
 }
 
-fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(Height, Hash), Error> {
-    let mut scrub_height = 1;
+fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(u64, Hash), Error> {
+    let mut scrub_height = Height(1);
     while reads_all && scrub_height <= reader.get_tip_height() {
         scrub_height = reader.scrub(scrub_height, 64 << 20)?;
     }
-    let height = reader.get_damaged_heights().first().map_or(reader.get_tip_height(), |height| height - 1);
-    Ok((height, reader.read_finality(height)?.map(|finality| finality.block_hash).unwrap_or_default()))
+    let height = reader.get_damaged_heights().first().map_or(reader.get_tip_height(), |&height| height - 1);
+    Ok((height.0, reader.read_finality(height)?.map(|finality| finality.block_hash).unwrap_or_default()))
 }

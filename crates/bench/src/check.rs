@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rayon::prelude::*;
+use tiercert_client::Height;
 use tiercert_crypto::{Verifier, VerifyError};
 use tiercert_report::results::{UnexpectedExit, Violation};
-use tiercert_types::{Hash, Height, Level, ValidatorIndex};
+use tiercert_types::{Hash, Level};
 
 use crate::{
     Recording, convert_to_seconds,
@@ -132,7 +133,7 @@ fn check_order(recording: &Recording, violations: &mut Violations) {
 }
 
 /// Returns the highest height that an observer saw as saved, and for each audited disk whether it holds it.
-pub(crate) fn find_saved_disks(recording: &Recording) -> (Height, BTreeMap<ValidatorIndex, bool>) {
+pub(crate) fn find_saved_disks(recording: &Recording) -> (Height, BTreeMap<u32, bool>) {
     let saved = recording.iter_observations().filter(|observation| observation.level == Level::Saved);
     let saved_height = saved.map(|observation| observation.finality.header.height).max().unwrap_or(0);
     let mut disks = BTreeMap::new();
@@ -173,7 +174,7 @@ fn check_outages(recording: &Recording, violations: &mut Violations) {
                 violations.add("P5", format!("{} became final {cause}", describe_observation(observation)));
             }
         }
-        let mut late_probes = BTreeMap::<ValidatorIndex, Vec<&Probe>>::new();
+        let mut late_probes = BTreeMap::<u32, Vec<&Probe>>::new();
         for (_, event) in recording.iter_events() {
             if let Event::Probe(probe) = event
                 && probe.sent_us > outage.start_us.saturating_add(REFUSAL_LIMIT_US)

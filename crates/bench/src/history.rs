@@ -15,9 +15,10 @@ use std::{
 use anyhow::{Context, ensure};
 use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
+use tiercert_client::Height;
 use tiercert_report::results::{Hardware, Subscribers, UnexpectedExit};
 use tiercert_types::{
-    Finality, Genesis, Hash, Height, Level, Slot, ValidatorIndex,
+    Finality, Genesis, Hash, Level, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
 };
 
@@ -41,7 +42,7 @@ pub struct Header {
     pub has_joined_late: bool,
     pub serial_share_cost_ms: f64,
     pub hardware: Hardware,
-    pub data_directories: BTreeMap<ValidatorIndex, PathBuf>,
+    pub data_directories: BTreeMap<u32, PathBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +63,7 @@ pub enum Event {
     FaultStarted {
         fault: usize,
         time_us: Option<i64>,
-        targets: Vec<ValidatorIndex>,
+        targets: Vec<u32>,
     },
     /// This host begins to undo the fault.
     FaultEnded {
@@ -87,7 +88,7 @@ pub enum Event {
     },
     /// A stopped validator's disk holds every block up to `height`, which has `block_hash`.
     Disk {
-        validator: ValidatorIndex,
+        validator: u32,
         height: Height,
         block_hash: Hash,
     },
@@ -102,7 +103,7 @@ pub enum Event {
 pub struct Observation {
     pub observer: usize,
     pub level: Level,
-    pub validator: ValidatorIndex,
+    pub validator: u32,
     pub time_us: i64,
     pub finality: Finality,
 }
@@ -119,7 +120,7 @@ pub enum Outcome {
 /// A request for the latest finality, sent while the faults leave no quorum.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Probe {
-    pub validator: ValidatorIndex,
+    pub validator: u32,
     pub sent_us: i64,
     pub ended_us: i64,
     pub answer: Answer,
@@ -136,7 +137,7 @@ pub enum Answer {
 /// What one validator used in the measured window, summed over its processes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ValidatorUsage {
-    pub validator: ValidatorIndex,
+    pub validator: u32,
     /// The time for which it had a process.
     pub running_s: f64,
     pub cpu_us: u64,

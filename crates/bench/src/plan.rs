@@ -6,7 +6,7 @@ use std::{collections::HashMap, ops::Range};
 
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_types::{Hash, ValidatorIndex, get_threshold};
+use tiercert_types::{Hash, get_threshold};
 
 use crate::{
     Host, InputError, convert_to_us,
@@ -23,7 +23,7 @@ pub(crate) struct Plan {
     /// Empty for a run on one machine.
     pub hosts: Vec<Host>,
     /// The validators of each region.
-    pub regions: Vec<Range<ValidatorIndex>>,
+    pub regions: Vec<Range<u32>>,
     pub placements: Vec<Placement>,
     pub observers: Vec<Observer>,
     /// One for each of the scenario's faults.
@@ -42,7 +42,7 @@ pub(crate) struct Observer {
     pub region: usize,
     pub host: usize,
     /// The validators to follow, in order of preference: those of its own region, then the nearest.
-    pub validators: Vec<ValidatorIndex>,
+    pub validators: Vec<u32>,
 }
 
 #[derive(Clone, Default)]
@@ -51,7 +51,7 @@ pub(crate) struct PlannedFault {
     pub start_us: Option<i64>,
     pub end_us: Option<i64>,
     /// Empty for a protocol role, which is resolved when the fault starts.
-    pub targets: Vec<ValidatorIndex>,
+    pub targets: Vec<u32>,
 }
 
 impl PlannedFault {
@@ -65,8 +65,8 @@ impl Plan {
     pub fn new(scenario: Scenario, hosts: Vec<Host>) -> Result<Self, InputError> {
         let mut first_index = 0;
         let regions = scenario.get_region_sizes().into_iter().map(|size| {
-            first_index += size as ValidatorIndex;
-            first_index - size as ValidatorIndex..first_index
+            first_index += size as u32;
+            first_index - size as u32..first_index
         });
         let regions = regions.collect();
         let mut plan =
@@ -81,22 +81,22 @@ impl Plan {
         self.hosts.len().max(1)
     }
 
-    pub fn get_placement(&self, validator: ValidatorIndex) -> Placement {
+    pub fn get_placement(&self, validator: u32) -> Placement {
         self.placements[validator as usize]
     }
 
-    pub fn list_host_validators(&self, host: usize) -> Vec<ValidatorIndex> {
+    pub fn list_host_validators(&self, host: usize) -> Vec<u32> {
         self.iter_validators().filter(|&validator| self.get_placement(validator).host == host).collect()
     }
 
-    pub fn iter_validators(&self) -> Range<ValidatorIndex> {
-        0..self.scenario.validators as ValidatorIndex
+    pub fn iter_validators(&self) -> Range<u32> {
+        0..self.scenario.validators as u32
     }
 
     /// Returns the validator `step` indices after `validator`, wrapping around within its region.
-    pub fn find_neighbor(&self, validator: ValidatorIndex, step: usize) -> ValidatorIndex {
+    pub fn find_neighbor(&self, validator: u32, step: usize) -> u32 {
         let region = &self.regions[self.get_placement(validator).region];
-        region.start + (((validator - region.start) as usize + step) % region.len()) as ValidatorIndex
+        region.start + (((validator - region.start) as usize + step) % region.len()) as u32
     }
 
     /// Returns the other regions, nearest first.
@@ -107,7 +107,7 @@ impl Plan {
     }
 
     /// Returns the one-way delay that a client in `region` must add itself when it uses `validator`.
-    pub fn get_client_delay_us(&self, region: usize, validator: ValidatorIndex) -> i64 {
+    pub fn get_client_delay_us(&self, region: usize, validator: u32) -> i64 {
         let other = self.get_placement(validator).region;
         let is_injected = self.scenario.network.inject && other != region;
         if is_injected { convert_to_us(self.scenario.get_delay_ms(region, other) / 1e3) } else { 0 }
@@ -120,7 +120,7 @@ impl Plan {
     }
 
     /// Whether t validators run and can reach each other, given the `active` faults and their targets.
-    pub fn has_quorum<'a>(&self, active: impl IntoIterator<Item = (usize, &'a [ValidatorIndex])>) -> bool {
+    pub fn has_quorum<'a>(&self, active: impl IntoIterator<Item = (usize, &'a [u32])>) -> bool {
         // A running validator has the list of the partitions that cut it off. Equal lists reach each other.
         let mut sides = vec![Some(Vec::new()); self.scenario.validators];
         for (fault, targets) in active {
@@ -172,14 +172,14 @@ impl Plan {
             let (region, mut generator) =
                 (index / OBSERVERS_PER_REGION, self.create_generator("observer", index));
             let mut draw_validators = |region: usize| {
-                let mut validators: Vec<ValidatorIndex> = self.regions[region].clone().collect();
+                let mut validators: Vec<u32> = self.regions[region].clone().collect();
                 validators.shuffle(&mut generator);
                 validators
             };
             let mut validators = draw_validators(region);
             // The first choice is on a client host, and apart from the region's other observer.
             let others = &self.observers[region * OBSERVERS_PER_REGION..];
-            let rank_validator = |validator: ValidatorIndex| {
+            let rank_validator = |validator: u32| {
                 let Placement { host, client_host, .. } = self.get_placement(validator);
                 let is_followed = others.iter().any(|other| other.validators[0] == validator);
                 (host != client_host, is_followed, others.iter().any(|other| other.host == host))
@@ -207,7 +207,7 @@ impl Plan {
                 )));
             }
             let region = target.region.as_ref().and_then(|name| self.scenario.find_region(name));
-            let mut candidates: Vec<ValidatorIndex> = match target.role {
+            let mut candidates: Vec<u32> = match target.role {
                 None => self.iter_validators().collect(),
                 Some(Role::Observer) => {
                     self.observers.iter().map(|observer| observer.validators[0]).collect()
@@ -246,7 +246,7 @@ impl Plan {
     }
 
     /// Whether a fault with drawn targets keeps `validator` dead or paused at `time_us`.
-    pub fn is_halted_at(&self, validator: ValidatorIndex, time_us: Option<i64>) -> bool {
+    pub fn is_halted_at(&self, validator: u32, time_us: Option<i64>) -> bool {
         self.faults.iter().zip(&self.scenario.faults).any(|(planned, fault)| {
             fault.kind.halts_process()
                 && planned.is_active_at(time_us)

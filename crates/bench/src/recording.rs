@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use tiercert_types::{Slot, ValidatorIndex};
+use tiercert_types::Slot;
 
 use crate::{
     convert_to_us,
@@ -129,7 +129,7 @@ impl Recording {
                     let actual =
                         faults[*fault].get_or_insert(PlannedFault { end_us: None, ..planned.clone() });
                     actual.start_us = actual.start_us.max(*time_us);
-                    let is_local = |target: &&ValidatorIndex| self.plan.get_placement(**target).host == host;
+                    let is_local = |target: &&u32| self.plan.get_placement(**target).host == host;
                     actual.targets.extend(targets.iter().filter(is_local));
                     actual.targets.sort_unstable();
                     actual.targets.dedup();

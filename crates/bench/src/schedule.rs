@@ -4,7 +4,6 @@
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
-use tiercert_types::ValidatorIndex;
 
 use crate::{convert_to_seconds, convert_to_us, plan::Plan};
 
@@ -14,10 +13,10 @@ pub(crate) struct ScheduledTransaction {
     pub host: usize,
     /// Its index among the transactions of `host`.
     pub ordinal: u64,
-    pub entry: ValidatorIndex,
+    pub entry: u32,
     pub payload_bytes: usize,
     /// The other validator through which it is resubmitted, and the delay in microseconds before that.
-    pub duplicate: Option<(ValidatorIndex, i64)>,
+    pub duplicate: Option<(u32, i64)>,
 }
 
 /// Poisson arrivals, from the start of the warm-up to the last deadline.

@@ -9,9 +9,10 @@ use tiercert_bench::{
     scenario::Scenario,
     summarize,
 };
+use tiercert_client::Height;
 use tiercert_crypto::testing::TestChain;
 use tiercert_report::results::{Summary, UnexpectedExit};
-use tiercert_types::{Bitmap, FinalBlock, Hash, Height, Level};
+use tiercert_types::{Bitmap, FinalBlock, Hash, Level};
 
 const FIRST_SLOT: u64 = 100;
 const SLOT_US: i64 = 500_000;

@@ -14,11 +14,12 @@ use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tiercert_bench::scenario::Scenario;
+use tiercert_client::Height;
 use tiercert_devnet::{
     Cluster, ClusterSpec, DevnetDirectory, Error, Layout, PortRange, check_resources, fetch_diagnostics,
     fetch_status,
 };
-use tiercert_types::{Height, State, Status};
+use tiercert_types::{State, Status};
 use tracing::{info, warn};
 
 use crate::{

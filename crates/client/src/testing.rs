@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use crate::Height;
 use axum::{
     Json, Router,
     body::{Body, Bytes},
@@ -24,9 +25,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
-use tiercert_types::{
-    FinalBlock, Finality, Hash, Height, Level, Slot, Transaction, TransactionProof, merkle,
-};
+use tiercert_types::{FinalBlock, Finality, Hash, Level, Slot, Transaction, TransactionProof, merkle};
 use tokio::{sync::oneshot, time::sleep};
 
 /// Far in the future, so that no block is overdue, whatever the date of the test.

@@ -4,7 +4,7 @@ use std::{os::unix::fs::PermissionsExt, path::Path};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_crypto::{ShareSecret, TransportSecret, VoteSecret};
-use tiercert_types::{Hash, ValidatorIndex};
+use tiercert_types::Hash;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -38,7 +38,7 @@ struct TransportFile {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShareFile {
     pub chain_id: Hash,
-    pub index: ValidatorIndex,
+    pub index: u32,
     /// Set in the copy that `init` installs. Any backup from which a validator can run holds that copy, so
     /// the flag outlives the data directory, and prevents a second first vote log.
     pub is_initialized: bool,

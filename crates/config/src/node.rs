@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tiercert_types::{
-    Genesis, Hash, Limits, ValidatorIndex,
+    Genesis, Hash, Limits,
     development::{Faults, Shaping},
 };
 
@@ -43,7 +43,7 @@ const COMMENTS: &[(&str, &str)] = &[
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
-    pub index: ValidatorIndex,
+    pub index: u32,
     pub genesis: PathBuf,
     pub chain_id: Hash,
     pub vote_key: PathBuf,
@@ -85,7 +85,7 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 
 impl NodeConfig {
     /// Returns the configuration of a validator whose files all have their default names in one directory.
-    pub fn new(index: ValidatorIndex, chain_id: Hash, listen_address: SocketAddr) -> Self {
+    pub fn new(index: u32, chain_id: Hash, listen_address: SocketAddr) -> Self {
         Self {
             index,
             genesis: GENESIS_FILE.into(),
@@ -129,7 +129,7 @@ impl NodeConfig {
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Check {
-        let last_index = genesis.validators.len() as ValidatorIndex - 1;
+        let last_index = genesis.validators.len() as u32 - 1;
         check_range("index", self.index, 0..=last_index)?;
         check_range("the port of listen_address", self.listen_address.port(), 1..=u16::MAX)?;
         let (peer_ip, api_ip) = (self.listen_address.ip(), self.api.address.ip());

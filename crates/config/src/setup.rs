@@ -11,7 +11,7 @@ use std::{
 };
 
 use tiercert_crypto::{BlsScheme, ShareSecret};
-use tiercert_types::Genesis;
+use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
     CONFIG_FILE, Error, Keys, NodeConfig, Result,
@@ -140,7 +140,11 @@ fn write_files(
 ) -> Result<()> {
     let (config_text, chain_id) = (config.render_toml()?, config.chain_id);
     if is_first {
-        tiercert_storage::initialize(&directory.join(&config.data_dir), chain_id, config.index)?;
+        tiercert_storage::initialize(
+            &directory.join(&config.data_dir),
+            chain_id,
+            ValidatorIndex(config.index),
+        )?;
     }
     let share = ShareFile { chain_id, index: config.index, is_initialized: true, share_secret };
     share.write(&directory.join(SHARE_KEY_FILE))?;
@@ -153,18 +157,22 @@ fn load_secrets(
     share_secret: ShareSecret,
 ) -> Result<ValidatorSetup> {
     let Keys { vote_secret, transport_secret } = Keys::read(&config.vote_key, &config.transport_key)?;
-    let scheme = BlsScheme::new(genesis.clone(), config.index, vote_secret, share_secret, &transport_secret)
-        .map_err(|error| {
-            let path = match error {
-                tiercert_crypto::Error::SecretMismatch { field: "vote_key", .. } => &config.vote_key,
-                tiercert_crypto::Error::SecretMismatch { field: "transport_key", .. } => {
-                    &config.transport_key
-                }
-                tiercert_crypto::Error::SecretMismatch { .. } => &config.share_key,
-                _ => &config.genesis,
-            };
-            Error::reject_file(path, error)
-        })?;
+    let scheme = BlsScheme::new(
+        genesis.clone(),
+        ValidatorIndex(config.index),
+        vote_secret,
+        share_secret,
+        &transport_secret,
+    )
+    .map_err(|error| {
+        let path = match error {
+            tiercert_crypto::Error::SecretMismatch { field: "vote_key", .. } => &config.vote_key,
+            tiercert_crypto::Error::SecretMismatch { field: "transport_key", .. } => &config.transport_key,
+            tiercert_crypto::Error::SecretMismatch { .. } => &config.share_key,
+            _ => &config.genesis,
+        };
+        Error::reject_file(path, error)
+    })?;
     Ok(ValidatorSetup { config, genesis, scheme, transport_seed: *transport_secret.as_bytes() })
 }
 

@@ -9,14 +9,14 @@ use tiercert_crypto::{
     BlsScheme, CheckMethod, CheckedShare, Claim, Scheme, SearchMethod, Share, Verifier, calibrate, deal,
     get_thread_cpu_time, testing::TestChain, verify_possession,
 };
-use tiercert_types::{Bitmap, ByteArray, Hash, Level, Signature, Statement, ValidatorIndex};
+use tiercert_types::{Bitmap, ByteArray, Hash, Height, Level, Signature, Statement, ValidatorIndex, View};
 
 const VALIDATOR_COUNT: u32 = 1000;
 const MERGER_COUNT: usize = 12;
 const INVALID_PERCENTS: [u32; 5] = [0, 2, 10, 30, 100];
 const SEARCH_METHODS: [SearchMethod; 4] =
     [SearchMethod::Exponent, SearchMethod::Division, SearchMethod::Bisection, SearchMethod::OneByOne];
-const STATEMENT: Statement = Statement::Commit { height: 1, block_hash: ByteArray([7; 32]) };
+const STATEMENT: Statement = Statement::Commit { height: Height(1), block_hash: ByteArray([7; 32]) };
 
 fn measure_once<T>(operation: impl FnOnce() -> T) -> (f64, T) {
     let start = get_thread_cpu_time();
@@ -37,7 +37,7 @@ fn print_cost<T>(name: &str, mut operation: impl FnMut(u64) -> T) {
 }
 
 fn draw_validators(count: usize) -> Vec<ValidatorIndex> {
-    let mut validators: Vec<_> = (0..VALIDATOR_COUNT).collect();
+    let mut validators: Vec<_> = ValidatorIndex::iter_all(VALIDATOR_COUNT as usize).collect();
     validators.shuffle(&mut rand::rng());
     validators.truncate(count);
     validators
@@ -45,12 +45,18 @@ fn draw_validators(count: usize) -> Vec<ValidatorIndex> {
 
 fn measure_primitives() {
     let chain = TestChain::new(VALIDATOR_COUNT as usize, 4);
-    let scheme = chain.get_scheme(0);
+    let scheme = chain.get_scheme(ValidatorIndex(0));
     println!("| 1,000 validators, width 4 | Fastest (ms) | Median (ms) |\n|---|---|---|");
-    print_cost("sign_vote, new statement", |height| scheme.sign_vote(&Statement::Store { height }));
-    print_cost("sign_share, new statement", |height| scheme.sign_share(&Statement::Store { height }));
+    print_cost("sign_vote, new statement", |height| {
+        scheme.sign_vote(&Statement::Store { height: Height(height) })
+    });
+    print_cost("sign_share, new statement", |height| {
+        scheme.sign_share(&Statement::Store { height: Height(height) })
+    });
     let proposal_signature = scheme.sign_digest(&Hash::default());
-    print_cost("verify_digest", |_| assert!(scheme.verify_digest(0, &Hash::default(), &proposal_signature)));
+    print_cost("verify_digest", |_| {
+        assert!(scheme.verify_digest(ValidatorIndex(0), &Hash::default(), &proposal_signature))
+    });
     let group_signature = chain.sign_as_group(&STATEMENT);
     let group_claim = Claim::Group(&STATEMENT, &group_signature);
     print_cost("verify, group signature", |_| assert!(scheme.verify(&[group_claim])));
@@ -65,7 +71,8 @@ fn measure_primitives() {
     print_cost("aggregate, 33 shards", |_| scheme.aggregate(&STATEMENT, &shards.iter().collect::<Vec<_>>()));
     let contributors = Bitmap::from_indices(VALIDATOR_COUNT as usize, draw_validators(667));
     let part = Bitmap::from_indices(VALIDATOR_COUNT as usize, contributors.iter().take(56));
-    let shares: Vec<_> = part.iter().map(|index| (index, chain.sign_share(&STATEMENT, index))).collect();
+    let shares: Vec<_> =
+        part.iter_validators().map(|index| (index, chain.sign_share(&STATEMENT, index))).collect();
     for count in [4, 16, 32] {
         let check = |_| scheme.check_shares(&STATEMENT, &shares[..count], CheckMethod::Batch);
         print_cost(&format!("check_shares, {count} shares"), check);
@@ -102,10 +109,12 @@ fn measure_primitives() {
 /// Returns all validators' shares, with one wrong point in `percent` of them, and the set of the invalid ones.
 fn create_shares(chain: &TestChain, percent: u32) -> (Vec<(ValidatorIndex, Share)>, Bitmap) {
     let invalid = draw_validators((VALIDATOR_COUNT * percent / 100) as usize);
-    let mut shares: Vec<_> =
-        (0..VALIDATOR_COUNT).map(|index| (index, chain.sign_share(&STATEMENT, index))).collect();
+    let mut shares: Vec<_> = (0..VALIDATOR_COUNT)
+        .map(ValidatorIndex)
+        .map(|index| (index, chain.sign_share(&STATEMENT, index)))
+        .collect();
     for &index in &invalid {
-        shares[index as usize].1.0[0] = chain.sign_as_group(&Statement::Skip { view: index.into() });
+        shares[index].1.0[0] = chain.sign_as_group(&Statement::Skip { view: View(index.0.into()) });
     }
     (shares, Bitmap::from_indices(VALIDATOR_COUNT as usize, invalid))
 }
@@ -129,7 +138,7 @@ fn print_row(label: &str, divisor: f64, operations: &[Box<dyn Fn() + '_>]) {
 
 fn measure_share_search(share_width: usize) {
     let chain = TestChain::new(VALIDATOR_COUNT as usize, share_width);
-    let scheme = &chain.get_scheme(0);
+    let scheme = &chain.get_scheme(ValidatorIndex(0));
     println!(
         "\nms per share, groups of 16, width {share_width}: {SEARCH_METHODS:?}, Batch, NaiveRetry, Individual"
     );
@@ -140,7 +149,7 @@ fn measure_share_search(share_width: usize) {
                 valid
                     .iter()
                     .map(|(index, _)| *index)
-                    .eq((0..VALIDATOR_COUNT).filter(|&i| !invalid.contains(i)))
+                    .eq((0..VALIDATOR_COUNT).map(ValidatorIndex).filter(|&i| !invalid.contains(i)))
             );
         };
         let mut operations: Vec<Box<dyn Fn()>> = Vec::new();
@@ -160,7 +169,8 @@ fn measure_group_sizes() {
     println!("\nms per share with Batch, at 0% and at 2% invalid");
     for share_width in [1, 4] {
         let chain = TestChain::new(VALIDATOR_COUNT as usize, share_width);
-        let (scheme, inputs) = (&chain.get_scheme(0), [0, 2].map(|percent| create_shares(&chain, percent)));
+        let (scheme, inputs) =
+            (&chain.get_scheme(ValidatorIndex(0)), [0, 2].map(|percent| create_shares(&chain, percent)));
         for group_size in [4, 16, 32] {
             let operations = inputs.each_ref().map(|(shares, invalid)| -> Box<dyn Fn()> {
                 let check = |group| scheme.check_shares(&STATEMENT, group, CheckMethod::Batch);
@@ -182,14 +192,16 @@ fn measure_group_sizes() {
 
 fn measure_vote_search() {
     let chain = TestChain::new(VALIDATOR_COUNT as usize, 1);
-    let scheme = &chain.get_scheme(0);
+    let scheme = &chain.get_scheme(ValidatorIndex(0));
     println!("\nms per aggregate of 32 votes: {SEARCH_METHODS:?}");
     for percent in INVALID_PERCENTS {
         let invalid = &draw_validators((VALIDATOR_COUNT * percent / 100) as usize);
         let get_statement =
-            |index| if invalid.contains(&index) { Statement::Skip { view: 1 } } else { STATEMENT };
-        let votes: Vec<_> =
-            (0..VALIDATOR_COUNT).map(|i| chain.sign_aggregate(&get_statement(i), [i])).collect();
+            |index| if invalid.contains(&index) { Statement::Skip { view: View(1) } } else { STATEMENT };
+        let votes: Vec<_> = (0..VALIDATOR_COUNT)
+            .map(ValidatorIndex)
+            .map(|i| chain.sign_aggregate(&get_statement(i), [i]))
+            .collect();
         let parts = &votes.iter().collect::<Vec<_>>();
         let operations = SEARCH_METHODS.map(|method| -> Box<dyn Fn()> {
             let count_invalid =
@@ -215,7 +227,7 @@ fn merge_in_parts(
 /// Both orders check only as many shares as they need, and end with a verified certificate.
 fn measure_order() {
     let chain = TestChain::new(VALIDATOR_COUNT as usize, 4);
-    let (scheme, threshold) = (&chain.get_scheme(0), chain.genesis.threshold);
+    let (scheme, threshold) = (&chain.get_scheme(ValidatorIndex(0)), chain.genesis.threshold);
     let check = |group: &[_]| scheme.check_shares(&STATEMENT, group, CheckMethod::Batch);
     let check_then_merge = |mut valid: Vec<_>, unchecked: &[(ValidatorIndex, Share)]| {
         let remaining = unchecked.chunks(16).flat_map(|group| check_in_groups(group, check));

@@ -73,7 +73,7 @@ impl BlsScheme {
     ) -> Result<Self, Error> {
         let verifier = Verifier::new(&genesis)?;
         check_validator_fields(&genesis).map_err(Error::InvalidGenesis)?;
-        let (index, validator_count) = (index as usize, genesis.validators.len());
+        let (index, validator_count) = (index.as_usize(), genesis.validators.len());
         let entry =
             genesis.validators.get(index).ok_or(Error::UnknownValidator { index, validator_count })?;
         for (field, is_matching) in [
@@ -182,7 +182,7 @@ impl BlsScheme {
     }
 
     fn compute_partial_key(&self, contributors: &Bitmap, part: &Bitmap) -> Option<G2Affine> {
-        let members: Vec<_> = part.is_subset(contributors).then(|| part.iter().collect())?;
+        let members: Vec<_> = part.is_subset(contributors).then(|| part.iter_validators().collect())?;
         let scalars = Scalars::from_field(self.compute_coefficients(contributors, &members)?);
         let keys: Option<Vec<_>> =
             members.iter().map(|&member| self.checker.get_share_keys(member)).collect();
@@ -205,7 +205,7 @@ impl Scheme for BlsScheme {
     }
 
     fn verify_digest(&self, signer: ValidatorIndex, digest: &Hash, signature: &TransportSignature) -> bool {
-        let key = self.genesis.validators.get(signer as usize).and_then(|entry| entry.transport_key);
+        let key = self.genesis.validators.get(signer.as_usize()).and_then(|entry| entry.transport_key);
         key.is_some_and(|key| {
             UnparsedPublicKey::new(&ED25519, key.0)
                 .verify(&self.encode_proposal(digest), &signature.0)

@@ -1,6 +1,6 @@
 //! The errors of key setup and of proof verification.
 
-use tiercert_types::{Height, Level};
+use tiercert_types::Level;
 
 /// An invalid genesis, roster or secret.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +39,7 @@ pub enum VerifyError {
     #[error("the {level} certificate has {count} signers, but at least {required} are required")]
     TooFewSigners { level: Level, count: usize, required: usize },
     #[error("saved.height {saved_height} is below the block's height {height}")]
-    SavedBelowHeight { saved_height: Height, height: Height },
+    SavedBelowHeight { saved_height: u64, height: u64 },
     #[error("the signature of the {0} certificate is invalid")]
     InvalidSignature(Level),
     #[error("level saved cannot be verified with the group key alone: it requires the genesis")]

@@ -81,6 +81,6 @@ impl Interpolator {
             }
             if negative_factor_count % 2 == 1 { -coefficient } else { coefficient }
         };
-        members.flat_map(|index| get_abscissas(index as usize, width)).map(compute_coefficient).collect()
+        members.flat_map(|index| get_abscissas(index.as_usize(), width)).map(compute_coefficient).collect()
     }
 }

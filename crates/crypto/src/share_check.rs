@@ -63,9 +63,9 @@ impl ShareChecker {
 
     /// Returns `None` if `validator` is out of range or one of its keys does not decode.
     pub fn get_share_keys(&self, validator: ValidatorIndex) -> Option<&[G2Affine]> {
-        let encoded = &self.genesis.validators.get(validator as usize)?.share_keys;
+        let encoded = &self.genesis.validators.get(validator.as_usize())?.share_keys;
         let decode_keys = || encoded.iter().map(decode_trusted_key).collect();
-        self.keys[validator as usize].decoded.get_or_init(decode_keys).as_deref()
+        self.keys[validator].decoded.get_or_init(decode_keys).as_deref()
     }
 
     fn get_decoded_keys(&self, validator: ValidatorIndex) -> &[G2Affine] {
@@ -73,7 +73,7 @@ impl ShareChecker {
     }
 
     fn get_folded_key(&self, validator: ValidatorIndex) -> &FoldedKey {
-        self.keys[validator as usize].folded.get_or_init(|| {
+        self.keys[validator].folded.get_or_init(|| {
             let keys = self.get_decoded_keys(validator);
             let coefficients: Vec<u128> = keys.iter().map(|_| rand::random()).collect();
             let key = G2Affine::multiply_all(keys, &Scalars::from_coefficients(coefficients.iter().copied()));

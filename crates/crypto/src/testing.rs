@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use blstrs::{G1Affine, Scalar};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, FinalBlock, Finality, FullCertificate, Genesis, GenesisValidator, Hash, Header,
-    Height, Parameters, SavedCertificate, Signature, Statement, Transaction, ValidatorIndex, get_threshold,
+    Aggregate, Bitmap, BitmapIndex, Block, FinalBlock, Finality, FullCertificate, Genesis, GenesisValidator,
+    Hash, Header, Height, Parameters, SavedCertificate, Signature, Statement, Transaction, ValidatorIndex,
+    get_threshold,
 };
 
 use crate::{
@@ -38,7 +39,7 @@ impl TestChain {
             seeds.map(|seed| (VoteSecret::from_seed(&seed), TransportSecret::from_seed(&seed))).unzip();
         let dealing = deal_from_seed(validator_count, share_width, &chain_id.0);
         let build_entry = |(index, share_keys): (usize, _)| GenesisValidator {
-            index: index as ValidatorIndex,
+            index: index as u32,
             region: ["a", "b", "c"][index * 3 / validator_count].into(),
             address: format!("127.0.0.1:{}", 9000 + index),
             vote_key: vote_secrets[index].get_public_key(),
@@ -59,9 +60,9 @@ impl TestChain {
             parameters: Parameters::default(),
             validators: dealing.share_keys.into_iter().enumerate().map(build_entry).collect(),
         };
-        let quorum = Bitmap::from_indices(validator_count, 0..threshold as ValidatorIndex);
-        let coefficients =
-            Interpolator::new(validator_count, share_width).compute_coefficients(&quorum, quorum.iter());
+        let quorum = Bitmap::from_indices(validator_count, ValidatorIndex::iter_all(threshold));
+        let coefficients = Interpolator::new(validator_count, share_width)
+            .compute_coefficients(&quorum, quorum.iter_validators());
         let values = dealing.share_secrets.iter().flat_map(|secret| &secret.0);
         let group_secret = values.zip(coefficients).map(|(value, weight)| value.to_scalar() * weight).sum();
         let share_secrets = dealing.share_secrets;
@@ -69,16 +70,16 @@ impl TestChain {
     }
 
     pub fn get_scheme(&self, index: ValidatorIndex) -> BlsScheme {
-        let vote_secret = self.vote_secrets[index as usize].clone();
-        let share_secret = self.share_secrets[index as usize].clone();
-        let transport_secret = &self.transport_secrets[index as usize];
+        let vote_secret = self.vote_secrets[index].clone();
+        let share_secret = self.share_secrets[index].clone();
+        let transport_secret = &self.transport_secrets[index];
         BlsScheme::new(self.genesis.clone(), index, vote_secret, share_secret, transport_secret)
             .expect("the secrets match the genesis")
     }
 
     /// Returns the set of the first `count` validators.
     pub fn get_first_validators(&self, count: usize) -> Bitmap {
-        Bitmap::from_indices(self.genesis.validators.len(), 0..count as ValidatorIndex)
+        Bitmap::from_indices(self.genesis.validators.len(), ValidatorIndex::iter_all(count))
     }
 
     fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
@@ -88,11 +89,11 @@ impl TestChain {
     pub fn sign_aggregate(
         &self,
         statement: &Statement,
-        signers: impl IntoIterator<Item = ValidatorIndex>,
+        signers: impl IntoIterator<Item = impl BitmapIndex>,
     ) -> Aggregate {
         let signers = Bitmap::from_indices(self.genesis.validators.len(), signers);
         let secret: Scalar =
-            signers.iter().map(|index| self.vote_secrets[index as usize].0.to_scalar()).sum();
+            signers.iter_validators().map(|index| self.vote_secrets[index].0.to_scalar()).sum();
         Aggregate {
             signers,
             signature: encode_signature(self.hash_statement(Domain::Vote, statement) * secret),
@@ -100,7 +101,7 @@ impl TestChain {
     }
 
     pub fn sign_share(&self, statement: &Statement, index: ValidatorIndex) -> Share {
-        self.share_secrets[index as usize].sign_point(&self.hash_statement(Domain::Group, statement))
+        self.share_secrets[index].sign_point(&self.hash_statement(Domain::Group, statement))
     }
 
     /// Returns the signature of the group key.
@@ -110,9 +111,9 @@ impl TestChain {
 
     /// Certifies `block` with the first t validators.
     pub fn certify_block(&self, block: Block) -> FinalBlock {
-        let statement = Statement::Commit { height: block.header.height, block_hash: block.hash };
+        let statement = Statement::Commit { height: block.header.get_height(), block_hash: block.hash };
         let contributors = self.get_first_validators(self.genesis.threshold);
-        let preliminary = self.sign_aggregate(&statement, contributors.iter());
+        let preliminary = self.sign_aggregate(&statement, contributors.iter_validators());
         let full = FullCertificate { contributors, signature: self.sign_as_group(&statement) };
         FinalBlock { block: Arc::new(block), preliminary, full }
     }
@@ -132,9 +133,9 @@ impl TestChain {
 
     /// Returns the store votes of the first f+1 validators for `height`.
     pub fn certify_saved(&self, height: Height) -> SavedCertificate {
-        let signers = 0..=self.genesis.get_fault_bound() as ValidatorIndex;
+        let signers = ValidatorIndex::iter_all(self.genesis.get_fault_bound() + 1);
         let Aggregate { signers, signature } = self.sign_aggregate(&Statement::Store { height }, signers);
-        SavedCertificate { height, signers, signature }
+        SavedCertificate { height: height.0, signers, signature }
     }
 
     /// Returns the finality object of `block` at level saved.
@@ -144,7 +145,7 @@ impl TestChain {
             block_hash: block.block.hash,
             preliminary: block.preliminary.clone(),
             full: Some(block.full.clone()),
-            saved: Some(self.certify_saved(block.block.header.height)),
+            saved: Some(self.certify_saved(block.block.header.get_height())),
         }
     }
 }

@@ -23,10 +23,10 @@ fn check_header(finality: &Finality) -> Result<Statement, VerifyError> {
     if finality.header.compute_hash() != finality.block_hash {
         return Err(VerifyError::BlockHashMismatch);
     }
-    if finality.header.epoch != EPOCH {
+    if finality.header.get_epoch() != EPOCH {
         return Err(VerifyError::UnsupportedEpoch(finality.header.epoch));
     }
-    Ok(Statement::Commit { height: finality.header.height, block_hash: finality.block_hash })
+    Ok(Statement::Commit { height: finality.header.get_height(), block_hash: finality.block_hash })
 }
 
 fn check_audit_path(proof: &TransactionProof) -> Result<(), VerifyError> {
@@ -179,7 +179,7 @@ impl Verifier {
                 return Err(VerifyError::SavedBelowHeight { saved_height: saved.height, height });
             }
             self.check_quorum(Level::Saved, &saved.signers)?;
-            store = Statement::Store { height: saved.height };
+            store = Statement::Store { height: saved.get_height() };
             store_votes = Aggregate { signers: saved.signers.clone(), signature: saved.signature };
             claims.push(Claim::Aggregate(&store, &store_votes));
         }

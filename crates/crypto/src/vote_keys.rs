@@ -49,7 +49,8 @@ impl VoteKeys {
             return None;
         }
         if signers.count() < MIN_SIGNERS_FOR_PREFIX_SUMS {
-            let keys: Option<Vec<_>> = signers.iter().map(|index| self.get_key(index as usize)).collect();
+            let keys: Option<Vec<_>> =
+                signers.iter_validators().map(|index| self.get_key(index.as_usize())).collect();
             return Some(G2Affine::add_all(keys?));
         }
         let prefix_sums = self.prefix_sums.get_or_init(|| self.compute_prefix_sums()).as_ref()?;

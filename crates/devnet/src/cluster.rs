@@ -14,7 +14,6 @@ use std::{
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tiercert_types::{Height, ValidatorIndex};
 
 use crate::{Error, Layout, Result, fetch_status, is_ready, process::start_spawn};
 
@@ -34,7 +33,7 @@ pub struct Manifest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ManifestEntry {
-    pub index: ValidatorIndex,
+    pub index: u32,
     pub region: String,
     pub api_url: String,
     /// `None` if the validator is not running.
@@ -47,7 +46,7 @@ pub struct ManifestEntry {
 /// The end of a process that [`Cluster`] did not request.
 #[derive(Clone, Debug)]
 pub struct Exit {
-    pub index: ValidatorIndex,
+    pub index: u32,
     pub status: ExitStatus,
     pub log: PathBuf,
     pub last_log_line: String,
@@ -65,7 +64,7 @@ pub struct Cluster {
     executable: PathBuf,
     layout: Layout,
     /// A child stays here until it is reaped, so its pid cannot belong to another process.
-    children: BTreeMap<ValidatorIndex, Child>,
+    children: BTreeMap<u32, Child>,
 }
 
 impl Cluster {
@@ -87,12 +86,12 @@ impl Cluster {
     }
 
     /// Starts or restarts validator `index`, unless it has a process. Its log file is appended to.
-    pub fn spawn(&mut self, index: ValidatorIndex) -> Result<()> {
+    pub fn spawn(&mut self, index: u32) -> Result<()> {
         self.spawn_all(&[index])
     }
 
     /// As [`Self::spawn`] for each of the distinct `indices`, concurrently.
-    pub fn spawn_all(&mut self, indices: &[ValidatorIndex]) -> Result<()> {
+    pub fn spawn_all(&mut self, indices: &[u32]) -> Result<()> {
         let stopped = indices.iter().filter(|index| !self.children.contains_key(index));
         let spawns: Vec<_> =
             stopped.map(|&index| (index, self.build_command(index).map(start_spawn))).collect();
@@ -104,7 +103,7 @@ impl Cluster {
         result
     }
 
-    fn build_command(&self, index: ValidatorIndex) -> Result<Command> {
+    fn build_command(&self, index: u32) -> Result<Command> {
         let Some(validator) = self.layout.validators.get(&index) else {
             return Err(Error::BadInput(format!("validator {index} is not prepared on this host")));
         };
@@ -116,7 +115,7 @@ impl Cluster {
     }
 
     /// Sends SIGKILL to all of `indices` at once, then reaps them, which releases their ports and files.
-    pub fn kill(&mut self, indices: &[ValidatorIndex]) {
+    pub fn kill(&mut self, indices: &[u32]) {
         self.send_signal(indices, Signal::KILL);
         for mut child in indices.iter().filter_map(|index| self.children.remove(index)) {
             // An error means that the child is already reaped.
@@ -125,21 +124,21 @@ impl Cluster {
     }
 
     /// Sends SIGSTOP.
-    pub fn pause(&self, indices: &[ValidatorIndex]) {
+    pub fn pause(&self, indices: &[u32]) {
         self.send_signal(indices, Signal::STOP);
     }
 
     /// Sends SIGCONT.
-    pub fn resume(&self, indices: &[ValidatorIndex]) {
+    pub fn resume(&self, indices: &[u32]) {
         self.send_signal(indices, Signal::CONT);
     }
 
-    pub fn get_pid(&self, index: ValidatorIndex) -> Option<u32> {
+    pub fn get_pid(&self, index: u32) -> Option<u32> {
         self.children.get(&index).map(Child::id)
     }
 
     /// Returns the validators that have a process, paused ones included.
-    pub fn get_running_indices(&self) -> Vec<ValidatorIndex> {
+    pub fn get_running_indices(&self) -> Vec<u32> {
         self.children.keys().copied().collect()
     }
 
@@ -158,11 +157,7 @@ impl Cluster {
     ///
     /// Returns the validators that were still not ready 20 s after the rise, normally none. Fails if no block
     /// is saved within `timeout`, if a process exits, or once `is_interrupted` is set.
-    pub fn wait_until_saving(
-        &mut self,
-        timeout: Duration,
-        is_interrupted: &AtomicBool,
-    ) -> Result<Vec<ValidatorIndex>> {
+    pub fn wait_until_saving(&mut self, timeout: Duration, is_interrupted: &AtomicBool) -> Result<Vec<u32>> {
         let start_time = Instant::now();
         let mut unready_indices = self.get_running_indices();
         let mut first_height = None;
@@ -211,7 +206,7 @@ impl Cluster {
     }
 
     /// Stops every process with SIGTERM, and returns the validators that needed SIGKILL 5 s later.
-    pub fn shut_down(&mut self) -> Vec<ValidatorIndex> {
+    pub fn shut_down(&mut self) -> Vec<u32> {
         let indices = self.get_running_indices();
         self.send_signal(&indices, Signal::TERM);
         self.resume(&indices);
@@ -226,14 +221,14 @@ impl Cluster {
     }
 
     /// Returns the highest saved height of a few voting validators, spread over the indices.
-    fn fetch_saved_height(&self) -> Option<Height> {
+    fn fetch_saved_height(&self) -> Option<u64> {
         let step = self.children.len().div_ceil(STATUS_SAMPLE_COUNT).max(1);
         let sample = self.children.keys().step_by(step);
         let statuses = sample.filter_map(|index| fetch_status(&self.layout.validators[index].api_url));
         statuses.filter(|status| status.voting).map(|status| status.saved_height).max()
     }
 
-    fn send_signal(&self, indices: &[ValidatorIndex], signal: Signal) {
+    fn send_signal(&self, indices: &[u32], signal: Signal) {
         for child in indices.iter().filter_map(|index| self.children.get(index)) {
             // Signalling a child that is not yet reaped cannot fail.
             let _ = kill_process(Pid::from_child(child), signal);

@@ -15,7 +15,7 @@ use tiercert_config::{
     ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig, GENESIS_FILE, Keys, NodeConfig,
     create_genesis, install_validator, read_genesis, replace_json,
 };
-use tiercert_types::{Genesis, Hash, ValidatorIndex};
+use tiercert_types::{Genesis, Hash};
 
 use crate::{ClusterSpec, Error, Result};
 
@@ -27,7 +27,7 @@ pub(crate) const VALIDATORS_DIRECTORY: &str = "validators";
 pub struct Layout {
     pub directory: PathBuf,
     pub genesis: Genesis,
-    pub validators: BTreeMap<ValidatorIndex, LocalValidator>,
+    pub validators: BTreeMap<u32, LocalValidator>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +41,7 @@ pub struct LocalValidator {
 
 /// Writes the development genesis of `spec` into `directory`, and sets up the validators in `local_indices`.
 /// Fails if `directory` holds a genesis already.
-pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[ValidatorIndex]) -> Result<Layout> {
+pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> Result<Layout> {
     let derive_seed = |purpose: &[u8]| spec.seed.map(|seed| Hash::compute(&[&seed.to_be_bytes(), purpose]).0);
     let (keys, roster): (Vec<_>, Vec<_>) = (spec.validators.par_iter().enumerate())
         .map(|(index, validator)| {
@@ -84,7 +84,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[ValidatorI
 
 impl Layout {
     /// Returns the layout that an earlier [`prepare`] with the same arguments wrote.
-    pub fn read(directory: &Path, spec: &ClusterSpec, local_indices: &[ValidatorIndex]) -> Result<Self> {
+    pub fn read(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> Result<Self> {
         Self::new(directory, spec, read_genesis(&directory.join(GENESIS_FILE))?, local_indices)
     }
 
@@ -96,17 +96,12 @@ impl Layout {
         self.directory.join(MANIFEST_FILE)
     }
 
-    fn new(
-        directory: &Path,
-        spec: &ClusterSpec,
-        genesis: Genesis,
-        local_indices: &[ValidatorIndex],
-    ) -> Result<Self> {
+    fn new(directory: &Path, spec: &ClusterSpec, genesis: Genesis, local_indices: &[u32]) -> Result<Self> {
         let directory = std::path::absolute(directory).map_err(Error::describe_io("resolve", directory))?;
         if directory.to_str().is_none() {
             return Err(Error::BadInput(format!("the path {} is not UTF-8", directory.display())));
         }
-        let describe_validator = |&index: &ValidatorIndex| {
+        let describe_validator = |&index: &u32| {
             let validator = spec.validators.get(index as usize);
             let validator =
                 validator.ok_or_else(|| Error::BadInput(format!("the spec has no validator {index}")))?;

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tiercert_types::{
-    Limits, Parameters, ValidatorIndex,
+    Limits, Parameters,
     development::{Faults, Shaping},
 };
 
@@ -94,8 +94,8 @@ impl ClusterSpec {
     }
 
     /// Returns the indices of all validators.
-    pub fn get_indices(&self) -> Vec<ValidatorIndex> {
-        (0..self.validators.len() as ValidatorIndex).collect()
+    pub fn get_indices(&self) -> Vec<u32> {
+        (0..self.validators.len() as u32).collect()
     }
 }
 

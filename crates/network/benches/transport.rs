@@ -12,6 +12,7 @@ use bytes::Bytes;
 use fixture::Cluster;
 use rustix::time::{ClockId, clock_gettime};
 use tiercert_network::Priority;
+use tiercert_types::ValidatorIndex;
 
 const PEER_COUNT: u32 = 99;
 
@@ -41,8 +42,9 @@ fn measure_fan_out(cluster: &mut Cluster, payload_bytes: usize, batch_size: u32)
     for _ in 0..ROUNDS {
         let send_start = get_cpu_time();
         for peer in 1..=PEER_COUNT {
-            (0..batch_size)
-                .for_each(|_| cluster.nodes[0].network.enqueue(peer, payload.clone(), Priority::Bulk));
+            (0..batch_size).for_each(|_| {
+                cluster.nodes[0].network.enqueue(ValidatorIndex(peer), payload.clone(), Priority::Bulk)
+            });
             cluster.nodes[0].network.flush();
         }
         send_time += get_cpu_time() - send_start;
@@ -66,7 +68,7 @@ fn measure_costs() {
     (1..=PEER_COUNT).for_each(|peer| deliver_messages(&mut cluster, peer, 1));
     println!("connection setup: {:?} of CPU", (get_cpu_time() - start) / PEER_COUNT);
     print_memory("after setup");
-    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter(1..=PEER_COUNT));
+    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..=PEER_COUNT).map(ValidatorIndex)));
     for (payload_bytes, batch_size) in [(300, 1), (300, 4), (125_000, 1)] {
         let (total, send) = measure_fan_out(&mut cluster, payload_bytes, batch_size);
         println!("{payload_bytes} bytes, {batch_size} per flush: {total:?} of CPU each, {send:?} in send");
@@ -87,7 +89,7 @@ async fn measure_delay() {
     let cpu_start = get_cpu_time();
     for _ in 0..500 {
         let start = Instant::now();
-        sender.network.send(1, "timed".into(), Priority::Control);
+        sender.network.send(ValidatorIndex(1), "timed".into(), Priority::Control);
         tokio::select! {
             event = sender.network.next_event() => panic!("unexpected {event:?}"),
             _ = receiver.network.next_event() => {}

@@ -54,18 +54,22 @@ impl SendQueues {
     }
 
     pub fn is_empty(&self, peer: ValidatorIndex) -> bool {
-        self.peers[peer as usize].lanes.iter().all(|lane| lane.messages.is_empty())
+        self.peers[peer].lanes.iter().all(|lane| lane.messages.is_empty())
     }
 
     pub fn has_capacity(&self, peer: ValidatorIndex, priority: Priority, payload_bytes: usize) -> bool {
-        let lane = &self.peers[peer as usize].lanes[priority as usize];
+        let lane = &self.peers[peer].lanes[priority as usize];
         lane.byte_count + payload_bytes + MESSAGE_OVERHEAD_BYTES <= self.max_lane_bytes
     }
 
     /// Returns the peer with the most queued bytes.
     pub fn find_longest(&self) -> ValidatorIndex {
         let count_bytes = |queue: &PeerQueue| queue.lanes.iter().map(|lane| lane.byte_count).sum::<usize>();
-        (0..).zip(&self.peers).max_by_key(|(_, queue)| count_bytes(queue)).map_or(0, |(peer, _)| peer)
+        (0..)
+            .map(ValidatorIndex)
+            .zip(&self.peers)
+            .max_by_key(|(_, queue)| count_bytes(queue))
+            .map_or(ValidatorIndex(0), |(peer, _)| peer)
     }
 
     pub fn push_message(&mut self, peer: ValidatorIndex, priority: Priority, due: Instant, bytes: Bytes) {
@@ -75,28 +79,28 @@ impl SendQueues {
             *reference_count == 1
         });
         self.byte_count += MESSAGE_OVERHEAD_BYTES + if is_first_reference { bytes.len() } else { 0 };
-        let lane = &mut self.peers[peer as usize].lanes[priority as usize];
+        let lane = &mut self.peers[peer].lanes[priority as usize];
         lane.byte_count += MESSAGE_OVERHEAD_BYTES + bytes.len();
         lane.messages.push_back((due, bytes));
     }
 
     /// Returns the message to write next, and the same one again until `finish_message`.
     pub fn select_message(&mut self, peer: ValidatorIndex, now: Instant) -> Option<&Bytes> {
-        let PeerQueue { lanes, current_lane } = &mut self.peers[peer as usize];
+        let PeerQueue { lanes, current_lane } = &mut self.peers[peer];
         let is_due = |lane: &Lane| lane.messages.front().is_some_and(|(due, _)| *due <= now);
         *current_lane = current_lane.or_else(|| lanes.iter().position(is_due));
         lanes[(*current_lane)?].messages.front().map(|(_, bytes)| bytes)
     }
 
     pub fn finish_message(&mut self, peer: ValidatorIndex) {
-        if let Some(lane_index) = self.peers[peer as usize].current_lane.take() {
+        if let Some(lane_index) = self.peers[peer].current_lane.take() {
             self.remove_first(peer, lane_index);
         }
     }
 
     /// Drops the messages of `peer`, and returns their number.
     pub fn clear_peer(&mut self, peer: ValidatorIndex) -> u64 {
-        self.peers[peer as usize].current_lane = None;
+        self.peers[peer].current_lane = None;
         let mut message_count = 0;
         for priority in [Priority::Control, Priority::Bulk] {
             while self.remove_first(peer, priority as usize) {
@@ -107,7 +111,7 @@ impl SendQueues {
     }
 
     fn remove_first(&mut self, peer: ValidatorIndex, lane_index: usize) -> bool {
-        let lane = &mut self.peers[peer as usize].lanes[lane_index];
+        let lane = &mut self.peers[peer].lanes[lane_index];
         let Some((_, bytes)) = lane.messages.pop_front() else { return false };
         lane.byte_count -= MESSAGE_OVERHEAD_BYTES + bytes.len();
         if lane.messages.is_empty() {

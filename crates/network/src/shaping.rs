@@ -59,7 +59,7 @@ impl Shaper {
     }
 
     pub fn set_faults(&mut self, faults: &Faults) {
-        self.blocked_peers = faults.blocked_peers.iter().copied().collect();
+        self.blocked_peers = faults.blocked_peers.iter().copied().map(ValidatorIndex).collect();
         self.fault_delay = Duration::from_millis(faults.delay_ms.min(MAX_DELAY_MS));
     }
 
@@ -69,7 +69,7 @@ impl Shaper {
 
     /// Returns how long a dial is postponed, so that it completes when it would on a real link.
     pub fn get_setup_delay(&self, peer: ValidatorIndex) -> Duration {
-        self.delays[peer as usize] * SETUP_FLIGHTS
+        self.delays[peer] * SETUP_FLIGHTS
     }
 
     /// Charges `byte_count` to the uplink, and returns when the message's last byte has left it. A control
@@ -89,7 +89,7 @@ impl Shaper {
 
     /// Returns when a message that leaves the uplink at `departure` arrives at `peer`.
     pub fn draw_due_time(&self, peer: ValidatorIndex, departure: Instant, now: Instant) -> Instant {
-        let mut due = departure + self.delays[peer as usize] + self.fault_delay;
+        let mut due = departure + self.delays[peer] + self.fault_delay;
         if !self.jitter.is_zero() {
             due += self.jitter.mul_f64(rand::random());
         }

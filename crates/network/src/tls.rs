@@ -119,7 +119,7 @@ type Verdict<T> = Result<T, rustls::Error>;
 impl Roster {
     fn new(keys: &[Option<TransportKey>]) -> Result<Self, Error> {
         let mut indices = HashMap::with_capacity(keys.len());
-        for (index, key) in (0..).zip(keys) {
+        for (index, key) in (0..).map(ValidatorIndex).zip(keys) {
             let key = key.ok_or_else(|| {
                 Error::InvalidConfig(format!("validator {index} has no transport_key in the genesis"))
             })?;
@@ -220,7 +220,7 @@ mod tests {
             let pair = Ed25519KeyPair::from_seed_unchecked(&[index; 32]).unwrap();
             Some(ByteArray(pair.public_key().as_ref().try_into().unwrap()))
         });
-        TlsContext::new(Hash::default(), &keys, index.into(), &[index; 32]).unwrap()
+        TlsContext::new(Hash::default(), &keys, ValidatorIndex(index.into()), &[index; 32]).unwrap()
     }
 
     /// Returns validator 2's signing key with validator 1's public key.
@@ -253,7 +253,7 @@ mod tests {
     #[test]
     fn a_public_key_without_its_secret_is_rejected_on_both_sides() {
         let (honest, mut other) = (create_context(0), create_context(2));
-        assert_eq!(run_handshake(&other, &honest), Ok(2));
+        assert_eq!(run_handshake(&other, &honest), Ok(ValidatorIndex(2)));
         Arc::make_mut(&mut other.client).client_auth_cert_resolver =
             Arc::new(AlwaysResolvesClientRawPublicKeys::new(create_mismatched_key()));
         Arc::make_mut(&mut other.server).cert_resolver =

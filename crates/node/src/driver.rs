@@ -108,7 +108,7 @@ impl Driver {
         match event {
             Event::Message { from: sender, bytes } => match Message::decode(&bytes) {
                 Ok(message) => self.handle_input(Input::Message { sender, message }),
-                Err(error) => tracing::debug!(sender, %error, "dropped a malformed message"),
+                Err(error) => tracing::debug!(%sender, %error, "dropped a malformed message"),
             },
             Event::Unreachable(peer) => self.handle_input(Input::Reachability { peer, is_reachable: false }),
             Event::Reachable(peer) => self.handle_input(Input::Reachability { peer, is_reachable: true }),

@@ -25,7 +25,7 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(24 * 3600);
 /// Indexes the blocks within the horizon of the tip. The protocol indexes a damaged one on its repair.
 pub fn rebuild_transaction_index(genesis: &Genesis, reader: &Reader) -> Result<TransactionIndex> {
     let (mut index, tip_height) = (TransactionIndex::default(), reader.get_tip_height());
-    for height in TransactionIndex::get_first_height(genesis, tip_height)..=tip_height {
+    for height in TransactionIndex::get_first_height(genesis, tip_height).iter_through(tip_height) {
         match reader.read_final(height) {
             Ok(Some(stored)) => {
                 index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot))
@@ -74,12 +74,12 @@ fn serve_requests(
             Err(RecvTimeoutError::Disconnected) => return None,
         }
         if Instant::now() >= scrub_at {
-            let next_height = reader.scrub(scrub_height, SCRUB_BYTES);
+            let next_height = reader.scrub(Height(scrub_height), SCRUB_BYTES);
             let next_height = next_height
                 .inspect_err(|error| tracing::warn!(%error, "the scrub failed"))
-                .unwrap_or(scrub_height);
+                .unwrap_or(Height(scrub_height));
             let is_pass_complete = next_height > reader.get_tip_height();
-            scrub_height = if is_pass_complete { 1 } else { next_height };
+            scrub_height = if is_pass_complete { 1 } else { next_height.0 };
             scrub_at = Instant::now() + if is_pass_complete { SCRUB_PAUSE } else { SCRUB_INTERVAL };
         }
         let heights = reader.get_damaged_heights();
@@ -87,7 +87,7 @@ fn serve_requests(
         if has_damage {
             tracing::warn!(
                 count = heights.len(),
-                first = heights[0],
+                first = heights[0].0,
                 "stored blocks are damaged: repairing them from peers"
             );
         }
@@ -99,7 +99,7 @@ fn serve_requests(
 
 fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Completion>) -> Option<()> {
     let mut sent_bytes = 0;
-    for height in (request.from_height..).take(request.block_count as usize) {
+    for height in request.from_height.iter_through(Height::MAX).take(request.block_count as usize) {
         let Ok(Some(encoded)) = reader.read_final_encoded(height) else { break };
         let bytes = [&[Message::FINAL_TAG], &encoded[..]].concat().into();
         completions.blocking_send(Completion::FinalBlock { recipient: request.recipient, bytes }).ok()?;

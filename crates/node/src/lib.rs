@@ -24,6 +24,7 @@ use tiercert_api::Ledger;
 use tiercert_config::{ValidatorSetup, load_validator};
 use tiercert_network::{Network, NetworkConfig};
 use tiercert_protocol::{Input, Message, Setup, Validator};
+use tiercert_types::ValidatorIndex;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::{mpsc, oneshot},
@@ -64,7 +65,8 @@ pub fn run(config_path: &Path) -> Result<()> {
     tune_allocator();
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
     let (index, scheme) = (config.index, Arc::new(scheme));
-    let (writer, reader, durable_state) = tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
+    let (writer, reader, durable_state) =
+        tiercert_storage::open(&config.data_dir, genesis.chain_id, ValidatorIndex(index))?;
     if durable_state.is_lost {
         tracing::warn!(
             "the vote log is missing or damaged: this validator votes once t running peers have answered"
@@ -72,7 +74,8 @@ pub fn run(config_path: &Path) -> Result<()> {
     }
     let transaction_index = Arc::new(RwLock::new(history::rebuild_transaction_index(&genesis, &reader)?));
     let saved = durable_state.saved.clone();
-    let ledger = Ledger::new(genesis.clone(), index, reader.clone(), transaction_index.clone(), saved);
+    let ledger =
+        Ledger::new(genesis.clone(), ValidatorIndex(index), reader.clone(), transaction_index.clone(), saved);
     let api_listener = TcpListener::bind(config.api.address)
         .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;
 
@@ -80,13 +83,13 @@ pub fn run(config_path: &Path) -> Result<()> {
     let _guard = runtime.enter();
     let network = Network::start(NetworkConfig {
         genesis: genesis.clone(),
-        index,
+        index: ValidatorIndex(index),
         transport_seed,
         listen_address: config.listen_address,
         max_message_bytes: Message::get_max_size(&genesis),
         shaping: config.development.shaping,
     })?;
-    tracing::info!(index, height = reader.get_tip_height(), api = %config.api.address, "validator started");
+    tracing::info!(index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
 
     let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
     let (api_stop, api_stopped) = oneshot::channel::<()>();
@@ -95,10 +98,10 @@ pub fn run(config_path: &Path) -> Result<()> {
     let api_runtime = build_runtime()?;
     let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
 
-    let (clock, priority) = (Clock::new(), priority::Priority::new(&genesis, index));
+    let (clock, priority) = (Clock::new(), priority::Priority::new(&genesis, ValidatorIndex(index)));
     let setup = Setup {
         genesis: genesis.clone(),
-        index,
+        index: ValidatorIndex(index),
         scheme: scheme.clone(),
         durable_state,
         transaction_index,

@@ -20,7 +20,7 @@ pub struct Priority {
 
 impl Priority {
     pub fn new(genesis: &Genesis, index: ValidatorIndex) -> Self {
-        let host = genesis.validators[index as usize].get_host();
+        let host = genesis.validators[index].get_host();
         let validator_count =
             genesis.validators.iter().filter(|validator| validator.get_host() == host).count();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);

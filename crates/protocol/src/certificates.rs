@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use tiercert_crypto::Claim;
-use tiercert_types::{Aggregate, Certificate, FullCertificate, Height, Statement, ValidatorIndex, View};
+use tiercert_types::{Aggregate, Certificate, FullCertificate, Height, Statement, ValidatorIndex};
 
 use crate::{Message, Subject, Validator, context::Context, overlay::roles::Roles};
 
 /// Votes and proposals further ahead of the current view are dropped.
-pub const VIEW_WINDOW: View = 4;
+pub const VIEW_WINDOW: u64 = 4;
 /// The most proofs kept while the anchor lags.
 const MAX_PROOF_COUNT: usize = 4096;
 
 impl Context {
     /// Votes, shares and certificates further ahead of the tip are dropped.
-    pub fn get_height_window(&self) -> Height {
+    pub fn get_height_window(&self) -> u64 {
         if self.is_serial_baseline() { 4096 } else { 32 }
     }
 
@@ -55,7 +55,8 @@ impl Validator {
 
     /// Whether votes and shares are collected at `height`. Correct peers send none far above the known blocks.
     pub(crate) fn is_height_open(&self, height: Height) -> bool {
-        let known_height = self.chain.get_latest_link().header.height.max(self.chain.highest_preliminary);
+        let known_height =
+            self.chain.get_latest_link().header.get_height().max(self.chain.highest_preliminary);
         self.is_in_height_window(height) && height <= known_height.max(self.chain.highest_full) + VIEW_WINDOW
     }
 
@@ -64,7 +65,7 @@ impl Validator {
         !self.chain.is_certified(statement)
             && match *statement {
                 Statement::Prepare { view, .. } | Statement::Skip { view } => {
-                    view.abs_diff(self.chain.get_view()) <= VIEW_WINDOW
+                    view.0.abs_diff(self.chain.get_view().0) <= VIEW_WINDOW
                 }
                 Statement::Commit { height, .. } => self.is_height_open(height),
                 Statement::Store { height } => {
@@ -78,7 +79,7 @@ impl Validator {
     pub(crate) fn get_roles(&self, statement: &Statement) -> Arc<Roles> {
         let view = match statement {
             Statement::Commit { block_hash, .. } => {
-                self.chain.get_link(block_hash).map(|link| link.header.view)
+                self.chain.get_link(block_hash).map(|link| link.header.get_view())
             }
             Statement::Store { height } => self.finality.get_view(*height),
             _ => statement.get_view(),

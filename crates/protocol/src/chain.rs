@@ -37,7 +37,9 @@ impl Link {
 
     /// The proposer of a child in `view`.
     pub fn get_proposer(&self, topology: &Topology, view: View) -> ValidatorIndex {
-        self.metadata.get_child_cursor(topology, view.saturating_sub(self.header.view)).get_proposer(topology)
+        self.metadata
+            .get_child_cursor(topology, view.distance_from(self.header.get_view()))
+            .get_proposer(topology)
     }
 }
 
@@ -95,9 +97,9 @@ impl Chain {
             |tip| Link::for_block(&tip.block, genesis).expect("a final block has valid metadata"),
         );
         Self {
-            highest_view: anchor.header.view,
-            highest_preliminary: anchor.header.height,
-            highest_full: anchor.header.height,
+            highest_view: anchor.header.get_view(),
+            highest_preliminary: anchor.header.get_height(),
+            highest_full: anchor.header.get_height(),
             tip,
             anchor,
             blocks: BTreeMap::new(),
@@ -107,7 +109,7 @@ impl Chain {
             preliminary: BTreeMap::new(),
             full: BTreeMap::new(),
             saved,
-            claimed_saved_height: 0,
+            claimed_saved_height: Height::ZERO,
             transaction_index,
         }
     }
@@ -118,21 +120,21 @@ impl Chain {
     }
 
     pub fn get_tip_height(&self) -> Height {
-        self.tip.as_ref().map_or(0, |tip| tip.block.header.height)
+        self.tip.as_ref().map_or(Height::ZERO, |tip| tip.block.header.get_height())
     }
 
     pub fn get_saved_height(&self) -> Height {
-        self.saved.as_ref().map_or(0, |saved| saved.height)
+        self.saved.as_ref().map_or(Height::ZERO, |saved| saved.get_height())
     }
 
     /// The number of heights that are preliminary but not yet full.
     pub fn get_backlog(&self) -> u64 {
-        self.anchor.header.height - self.get_tip_height()
+        self.anchor.header.get_height().distance_from(self.get_tip_height())
     }
 
     /// Adds `block` unless it is too old or malformed, and returns its entry.
     pub fn insert_block(&mut self, genesis: &Genesis, block: Arc<Block>) -> Option<&mut PendingBlock> {
-        if block.header.height <= self.get_tip_height()
+        if block.header.get_height() <= self.get_tip_height()
             || block.body.len() > genesis.parameters.max_block_bytes
         {
             return None;
@@ -154,9 +156,11 @@ impl Chain {
     pub fn is_certified(&self, statement: &Statement) -> bool {
         match *statement {
             Statement::Prepare { view, .. } => {
-                view <= self.anchor.header.view || self.prepared.contains_key(&view)
+                view <= self.anchor.header.get_view() || self.prepared.contains_key(&view)
             }
-            Statement::Skip { view } => view <= self.anchor.header.view || self.skipped.contains_key(&view),
+            Statement::Skip { view } => {
+                view <= self.anchor.header.get_view() || self.skipped.contains_key(&view)
+            }
             Statement::Commit { height, .. } => {
                 height <= self.get_tip_height() || self.preliminary.contains_key(&height)
             }
@@ -166,7 +170,7 @@ impl Chain {
 
     /// Stores a verified certificate.
     pub fn insert_certificate(&mut self, Certificate { statement, aggregate }: Certificate) {
-        self.highest_view = self.highest_view.max(statement.get_view().unwrap_or(0));
+        self.highest_view = self.highest_view.max(statement.get_view().unwrap_or(View::ZERO));
         match statement {
             Statement::Prepare { view, block_hash } => {
                 drop(self.prepared.insert(view, (block_hash, aggregate)))
@@ -180,7 +184,7 @@ impl Chain {
             Statement::Store { height } => {
                 self.highest_full = self.highest_full.max(height);
                 self.saved = Some(SavedCertificate {
-                    height,
+                    height: height.0,
                     signers: aggregate.signers,
                     signature: aggregate.signature,
                 });
@@ -212,11 +216,11 @@ impl Chain {
     }
 
     pub fn get_preliminary_certificate(&self, height: Height) -> Option<Certificate> {
-        let (block_hash, aggregate) = match self.tip.as_ref().filter(|tip| tip.block.header.height == height)
-        {
-            Some(tip) => (tip.block.hash, tip.preliminary.clone()),
-            None => (*self.final_hashes.get(&height)?, self.preliminary.get(&height)?.clone()),
-        };
+        let (block_hash, aggregate) =
+            match self.tip.as_ref().filter(|tip| tip.block.header.get_height() == height) {
+                Some(tip) => (tip.block.hash, tip.preliminary.clone()),
+                None => (*self.final_hashes.get(&height)?, self.preliminary.get(&height)?.clone()),
+            };
         Some(Certificate { statement: Statement::Commit { height, block_hash }, aggregate })
     }
 
@@ -231,7 +235,7 @@ impl Chain {
     /// Returns the proofs of the views up to `view`, the latest first, down to the first prepared view.
     pub fn collect_proofs(&self, view: View, max_count: usize) -> Vec<Certificate> {
         let mut proofs = Vec::new();
-        for view in (0..=view).rev().take(max_count) {
+        for view in View::ZERO.iter_through(view).rev().take(max_count) {
             proofs.extend(self.get_skip_proof(view));
             proofs.extend(self.get_prepared_proof(view));
             if self.prepared.contains_key(&view) || !self.skipped.contains_key(&view) {
@@ -243,22 +247,25 @@ impl Chain {
 
     fn is_prepared(&self, link: &Link) -> bool {
         link.hash == self.anchor.hash
-            || self.prepared.get(&link.header.view).is_some_and(|(hash, _)| *hash == link.hash)
-            || self.final_hashes.get(&link.header.height) == Some(&link.hash)
+            || self.prepared.get(&link.header.get_view()).is_some_and(|(hash, _)| *hash == link.hash)
+            || self.final_hashes.get(&link.header.get_height()) == Some(&link.hash)
     }
 
     /// The latest prepared block that is held. Roles and upcoming proposers derive from it.
     pub fn get_latest_link(&self) -> &Arc<Link> {
         let mut links = self.prepared.values().rev().filter_map(|(hash, _)| self.get_link(hash));
-        links.next().filter(|link| link.header.view > self.anchor.header.view).unwrap_or(&self.anchor)
+        links
+            .next()
+            .filter(|link| link.header.get_view() > self.anchor.header.get_view())
+            .unwrap_or(&self.anchor)
     }
 
     /// Returns the block that a proposal in the current view extends (rule 1).
     pub fn find_parent(&self) -> Result<&Arc<Link>, Missing> {
-        for view in (self.anchor.header.view + 1..=self.highest_view).rev() {
+        for view in (self.anchor.header.get_view() + 1).iter_through(self.highest_view).rev() {
             let final_link = || {
                 let links = self.final_hashes.values().filter_map(|hash| self.get_link(hash));
-                links.rev().find(|link| link.header.view == view)
+                links.rev().find(|link| link.header.get_view() == view)
             };
             match self.prepared.get(&view) {
                 Some((hash, _)) => return self.get_link(hash).ok_or(Missing::Block(*hash)),
@@ -276,7 +283,7 @@ impl Chain {
             let block = &self.blocks.get(&hash).ok_or(Missing::Block(hash))?.block;
             branch.push(block);
             hash = block.header.parent_hash;
-            if block.header.height <= self.anchor.header.height + 1 && hash != self.anchor.hash {
+            if block.header.get_height() <= self.anchor.header.get_height() + 1 && hash != self.anchor.hash {
                 return Ok(None);
             }
         }
@@ -286,7 +293,7 @@ impl Chain {
     /// Judges a proposed block by rule 2, except for the arrival of its slot.
     pub fn validate(&self, context: &Context, pending: &PendingBlock) -> Verdict {
         let (block, header) = (&pending.block, &pending.block.header);
-        if header.height <= self.anchor.header.height {
+        if header.get_height() <= self.anchor.header.get_height() {
             return Verdict::Invalid;
         }
         let branch = match self.collect_branch(block.hash) {
@@ -297,24 +304,26 @@ impl Chain {
         let parent = self.get_link(&header.parent_hash).expect("the branch is complete");
         let cursor = parent
             .metadata
-            .get_child_cursor(&context.topology, header.view.saturating_sub(parent.header.view));
-        let is_well_formed = header.epoch == EPOCH
-            && header.height == parent.header.height + 1
-            && header.view > parent.header.view
+            .get_child_cursor(&context.topology, header.get_view().distance_from(parent.header.get_view()));
+        let is_well_formed = header.get_epoch() == EPOCH
+            && header.get_height() == parent.header.get_height() + 1
+            && header.get_view() > parent.header.get_view()
             && header.slot > parent.header.slot
-            && header.proposer == cursor.get_proposer(&context.topology)
+            && header.get_proposer() == cursor.get_proposer(&context.topology)
             && pending.link.metadata.cursor == cursor
             && pending.link.metadata.parent_report == parent.metadata.report;
         if !is_well_formed {
             return Verdict::Invalid;
         }
-        if let Some(view) =
-            (parent.header.view + 1..header.view).rev().find(|view| !self.skipped.contains_key(view))
+        if let Some(view) = (parent.header.view + 1..header.view)
+            .map(View)
+            .rev()
+            .find(|view| !self.skipped.contains_key(view))
         {
             return Verdict::Unknown(Missing::Proof(view));
         }
         if !self.is_prepared(parent) {
-            return Verdict::Unknown(Missing::Proof(parent.header.view));
+            return Verdict::Unknown(Missing::Proof(parent.header.get_view()));
         }
 
         let slot_time_ms = context.genesis.get_slot_time_ms(header.slot);
@@ -336,11 +345,12 @@ impl Chain {
         self.preliminary = self.preliminary.split_off(&(tip_height + 1));
         self.full = self.full.split_off(&(tip_height + 1));
         // The anchor's own proof stays, to accompany the next proposal.
-        self.prepared = self.prepared.split_off(&anchor.view);
-        self.skipped = self.skipped.split_off(&(anchor.view + 1));
+        self.prepared = self.prepared.split_off(&anchor.get_view());
+        self.skipped = self.skipped.split_off(&(anchor.get_view() + 1));
         self.blocks.retain(|hash, PendingBlock { block, .. }| {
-            self.final_hashes.get(&block.header.height) == Some(hash)
-                || (block.header.height > anchor.height && block.header.view > anchor.view)
+            self.final_hashes.get(&block.header.get_height()) == Some(hash)
+                || (block.header.get_height() > Height(anchor.height)
+                    && block.header.get_view() > View(anchor.view))
         });
     }
 }

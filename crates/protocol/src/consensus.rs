@@ -51,7 +51,7 @@ impl Consensus {
 impl Validator {
     /// Whether rules 2 to 4 apply in `view`. Votes up to the anchor's view are pruned, so none is cast there.
     fn can_vote(&self, view: View) -> bool {
-        view > self.chain.anchor.header.view && self.recovery.allows_vote(view)
+        view > self.chain.anchor.header.get_view() && self.recovery.allows_vote(view)
     }
 
     pub(crate) fn enter_view(&mut self) {
@@ -62,8 +62,8 @@ impl Validator {
         }
         (self.consensus.view, self.consensus.entered_at_us) = (view, self.context.now.monotonic_us);
         self.consensus.missing = None;
-        self.context.statistics.view = view;
-        let anchor_view = self.chain.anchor.header.view;
+        self.context.statistics.view = view.0;
+        let anchor_view = self.chain.anchor.header.get_view();
         self.consensus.votes.retain(|vote| vote.view > anchor_view);
         let tip_height = self.chain.get_tip_height();
         self.consensus.logged_proofs.retain(|statement| match statement {
@@ -100,7 +100,7 @@ impl Validator {
             .chain
             .blocks
             .values()
-            .filter(|pending| pending.is_candidate && pending.block.header.view == view);
+            .filter(|pending| pending.is_candidate && pending.block.header.get_view() == view);
         for (hash, slot) in
             candidates.map(|pending| (pending.block.hash, pending.block.header.slot)).collect::<Vec<_>>()
         {
@@ -138,7 +138,7 @@ impl Validator {
         let latest_us = self.context.now.monotonic_us + self.context.timeouts.proposal_us;
         self.chain.blocks.values().any(|PendingBlock { block, is_candidate, .. }| {
             *is_candidate
-                && block.header.view == view
+                && block.header.get_view() == view
                 && self.context.get_slot_deadline_us(block.header.slot) <= latest_us
         })
     }

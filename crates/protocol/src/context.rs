@@ -128,8 +128,8 @@ impl Context {
     /// Records that `peer` sent an invalid vote or share of its own.
     pub fn blame_signer(&mut self, peer: ValidatorIndex) {
         self.reputation.failures.try_acquire(peer, self.now.monotonic_us);
-        if let Err(position) = self.statistics.blamed.binary_search(&peer) {
-            self.statistics.blamed.insert(position, peer);
+        if let Err(position) = self.statistics.blamed.binary_search(&peer.0) {
+            self.statistics.blamed.insert(position, peer.0);
         }
     }
 

@@ -9,7 +9,7 @@ use tiercert_types::{Certificate, FullCertificate, Height, Statement, ValidatorI
 use crate::{Subject, Validator};
 
 /// The most heights by which the verified saved height lags.
-const MAX_SAVED_LAG: Height = 16;
+const MAX_SAVED_LAG: u64 = 16;
 
 pub struct Deferred {
     sender: ValidatorIndex,
@@ -88,7 +88,7 @@ impl Validator {
             !deferral.is_enabled || context.is_due(deferred.received_at_us + context.timeouts.quorum_us / 2)
         });
         if saved.is_some() {
-            self.chain.claimed_saved_height = 0;
+            self.chain.claimed_saved_height = Height::ZERO;
         }
         for deferred in preliminary.into_iter().chain(saved) {
             self.verify_certificate(deferred.sender, deferred.certificate, deferred.received_at_us);

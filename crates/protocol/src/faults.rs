@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
 use tiercert_types::{
-    Block, Certificate, Hash, Signature, Statement, Transaction, ValidatorIndex,
+    Block, Certificate, Hash, Height, Signature, Statement, Transaction, ValidatorIndex, View,
     development::{Faults, Statistics},
 };
 
@@ -17,10 +17,10 @@ pub struct FaultInjector {
 
 /// The same kind of statement for the previous view or height.
 fn get_earlier_statement(mut statement: Statement) -> Statement {
-    let (Statement::Prepare { view: number, .. }
-    | Statement::Skip { view: number }
-    | Statement::Commit { height: number, .. }
-    | Statement::Store { height: number }) = &mut statement;
+    let (Statement::Prepare { view: View(number), .. }
+    | Statement::Skip { view: View(number) }
+    | Statement::Commit { height: Height(number), .. }
+    | Statement::Store { height: Height(number) }) = &mut statement;
     *number = number.wrapping_sub(1);
     statement
 }
@@ -37,7 +37,7 @@ impl FaultInjector {
     /// Returns a well-formed point that signs nothing of use.
     fn forge_point(&mut self, scheme: &dyn Scheme) -> Signature {
         let block_hash = Hash::compute(&[&self.rng.random::<u64>().to_be_bytes()]);
-        scheme.sign_vote(&Statement::Prepare { view: 0, block_hash })
+        scheme.sign_vote(&Statement::Prepare { view: View::ZERO, block_hash })
     }
 
     /// Returns `message` as this validator really sends it, or `None` if it is withheld.
@@ -79,7 +79,9 @@ impl FaultInjector {
             {
                 return None;
             }
-            Message::Stripe { proposal, .. } if withhold && proposal.header.proposer != index => return None,
+            Message::Stripe { proposal, .. } if withhold && proposal.header.get_proposer() != index => {
+                return None;
+            }
             Message::ShardVotes { votes: certificate, .. } | Message::Certificate(certificate)
                 if corrupt_combine =>
             {
@@ -121,7 +123,7 @@ impl Validator {
     /// Casts every vote that concerns `block`, without logging any.
     pub(crate) fn equivocate_as_voter(&mut self, block: &Block) {
         if self.context.injector.faults.equivocate {
-            let view = block.header.view;
+            let view = block.header.get_view();
             self.ballots.insert(Statement::Prepare { view, block_hash: block.hash }, view, 0);
             self.ballots.insert(Statement::Skip { view }, view, 0);
             self.queue_commit_vote(Subject::new(block), view, 0);

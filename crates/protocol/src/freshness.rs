@@ -18,7 +18,7 @@ pub struct Freshness {
 
 impl Freshness {
     pub fn update(&mut self, context: &Context, chain: &Chain) {
-        let preliminary_height = chain.anchor.header.height;
+        let preliminary_height = chain.anchor.header.get_height();
         let saved_height = match context.is_serial_baseline() {
             // That baseline falls behind without backpressure, by definition.
             true => preliminary_height,

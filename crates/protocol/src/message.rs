@@ -19,7 +19,7 @@ pub struct Subject {
 
 impl Subject {
     pub fn new(block: &Block) -> Self {
-        Self { height: block.header.height, block_hash: block.hash }
+        Self { height: block.header.get_height(), block_hash: block.hash }
     }
 
     pub fn to_statement(self) -> Statement {
@@ -103,7 +103,7 @@ pub struct Answer {
 impl Answer {
     /// Returns the digest that the peer signs. `challenge` commits to the requesters' nonces.
     pub fn compute_digest(&self, chain_id: &Hash, challenge: &Hash) -> Hash {
-        let view = self.highest_view.to_be_bytes();
+        let view = self.highest_view.0.to_be_bytes();
         Hash::compute(&[b"tiercert/v1/answer", &chain_id.0, &challenge.0, &[self.condition as u8], &view])
     }
 }

@@ -228,7 +228,7 @@ impl Validator {
     fn get_next_proposal(&self) -> (View, Hash) {
         let view = self.chain.get_view();
         let mut blocks = self.chain.blocks.values();
-        match blocks.find(|pending| pending.is_candidate && pending.block.header.view == view) {
+        match blocks.find(|pending| pending.is_candidate && pending.block.header.get_view() == view) {
             Some(pending) => (view + 1, pending.block.hash),
             None => (view, self.chain.get_latest_link().hash),
         }

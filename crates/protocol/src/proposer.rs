@@ -26,7 +26,10 @@ impl Validator {
     /// The expected proposers of `count` views from `view` on.
     pub(crate) fn get_proposers(&self, view: View, count: u64) -> Vec<ValidatorIndex> {
         let link = self.chain.get_latest_link();
-        (view..view + count).map(|view| link.get_proposer(&self.context.topology, view)).collect()
+        (view.0..view.0 + count)
+            .map(View)
+            .map(|view| link.get_proposer(&self.context.topology, view))
+            .collect()
     }
 
     pub(crate) fn try_propose(&mut self) {
@@ -61,17 +64,19 @@ impl Validator {
         let report =
             self.activity.build_report(context, view, skip_signers.unwrap_or(&parent.metadata.report));
         let metadata = Metadata {
-            cursor: parent.metadata.get_child_cursor(&context.topology, view - parent.header.view),
+            cursor: parent
+                .metadata
+                .get_child_cursor(&context.topology, view.distance_from(parent.header.get_view())),
             proposers: skip_signers.unwrap_or(&report).clone(),
             report,
             parent_report: parent.metadata.report.clone(),
         };
         let header = Header {
-            epoch: EPOCH,
-            height: parent.header.height + 1,
-            view,
+            epoch: EPOCH.0,
+            height: (parent.header.get_height() + 1).0,
+            view: view.0,
             slot,
-            proposer: context.index,
+            proposer: context.index.0,
             parent_hash: parent.hash,
             ..Header::default()
         };
@@ -97,7 +102,7 @@ impl Validator {
         let header = &proposal.header;
         let is_new = !self.stripes.contains(&proposal);
         if is_new {
-            if header.view < self.chain.highest_view || proposal.proofs.len() > 2 * MAX_ATTACHED_VIEWS {
+            if header.get_view() < self.chain.highest_view || proposal.proofs.len() > 2 * MAX_ATTACHED_VIEWS {
                 return;
             }
             // Relays are not accountable for the attached proofs, which the signature does not cover.
@@ -111,15 +116,15 @@ impl Validator {
                 }
             }
             let parent = self.chain.get_link(&header.parent_hash).unwrap_or(self.chain.get_latest_link());
-            if header.view > self.chain.get_view() + VIEW_WINDOW
-                || header.proposer != parent.get_proposer(&self.context.topology, header.view)
+            if header.get_view() > self.chain.get_view() + VIEW_WINDOW
+                || header.get_proposer() != parent.get_proposer(&self.context.topology, header.get_view())
                 || !self.stripes.open(&mut self.context, sender, &proposal)
             {
                 return;
             }
         }
         if self.stripes.handle_stripe(&mut self.context, sender, &proposal, stripe, hop) {
-            self.completed_proposals.push((header.view, header.proposer));
+            self.completed_proposals.push((header.get_view(), header.get_proposer()));
         }
     }
 

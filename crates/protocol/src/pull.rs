@@ -83,8 +83,10 @@ impl Context {
             candidates.retain(is_signer);
         }
         if candidates.is_empty() {
-            let validator_count = self.topology.validator_count as ValidatorIndex;
-            return (self.index + self.rng.random_range(1..validator_count.max(2))) % validator_count;
+            let validator_count = self.topology.validator_count as u32;
+            return ValidatorIndex(
+                (self.index.0 + self.rng.random_range(1..validator_count.max(2))) % validator_count,
+            );
         }
         candidates[self.rng.random_range(0..candidates.len())]
     }
@@ -119,7 +121,7 @@ impl Validator {
                 Some(Missing::Proof(view)) => Some(view),
                 _ => None,
             },
-            preliminary_height: self.chain.anchor.header.height,
+            preliminary_height: self.chain.anchor.header.get_height(),
             full_height: self.chain.get_tip_height(),
             saved_height: self.chain.get_saved_height(),
         };
@@ -130,20 +132,22 @@ impl Validator {
     pub(crate) fn pull_missing(&mut self) {
         let (view, timeouts, now_us) =
             (self.chain.get_view(), self.context.timeouts, self.context.now.monotonic_us);
-        let (anchor_height, tip_height) = (self.chain.anchor.header.height, self.chain.get_tip_height());
+        let (anchor_height, tip_height) =
+            (self.chain.anchor.header.get_height(), self.chain.get_tip_height());
 
         let has_proposal = self.stripes.get_arrival(view) != Arrival::Nothing;
         let first_delay_us = match has_proposal {
             true => timeouts.hedge_us,
             false => self.get_view_start_us().saturating_sub(now_us) + timeouts.pull_us * 3 / 2,
         };
-        let view_attempt = self.pull.view.poll(&mut self.context, Some((view, has_proposal)), first_delay_us);
+        let view_attempt =
+            self.pull.view.poll(&mut self.context, Some((view.0, has_proposal)), first_delay_us);
 
         // Between the three levels, the lowest height that lacks a certificate must keep moving.
-        let top_height = self.chain.get_latest_link().header.height.max(self.chain.highest_preliminary);
+        let top_height = self.chain.get_latest_link().header.get_height().max(self.chain.highest_preliminary);
         let saved_height = self.chain.get_saved_height().max(self.chain.claimed_saved_height).min(tip_height);
         let goal = if self.context.is_serial_baseline() {
-            (anchor_height < top_height).then_some((anchor_height, 0))
+            (anchor_height < top_height).then_some((anchor_height, Height::ZERO))
         } else {
             (saved_height < top_height).then_some((tip_height, saved_height))
         };
@@ -178,7 +182,7 @@ impl Validator {
             let peer = self.context.select_pull_peer(attempt + 2);
             self.context.send(
                 [peer],
-                Message::FinalRequest { from_height: damaged_height.unwrap_or(0), block_count: 1 },
+                Message::FinalRequest { from_height: damaged_height.unwrap_or(Height::ZERO), block_count: 1 },
             );
         }
     }
@@ -192,7 +196,7 @@ impl Validator {
         let peer = source.unwrap_or_else(|| self.context.select_pull_peer(attempt + 4));
         self.pull.batch_peer = Some(peer);
         self.pull.batch_end =
-            (from_height + block_count as Height - 1).min(self.chain.highest_full.saturating_sub(1));
+            (from_height + block_count as u64 - 1).min(self.chain.highest_full.saturating_sub(1));
         self.context.send([peer], Message::FinalRequest { from_height, block_count });
     }
 
@@ -217,10 +221,12 @@ impl Validator {
         let heights = chain.preliminary.keys().copied().chain([tip_height]);
         let heights = heights.filter(|&height| height > progress.preliminary_height).take(MAX_ANSWER_COUNT);
         certificates.extend(heights.filter_map(|height| chain.get_preliminary_certificate(height)));
-        if let Some(saved) = chain.saved.clone().filter(|saved| saved.height > progress.saved_height) {
+        if let Some(saved) = chain.saved.clone().filter(|saved| saved.get_height() > progress.saved_height) {
             let aggregate = Aggregate { signers: saved.signers, signature: saved.signature };
-            certificates
-                .push(Certificate { statement: Statement::Store { height: saved.height }, aggregate });
+            certificates.push(Certificate {
+                statement: Statement::Store { height: Height(saved.height) },
+                aggregate,
+            });
         }
         let mut messages: Vec<_> = certificates.into_iter().map(Message::Certificate).collect();
 
@@ -251,7 +257,7 @@ impl Validator {
     }
 
     pub(crate) fn handle_block(&mut self, block: std::sync::Arc<Block>) {
-        let is_final = self.chain.final_hashes.get(&block.header.height) == Some(&block.hash);
+        let is_final = self.chain.final_hashes.get(&block.header.get_height()) == Some(&block.hash);
         if is_final || self.pull.block.goal == Some(block.hash) {
             self.chain.insert_block(&self.context.genesis, block);
             self.consensus.missing = None;
@@ -264,7 +270,9 @@ impl Validator {
         from_height: Height,
         block_count: u32,
     ) {
-        if (1..=self.chain.get_tip_height()).contains(&from_height) && self.context.admit_request(recipient) {
+        if (Height(1)..=self.chain.get_tip_height()).contains(&from_height)
+            && self.context.admit_request(recipient)
+        {
             let block_count = block_count.min(MAX_BATCH_BLOCKS);
             self.context.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tiercert_types::{
-    State, Statement, ValidatorIndex, View,
+    Height, State, Statement, ValidatorIndex, View,
     development::{Diagnostics, RoleAssignment},
 };
 
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// How many views ahead connections are opened for a role.
-const CONNECT_AHEAD_VIEWS: View = 5;
+const CONNECT_AHEAD_VIEWS: u64 = 5;
 /// The relays of a shard that carry the stripes of an ordinary block.
 const BUSY_RELAY_COUNT: usize = 3;
 /// With more final heights undelivered, the validator reports that it is syncing.
@@ -86,7 +86,7 @@ impl Validator {
         let state = setup.durable_state;
         let recovery = Recovery::new(&mut context, &state);
         let mut finality = Finality::default();
-        finality.saved_height = state.saved.as_ref().map_or(0, |saved| saved.height);
+        finality.saved_height = state.saved.as_ref().map_or(Height::ZERO, |saved| saved.get_height());
         let mut chain = Chain::new(&setup.genesis, state.tip, state.saved, setup.transaction_index);
         for block in state.blocks.into_values() {
             if let Some(pending) = chain.insert_block(&setup.genesis, block) {
@@ -108,7 +108,7 @@ impl Validator {
             finality,
             pool: Pool::default(),
             pull: Pull::default(),
-            proposed_view: 0,
+            proposed_view: View::ZERO,
             completed_proposals: Vec::new(),
             quorum_watch: QuorumWatch::default(),
             needs_view_upkeep: true,
@@ -126,7 +126,7 @@ impl Validator {
         match input {
             Input::Message { sender, message } => {
                 let context = &mut self.context;
-                if (sender as usize) < context.topology.validator_count
+                if sender.as_usize() < context.topology.validator_count
                     && !context.reputation.failures.is_exhausted(sender, now.monotonic_us)
                 {
                     context.unreachable.remove(sender);
@@ -191,8 +191,8 @@ impl Validator {
     pub fn get_state(&self) -> State {
         let known_height = self.chain.highest_preliminary.max(self.chain.highest_full);
         // A validator that cannot pull may still hear the proofs of new views, and no certificate of a height.
-        let view_lag = self.chain.highest_view.saturating_sub(self.chain.anchor.header.view);
-        let is_behind = known_height > self.chain.anchor.header.height + MAX_READY_LAG
+        let view_lag = self.chain.highest_view.distance_from(self.chain.anchor.header.get_view());
+        let is_behind = known_height > self.chain.anchor.header.get_height() + MAX_READY_LAG
             || view_lag > self.chain.skipped.len() as u64 + MAX_READY_LAG + 1;
         if !self.is_voting() || is_behind {
             State::Syncing
@@ -211,11 +211,15 @@ impl Validator {
         let mut statistics = self.context.statistics.clone();
         statistics.pool_transactions = self.pool.get_length() as u64;
         let roles = RoleAssignment {
-            view,
-            proposers: self.get_proposers(view, CONNECT_AHEAD_VIEWS),
-            aggregators: roles.iter_all_aggregators().collect(),
-            combiners: roles.iter_all_combiners().collect(),
-            mergers: roles.regions.iter().flat_map(|region| region.mergers.iter().copied()).collect(),
+            view: view.0,
+            proposers: self.get_proposers(view, CONNECT_AHEAD_VIEWS).iter().map(|peer| peer.0).collect(),
+            aggregators: roles.iter_all_aggregators().map(|peer| peer.0).collect(),
+            combiners: roles.iter_all_combiners().map(|peer| peer.0).collect(),
+            mergers: roles
+                .regions
+                .iter()
+                .flat_map(|region| region.mergers.iter().map(|peer| peer.0))
+                .collect(),
         };
         Diagnostics { statistics, roles, traces: self.finality.traces.values().cloned().collect() }
     }

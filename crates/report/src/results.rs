@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiercert_types::{Height, Level, Slot, ValidatorIndex, development::CombineMode};
+use tiercert_types::{Level, Slot, development::CombineMode};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -114,7 +114,7 @@ pub struct Round {
     /// The slot's time, counted from the end of the warm-up.
     pub time_s: f64,
     /// The height of the first block whose slot is at least `slot`.
-    pub height: Option<Height>,
+    pub height: Option<u64>,
     pub is_missed: bool,
     pub latency_ms: PerLevel<Option<f64>>,
     /// The latency of a round that became full after its deadline.
@@ -155,7 +155,7 @@ pub struct Combine {
     pub bad_signatures_rejected: u64,
     pub shares_checked: u64,
     /// Validators that were blamed for invalid input although no fault made them send any.
-    pub honest_blamed: Vec<ValidatorIndex>,
+    pub honest_blamed: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -255,7 +255,7 @@ pub struct Outage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnexpectedExit {
-    pub validator: ValidatorIndex,
+    pub validator: u32,
     pub time_s: f64,
     pub status: String,
     pub log_tail: String,

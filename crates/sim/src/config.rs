@@ -83,7 +83,7 @@ impl Keys {
         let genesis = Arc::new(genesis);
         let schemes = if let Some(chain) = &mut bls_chain {
             chain.genesis = genesis.clone();
-            (0..validator_count as ValidatorIndex)
+            ValidatorIndex::iter_all(validator_count)
                 .map(|index| Arc::new(chain.get_scheme(index)) as _)
                 .collect()
         } else {
@@ -97,7 +97,7 @@ impl Keys {
     /// Signatures are deterministic, so this equals the sum of the votes that `signers` sent.
     pub fn assemble_aggregate(&self, statement: &Statement, signers: Bitmap) -> Option<Aggregate> {
         let votes: Vec<_> =
-            signers.iter().map(|signer| self.schemes[signer as usize].sign_vote(statement)).collect();
+            signers.iter_validators().map(|signer| self.schemes[signer].sign_vote(statement)).collect();
         Some(Aggregate { signers, signature: self.schemes[0].add_signatures(&votes)? })
     }
 
@@ -106,12 +106,9 @@ impl Keys {
         let contributors =
             Bitmap::from_indices(self.schemes.len(), owners.iter().take(self.genesis.threshold));
         let sign = |owner: ValidatorIndex| {
-            Some((
-                owner,
-                self.schemes[0].decode_unchecked(&self.schemes[owner as usize].sign_share(statement))?,
-            ))
+            Some((owner, self.schemes[0].decode_unchecked(&self.schemes[owner].sign_share(statement))?))
         };
-        let shares = contributors.iter().map(sign).collect::<Option<Vec<_>>>()?;
+        let shares = contributors.iter_validators().map(sign).collect::<Option<Vec<_>>>()?;
         Some(FullCertificate {
             signature: self.schemes[0].merge_shares(&contributors, &shares)?,
             contributors,
@@ -139,6 +136,6 @@ fn build_keyless_genesis(config: &Config) -> Genesis {
         group_key: Default::default(),
         development: true,
         parameters: Parameters::default(),
-        validators: (0..config.regions.len() as ValidatorIndex).map(build_entry).collect(),
+        validators: (0..config.regions.len() as u32).map(build_entry).collect(),
     }
 }

@@ -40,21 +40,23 @@ impl Simulation {
         let Process { index, disk, faults, instance: None, .. } = &self.processes[process] else { return };
         let genesis = self.keys.genesis.clone();
         let mut transaction_index = TransactionIndex::default();
-        for stored in
-            disk.blocks.iter().filter(|stored| !disk.damaged_heights.contains(&stored.block.header.height))
+        for stored in disk
+            .blocks
+            .iter()
+            .filter(|stored| !disk.damaged_heights.contains(&stored.block.header.get_height()))
         {
             transaction_index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot));
         }
         let setup = Setup {
             genesis,
             index: *index,
-            scheme: self.keys.schemes[*index as usize].clone(),
+            scheme: self.keys.schemes[*index].clone(),
             durable_state: disk.state.clone(),
             transaction_index: Arc::new(RwLock::new(transaction_index)),
             seed: self.rng.random(),
         };
         let (tip_height, saved_height) =
-            (disk.state.get_tip_height(), disk.state.saved.as_ref().map(|saved| saved.height));
+            (disk.state.get_tip_height(), disk.state.saved.as_ref().map(|saved| saved.get_height()));
         let clocks = self.get_clocks(process);
         let mut validator = Validator::new(setup, clocks);
         validator.handle(Input::Faults(faults.clone()), clocks);
@@ -69,7 +71,7 @@ impl Simulation {
             paused_events: None,
             peers: Vec::new(),
             unreachable: BTreeSet::new(),
-            heights: [tip_height, tip_height, saved_height.unwrap_or(0)],
+            heights: [tip_height, tip_height, saved_height.unwrap_or(Height::ZERO)],
         });
         self.schedule_wake(self.now_us, process);
         for peer in 0..self.processes.len() {
@@ -78,7 +80,8 @@ impl Simulation {
                 .as_mut()
                 .is_some_and(|instance| instance.unreachable.remove(&process))
             {
-                let input = Input::Reachability { peer: process as ValidatorIndex, is_reachable: true };
+                let input =
+                    Input::Reachability { peer: ValidatorIndex::from_usize(process), is_reachable: true };
                 self.schedule(
                     self.now_us + 4 * self.network.get_delay_us(peer, process),
                     peer,
@@ -101,7 +104,7 @@ impl Simulation {
             if self.processes[peer]
                 .instance
                 .as_ref()
-                .is_some_and(|instance| instance.peers.contains(&(process as ValidatorIndex)))
+                .is_some_and(|instance| instance.peers.contains(&ValidatorIndex::from_usize(process)))
             {
                 self.probe_peer(peer, process);
             }
@@ -235,7 +238,7 @@ impl Simulation {
         let slot = self.now_us / MILLISECOND / self.config.block_interval_ms;
         self.wait_until(&format!("a new block at level {level}"), timeout_us, |simulation| {
             let old_count = simulation.get_chain().partition_point(|block| block.header.slot <= slot);
-            processes.iter().all(|&process| simulation.get_height(process, level) > old_count as Height)
+            processes.iter().all(|&process| simulation.get_height(process, level) > Height(old_count as u64))
         })
     }
 
@@ -265,13 +268,19 @@ impl Simulation {
 
     /// The last height that `process` delivered at `level`, or 0 if it is down.
     pub fn get_height(&self, process: ProcessId, level: Level) -> Height {
-        self.processes[process].instance.as_ref().map_or(0, |instance| instance.heights[level as usize])
+        self.processes[process]
+            .instance
+            .as_ref()
+            .map_or(Height::ZERO, |instance| instance.heights[level as usize])
     }
 
     /// The number of consecutive blocks that are synced and undamaged on the disk of `process`.
     pub fn get_stored_height(&self, process: ProcessId) -> Height {
         let disk = &self.processes[process].disk;
-        disk.damaged_heights.first().map_or(Height::MAX, |height| height - 1).min(disk.state.get_tip_height())
+        disk.damaged_heights
+            .first()
+            .map_or(Height::MAX, |&height| height - 1)
+            .min(disk.state.get_tip_height())
     }
 
     /// Every block that some validator delivered, in order.

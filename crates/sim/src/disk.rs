@@ -22,9 +22,9 @@ impl Disk {
 
     pub fn append(&mut self, record: Record) {
         if let Record::Final(final_block) = &record {
-            let height = final_block.block.header.height;
-            if height > self.blocks.len() as Height {
-                assert_eq!(height, self.blocks.len() as Height + 1, "Record::Final skips a height");
+            let height = final_block.block.header.get_height();
+            if height > Height(self.blocks.len() as u64) {
+                assert_eq!(height, Height(self.blocks.len() as u64 + 1), "Record::Final skips a height");
                 self.blocks.push(final_block.clone());
             }
             self.damaged_heights.remove(&height);
@@ -50,12 +50,12 @@ impl Disk {
     pub fn discard_unsynced(&mut self) {
         self.appended_count = self.get_synced_count();
         self.unsynced.clear();
-        self.blocks.truncate(self.state.get_tip_height() as usize);
+        self.blocks.truncate(self.state.get_tip_height().0 as usize);
     }
 
     /// Returns the blocks from `from_height` on, up to the first damaged one.
     pub fn read_blocks(&self, from_height: Height) -> impl Iterator<Item = &FinalBlock> {
-        let blocks = self.blocks.iter().skip(from_height as usize - 1);
-        blocks.take_while(|stored| !self.damaged_heights.contains(&stored.block.header.height))
+        let blocks = self.blocks.iter().skip(from_height.0 as usize - 1);
+        blocks.take_while(|stored| !self.damaged_heights.contains(&stored.block.header.get_height()))
     }
 }

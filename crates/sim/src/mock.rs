@@ -62,10 +62,10 @@ fn hash_digest(tag: u64, number: u64, digest: &Hash) -> u64 {
 
 fn hash_statement(statement: &Statement) -> u64 {
     match statement {
-        Statement::Prepare { view, block_hash } => hash_digest(1, *view, block_hash),
-        Statement::Skip { view } => hash_words([2, *view]),
-        Statement::Commit { height, block_hash } => hash_digest(3, *height, block_hash),
-        Statement::Store { height } => hash_words([4, *height]),
+        Statement::Prepare { view, block_hash } => hash_digest(1, view.0, block_hash),
+        Statement::Skip { view } => hash_words([2, view.0]),
+        Statement::Commit { height, block_hash } => hash_digest(3, height.0, block_hash),
+        Statement::Store { height } => hash_words([4, height.0]),
     }
 }
 
@@ -97,12 +97,14 @@ impl MockScheme {
         let evaluate = |x| coefficients.iter().rev().fold(0, |sum, &term| add(multiply(sum, x), term));
         let points = (1..=(validator_count * share_width) as u64).map(evaluate).collect();
         let secrets = Arc::new(Secrets { threshold, share_width, votes, group: coefficients[0], points });
-        (0..validator_count as ValidatorIndex).map(|index| Self { secrets: secrets.clone(), index }).collect()
+        ValidatorIndex::iter_all(validator_count)
+            .map(|index| Self { secrets: secrets.clone(), index })
+            .collect()
     }
 
     /// The x coordinates of the points of `validator`.
     fn get_coordinates(&self, validator: ValidatorIndex) -> std::ops::Range<u64> {
-        let (validator, width) = (u64::from(validator), self.secrets.share_width as u64);
+        let (validator, width) = (u64::from(validator.0), self.secrets.share_width as u64);
         validator * width + 1..(validator + 1) * width + 1
     }
 
@@ -121,12 +123,13 @@ impl MockScheme {
         proposer: ValidatorIndex,
         digest: &Hash,
     ) -> Option<TransportSignature> {
-        Some(encode_point(hash_digest(5, *self.secrets.votes.get(proposer as usize)?, digest)))
+        Some(encode_point(hash_digest(5, *self.secrets.votes.get(proposer.as_usize())?, digest)))
     }
 
     fn verify_aggregate(&self, statement: &Statement, aggregate: &Aggregate) -> bool {
         let Secrets { votes, .. } = &*self.secrets;
-        let compute_key = || aggregate.signers.iter().fold(0, |sum, signer| add(sum, votes[signer as usize]));
+        let compute_key =
+            || aggregate.signers.iter_validators().fold(0, |sum, signer| add(sum, votes[signer]));
         aggregate.signers.is_valid_for(votes.len())
             && decode_point(&aggregate.signature) == Some(multiply(compute_key(), hash_statement(statement)))
     }
@@ -147,7 +150,7 @@ impl MockScheme {
 
 impl Scheme for MockScheme {
     fn sign_vote(&self, statement: &Statement) -> Signature {
-        encode_point(multiply(self.secrets.votes[self.index as usize], hash_statement(statement)))
+        encode_point(multiply(self.secrets.votes[self.index], hash_statement(statement)))
     }
 
     fn sign_share(&self, statement: &Statement) -> Share {
@@ -219,7 +222,7 @@ impl Scheme for MockScheme {
             return None;
         }
         let coordinates: Vec<u64> =
-            contributors.iter().flat_map(|index| self.get_coordinates(index)).collect();
+            contributors.iter_validators().flat_map(|index| self.get_coordinates(index)).collect();
         // The sum is kept as a fraction, so that it needs a single inversion.
         let (mut numerator, mut denominator) = (0, 1);
         let mut unused = contributors.clone();
@@ -248,7 +251,7 @@ impl Scheme for MockScheme {
         sum: &Signature,
     ) -> bool {
         let compute = |validator| Some((validator, CheckedShare(self.compute_share(validator, statement)?)));
-        let shares: Option<Vec<_>> = part.iter().map(compute).collect();
+        let shares: Option<Vec<_>> = part.iter_validators().map(compute).collect();
         part.is_subset(contributors)
             && shares.and_then(|shares| self.merge_shares(contributors, &shares)) == Some(*sum)
     }

@@ -88,7 +88,7 @@ impl Simulation {
     /// Sets up and starts every validator, at the genesis time.
     pub fn new(config: Config) -> Self {
         let keys = Rc::new(Keys::new(&config));
-        let indices = (0..config.regions.len() as ValidatorIndex).chain(config.twins.iter().copied());
+        let indices = ValidatorIndex::iter_all(config.regions.len()).chain(config.twins.iter().copied());
         let build_process = |index| Process {
             index,
             clock_offset_us: 0,
@@ -99,7 +99,7 @@ impl Simulation {
             backup: Disk::default(),
             instance: None,
         };
-        let regions: Vec<_> = indices.clone().map(|index| config.regions[index as usize]).collect();
+        let regions: Vec<_> = indices.clone().map(|index| config.regions[index]).collect();
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         let mut simulation = Self {
             processes: indices.map(build_process).collect(),
@@ -199,7 +199,7 @@ impl Simulation {
                 Input::Message { sender, message: Rc::unwrap_or_clone(message) }
             }
             Event::JobFinished(job) => {
-                Input::JobFinished(job.run(&self.keys.genesis, &*self.keys.schemes[*index as usize]))
+                Input::JobFinished(job.run(&self.keys.genesis, &*self.keys.schemes[*index]))
             }
             Event::Synced { sync_id, record_count } => {
                 disk.sync(record_count);
@@ -256,12 +256,12 @@ impl Simulation {
                         .for_each(|block| self.send(process, &[recipient], Message::Final(block)));
                 }
                 Output::Peers(peers) => {
-                    peers.iter().for_each(|&peer| self.probe_peer(process, peer as ProcessId));
+                    peers.iter().for_each(|&peer| self.probe_peer(process, peer.as_usize()));
                     self.get_instance(process).peers = peers;
                 }
                 Output::Preliminary { block, aggregate } => {
                     self.checker.check_preliminary(&block, &aggregate);
-                    self.deliver(process, Level::Preliminary, block.header.height);
+                    self.deliver(process, Level::Preliminary, block.header.get_height());
                 }
                 Output::Full { height, certificate } => {
                     self.checker.check_full(height, &certificate);
@@ -269,9 +269,9 @@ impl Simulation {
                 }
                 Output::Saved(saved) => {
                     let get_stored_height =
-                        |index: ValidatorIndex| self.processes[index as usize].disk.state.get_tip_height();
+                        |index: ValidatorIndex| self.processes[index].disk.state.get_tip_height();
                     self.checker.check_saved(&saved, get_stored_height);
-                    self.deliver(process, Level::Saved, saved.height);
+                    self.deliver(process, Level::Saved, saved.get_height());
                 }
             }
         }
@@ -292,7 +292,7 @@ impl Simulation {
             && self.processes[peer].instance.is_none()
             && self.get_instance(process).unreachable.insert(peer)
         {
-            let input = Input::Reachability { peer: peer as ValidatorIndex, is_reachable: false };
+            let input = Input::Reachability { peer: ValidatorIndex::from_usize(peer), is_reachable: false };
             self.schedule(
                 self.now_us + 2 * self.network.get_delay_us(process, peer),
                 process,
@@ -324,10 +324,10 @@ impl Simulation {
         let message = Rc::new(message);
         let added_delay_us = self.processes[process].faults.delay_ms * MILLISECOND;
         for &recipient in recipients {
-            self.probe_peer(process, recipient as ProcessId);
+            self.probe_peer(process, recipient.as_usize());
             let twin = self.config.twins.iter().position(|&twin| twin == recipient);
             for target in
-                [recipient as ProcessId].into_iter().chain(twin.map(|twin| self.config.regions.len() + twin))
+                [recipient.as_usize()].into_iter().chain(twin.map(|twin| self.config.regions.len() + twin))
             {
                 let arrivals =
                     self.network.draw_arrivals(&mut self.rng, self.now_us, (process, target), &message);
@@ -344,11 +344,11 @@ impl Simulation {
         for Injection { sender, recipients, delay_us, message } in
             std::mem::take(&mut self.adversary.injections)
         {
-            self.checker.check_message(sender, &self.processes[sender as usize].disk, &message);
+            self.checker.check_message(sender, &self.processes[sender].disk, &message);
             let message = Rc::new(message);
             for recipient in recipients.into_iter().filter(|&recipient| recipient != sender) {
                 let event = Event::Message { sender, message: message.clone() };
-                self.schedule(self.now_us + delay_us, recipient as ProcessId, event);
+                self.schedule(self.now_us + delay_us, recipient.as_usize(), event);
             }
         }
     }

@@ -4,19 +4,23 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::{CheckMethod, CheckedShare, Claim, Scheme};
 use tiercert_sim::mock::MockScheme;
-use tiercert_types::{Aggregate, Bitmap, Statement};
+use tiercert_types::{Aggregate, Bitmap, Height, Statement, ValidatorIndex};
 
-const STATEMENT: Statement = Statement::Store { height: 1 };
-const OTHER_STATEMENT: Statement = Statement::Store { height: 2 };
+const STATEMENT: Statement = Statement::Store { height: Height(1) };
+const OTHER_STATEMENT: Statement = Statement::Store { height: Height(2) };
 
 fn deal(threshold: usize) -> Vec<MockScheme> {
     MockScheme::deal(7, threshold, 3, &mut ChaCha8Rng::seed_from_u64(1))
 }
 
-fn sign_shares(schemes: &[MockScheme], indices: &[u32], statement: &Statement) -> Vec<(u32, CheckedShare)> {
+fn sign_shares(
+    schemes: &[MockScheme],
+    indices: &[u32],
+    statement: &Statement,
+) -> Vec<(ValidatorIndex, CheckedShare)> {
     let sign =
         |index: u32| schemes[0].decode_unchecked(&schemes[index as usize].sign_share(statement)).unwrap();
-    indices.iter().map(|&index| (index, sign(index))).collect()
+    indices.iter().map(|&index| (ValidatorIndex(index), sign(index))).collect()
 }
 
 #[test]
@@ -48,7 +52,10 @@ fn missing_or_forged_share_spoils_the_group_signature() {
         assert!(!schemes[0].verify(&[Claim::Group(&STATEMENT, &signature)]));
     }
     assert_eq!(schemes[0].recheck_shares(&STATEMENT, &shares), [true, true, true, true, false]);
-    let sent = [(0, schemes[0].sign_share(&STATEMENT)), (1, schemes[2].sign_share(&STATEMENT))];
+    let sent = [
+        (ValidatorIndex(0), schemes[0].sign_share(&STATEMENT)),
+        (ValidatorIndex(1), schemes[2].sign_share(&STATEMENT)),
+    ];
     let checked = schemes[0].check_shares(&STATEMENT, &sent, CheckMethod::Batch);
     assert_eq!(checked, [Some(shares[0].1.clone()), None]);
 }

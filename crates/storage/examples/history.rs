@@ -13,6 +13,7 @@ use clap::Parser;
 use fixtures::{CHAIN_ID, Chain, VALIDATOR_INDEX};
 use rustix::fs::{Advice, fadvise};
 use tiercert_storage::{Reader, initialize, open};
+use tiercert_types::Height;
 
 const OPEN_COUNT: usize = 5;
 const READ_COUNT: usize = 500;
@@ -72,9 +73,9 @@ fn main() {
         active_bytes >> 20
     );
 
-    let measure_read = |name, heights: &std::ops::RangeInclusive<u64>, read: fn(&Reader, u64) -> bool| {
+    let measure_read = |name, heights: &std::ops::RangeInclusive<u64>, read: fn(&Reader, Height) -> bool| {
         measure_operation(name, directory, READ_COUNT, || {
-            assert!(read(&reader, rand::random_range(heights.clone())))
+            assert!(read(&reader, Height(rand::random_range(heights.clone()))))
         });
     };
     measure_read("read_finality, any height", &(1..=arguments.heights), |reader, height| {
@@ -88,7 +89,7 @@ fn main() {
     });
     drop(writer);
 
-    let reopen = || assert_eq!(open_log().2.get_tip_height(), arguments.heights);
+    let reopen = || assert_eq!(open_log().2.get_tip_height(), Height(arguments.heights));
     measure_operation("open", directory, OPEN_COUNT, reopen);
     fs::remove_file(directory.join("heights.index")).unwrap();
     measure_operation("open, rebuilding the index", directory, 1, reopen);

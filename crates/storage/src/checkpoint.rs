@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs::File, sync::Arc};
 
-use tiercert_types::{DurableState, Hash, Record};
+use tiercert_types::{DurableState, Hash, Record, View};
 
 use crate::{
     appender::Appender,
@@ -37,7 +37,7 @@ impl Checkpoint {
             salt: rand::random(),
             checkpoint_end: 0,
             tip_height: state.get_tip_height(),
-            tip_view: state.tip.as_ref().map_or(0, |tip| tip.block.header.view),
+            tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
         };
         let mut appender = Appender::create(NamedFile::create(directory.path.join(NEXT_NAME))?, header)?;
         appender.push(Entry::Floor(state.floor), &())?;
@@ -51,7 +51,8 @@ impl Checkpoint {
             appender.push(Entry::Proof, proof)?;
         }
         for (hash, block) in &state.blocks {
-            appender.push(Entry::BlockReference { view: block.header.view }, &self.block_extents[hash])?;
+            appender
+                .push(Entry::BlockReference { view: block.header.get_view() }, &self.block_extents[hash])?;
         }
         if let Some(saved) = &state.saved {
             appender.push(Entry::Saved, saved)?;

@@ -23,7 +23,7 @@ impl HeightIndex {
     pub fn open(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Self> {
         let path = directory.path.join(INDEX_NAME);
         let length = NamedFile::find(path.clone())?.map_or(Ok(0), |file| file.get_length())?;
-        if length / ENTRY_BYTES < indexed_height {
+        if length / ENTRY_BYTES < indexed_height.0 {
             tracing::warn!("{} is missing or truncated: rebuilding it from the log", path.display());
             Self::rebuild(directory, identity, indexed_height)?;
         }
@@ -32,7 +32,7 @@ impl HeightIndex {
 
     fn rebuild(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<()> {
         let index = Self(NamedFile::create(directory.path.join(REBUILT_INDEX_NAME))?);
-        index.0.set_length(indexed_height * ENTRY_BYTES)?;
+        index.0.set_length(indexed_height.0 * ENTRY_BYTES)?;
         for number in directory.list_sealed_segments()? {
             let Some(file) = NamedFile::find(directory.path.join(get_sealed_name(number)))? else { continue };
             let Some(header) = SegmentHeader::read(&file, identity)? else { continue };
@@ -47,12 +47,13 @@ impl HeightIndex {
     }
 
     pub fn read_extent(&self, height: Height) -> Result<Extent> {
-        let bytes = self.0.read_at((height - 1) * ENTRY_BYTES, ENTRY_BYTES as usize)?;
+        let bytes = self.0.read_at((height.0 - 1) * ENTRY_BYTES, ENTRY_BYTES as usize)?;
         Ok(borsh::from_slice(&bytes).expect("any 16 bytes are an extent"))
     }
 
     pub fn write_extent(&self, height: Height, extent: Extent) -> Result<()> {
-        self.0.write_at((height - 1) * ENTRY_BYTES, &borsh::to_vec(&extent).expect("a Vec accepts any write"))
+        self.0
+            .write_at((height.0 - 1) * ENTRY_BYTES, &borsh::to_vec(&extent).expect("a Vec accepts any write"))
     }
 
     pub fn sync(&self) -> Result<()> {

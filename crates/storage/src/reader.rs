@@ -85,7 +85,7 @@ impl Reader {
     ///
     /// Returns the height to continue from, which is above the tip once the pass is complete.
     pub fn scrub(&self, from_height: Height, max_bytes: u64) -> Result<Height> {
-        let (mut height, mut byte_count) = (from_height.max(1), 0);
+        let (mut height, mut byte_count) = (from_height.max(Height(1)), 0);
         while byte_count < max_bytes {
             let length = match self.read_final_encoded(height) {
                 Ok(Some(bytes)) => bytes.len() as u64,
@@ -109,12 +109,12 @@ impl Reader {
 
     fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {
         let recent = match self.0.catalog.lock() {
-            catalog if height == 0 || height > catalog.tip_height => return Ok(None),
+            catalog if height == Height::ZERO || height > catalog.tip_height => return Ok(None),
             catalog => catalog.recent.get(&height).copied(),
         };
         let extent = recent.map_or_else(|| self.0.index.read_extent(height), Ok)?;
         let payload =
-            self.read_value::<FinalPayload>(extent)?.filter(|payload| payload.header.height == height);
+            self.read_value::<FinalPayload>(extent)?.filter(|payload| payload.header.get_height() == height);
         payload.map(Some).ok_or_else(|| self.mark_damaged(height))
     }
 

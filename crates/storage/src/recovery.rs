@@ -3,7 +3,7 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, DurableState, FinalBlock, Hash, Record, ValidatorIndex};
+use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, ValidatorIndex};
 
 use crate::{
     appender::Appender,
@@ -27,7 +27,7 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: Valida
         return Err(Error::AlreadyInitialized { path: directory.path.clone() });
     }
     let identity = Identity { chain_id, validator_index };
-    let reader = create_reader(&directory, HeightIndex::open(&directory, identity, 0)?);
+    let reader = create_reader(&directory, HeightIndex::open(&directory, identity, Height::ZERO)?);
     Checkpoint::default().start_segment(&directory, &reader, identity, 1).map(drop)
 }
 
@@ -119,7 +119,7 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
         numbers.iter().rev().map(|number| find_segment(directory, &get_sealed_name(*number), identity));
     let newest = segments.find_map(Result::transpose).transpose()?;
     tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
-    let indexed_height = newest.as_ref().map_or(0, |(_, header)| header.tip_height);
+    let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
     let reader = create_reader(directory, HeightIndex::open(directory, identity, indexed_height)?);
     let mut checkpoint = match newest {
         Some((file, header)) => replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0,
@@ -171,7 +171,7 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
     if readable_height < tip_height {
         // The votes up to `tip_view` were discarded with the damaged tip, so those views stay closed.
         state.floor = state.floor.max(tip_view);
-        state.saved.take_if(|saved| saved.height > readable_height);
+        state.saved.take_if(|saved| saved.get_height() > readable_height);
         let mut catalog = reader.0.catalog.lock();
         catalog.tip_height = readable_height;
         catalog.damaged.clear();
@@ -203,6 +203,7 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
 
 /// Returns the highest final block that is not damaged.
 fn find_readable_tip(reader: &Reader) -> Result<Option<FinalBlock>> {
-    let mut results = (1..=reader.get_tip_height()).rev().map(|height| reader.read_final(height));
+    let mut results =
+        Height(1).iter_through(reader.get_tip_height()).rev().map(|height| reader.read_final(height));
     results.find(|result| !matches!(result, Err(Error::Damaged { .. }))).unwrap_or(Ok(None))
 }

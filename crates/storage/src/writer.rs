@@ -1,6 +1,6 @@
 //! Turns records into frames, and starts a new segment when the active one is full.
 
-use tiercert_types::{FinalBlock, Record};
+use tiercert_types::{FinalBlock, Height, Record};
 
 use crate::{
     appender::Appender,
@@ -52,7 +52,7 @@ impl Writer {
         mut limits: Limits,
     ) -> Self {
         // Validators store the same blocks. Different limits keep them from changing segment at one height.
-        let reduction = appender.header.identity.validator_index % 64;
+        let reduction = appender.header.identity.validator_index.0 % 64;
         limits.max_segment_bytes = limits.max_segment_bytes.min(256 << 20);
         limits.max_segment_bytes -= limits.max_segment_bytes / 256 * reduction;
         limits.max_segment_frames -= limits.max_segment_frames / 256 * reduction as usize;
@@ -92,7 +92,7 @@ impl Writer {
             Record::Saved(saved) => drop(appender.push(Entry::Saved, saved)?),
             Record::Block(block) if block_extents.contains_key(&block.hash) => {}
             Record::Block(block) => {
-                let extent = appender.push(Entry::Block { view: block.header.view }, block)?;
+                let extent = appender.push(Entry::Block { view: block.header.get_view() }, block)?;
                 block_extents.insert(block.hash, extent);
             }
             Record::Final(final_block) => self.append_final(final_block)?,
@@ -117,8 +117,8 @@ impl Writer {
     }
 
     fn append_final(&mut self, FinalBlock { block, preliminary, full }: &FinalBlock) -> Result<()> {
-        let (height, tip_height) = (block.header.height, self.checkpoint.state.get_tip_height());
-        if height == 0 || height > tip_height + 1 {
+        let (height, tip_height) = (block.header.get_height(), self.checkpoint.state.get_tip_height());
+        if height == Height::ZERO || height > tip_height + 1 {
             return Err(Error::HeightGap { height, tip_height });
         }
         // A repair always writes the body, since the earlier copy may be the damaged one.
@@ -131,7 +131,7 @@ impl Writer {
             preliminary: preliminary.clone(),
             full: full.clone(),
         };
-        let extent = self.appender.push(Entry::Final { height, view: block.header.view }, &payload)?;
+        let extent = self.appender.push(Entry::Final { height, view: block.header.get_view() }, &payload)?;
         // In catch-up no block is logged before it is final, and no vote waits for a sync.
         let block_length = logged_extent
             .map(|extent| extent.length)
@@ -156,27 +156,27 @@ impl Drop for Writer {
 mod tests {
     use std::fs::File;
 
-    use tiercert_types::Hash;
+    use tiercert_types::{Hash, ValidatorIndex, View};
 
     use super::*;
 
     /// Redirects the active segment to `device`, and returns the message of the resulting error.
     fn get_failure_message(device: &str) -> String {
         let directory = tempfile::tempdir().unwrap();
-        crate::initialize(directory.path(), Hash::default(), 0).unwrap();
-        let (mut writer, ..) = crate::open(directory.path(), Hash::default(), 0).unwrap();
+        crate::initialize(directory.path(), Hash::default(), ValidatorIndex(0)).unwrap();
+        let (mut writer, ..) = crate::open(directory.path(), Hash::default(), ValidatorIndex(0)).unwrap();
         let device = File::options().write(true).open(device).unwrap();
         let segment = std::mem::replace(&mut writer.appender.file.file, device);
-        writer.append(&[Record::Floor(9)]).unwrap();
+        writer.append(&[Record::Floor(View(9))]).unwrap();
         let message = writer.sync().unwrap_err().to_string();
 
         writer.appender.file.file = segment;
-        for result in [writer.sync(), writer.append(&[Record::Floor(10)])] {
+        for result in [writer.sync(), writer.append(&[Record::Floor(View(10))])] {
             assert!(matches!(result, Err(Error::Poisoned { cause }) if cause == message));
         }
         drop(writer);
-        let (.., state) = crate::open(directory.path(), Hash::default(), 0).unwrap();
-        assert_eq!((state.floor, state.is_lost), (0, false));
+        let (.., state) = crate::open(directory.path(), Hash::default(), ValidatorIndex(0)).unwrap();
+        assert_eq!((state.floor, state.is_lost), (View::ZERO, false));
         message
     }
 

@@ -7,7 +7,8 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, compute_transaction_id, merkle,
+    Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, compute_transaction_id,
+    merkle,
 };
 
 /// Each transaction in a body is `expires_at_ms:u64 | payload_length:u32 | payload`.
@@ -17,10 +18,10 @@ pub(crate) const ENTRY_HEADER_BYTES: usize = 12;
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Header {
     pub epoch: u64,
-    pub height: Height,
-    pub view: View,
+    pub height: u64,
+    pub view: u64,
     pub slot: Slot,
-    pub proposer: ValidatorIndex,
+    pub proposer: u32,
     pub transaction_count: u32,
     pub parent_hash: Hash,
     pub transactions_root: Hash,
@@ -28,6 +29,22 @@ pub struct Header {
 }
 
 impl Header {
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.epoch)
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.height)
+    }
+
+    pub fn get_view(&self) -> View {
+        View(self.view)
+    }
+
+    pub fn get_proposer(&self) -> ValidatorIndex {
+        ValidatorIndex(self.proposer)
+    }
+
     /// Returns the block hash.
     pub fn compute_hash(&self) -> Hash {
         Hash::compute(&[

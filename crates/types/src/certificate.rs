@@ -20,12 +20,12 @@ impl Statement {
     /// Returns the bytes that are signed.
     pub fn encode(&self, chain_id: &Hash) -> Vec<u8> {
         let (tag, number, block_hash): (&[u8], u64, &[u8]) = match self {
-            Self::Prepare { view, block_hash } => (b"tiercert/v1/prepare", *view, &block_hash.0),
-            Self::Skip { view } => (b"tiercert/v1/skip", *view, &[]),
-            Self::Commit { height, block_hash } => (b"tiercert/v1/commit", *height, &block_hash.0),
-            Self::Store { height } => (b"tiercert/v1/store", *height, &[]),
+            Self::Prepare { view, block_hash } => (b"tiercert/v1/prepare", view.0, &block_hash.0),
+            Self::Skip { view } => (b"tiercert/v1/skip", view.0, &[]),
+            Self::Commit { height, block_hash } => (b"tiercert/v1/commit", height.0, &block_hash.0),
+            Self::Store { height } => (b"tiercert/v1/store", height.0, &[]),
         };
-        [tag, &chain_id.0, &EPOCH.to_be_bytes(), &number.to_be_bytes(), block_hash].concat()
+        [tag, &chain_id.0, &EPOCH.0.to_be_bytes(), &number.to_be_bytes(), block_hash].concat()
     }
 
     /// The view of a prepare or skip statement.
@@ -65,9 +65,15 @@ pub struct FullCertificate {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SavedCertificate {
-    pub height: Height,
+    pub height: u64,
     pub signers: Bitmap,
     pub signature: Signature,
+}
+
+impl SavedCertificate {
+    pub fn get_height(&self) -> Height {
+        Height(self.height)
+    }
 }
 
 /// A block with both of its certificates.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Height, Slot, ValidatorIndex, View};
+use crate::Slot;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -33,7 +33,7 @@ impl CombineMode {
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
     /// Peers to which every message is silently dropped. Set on one side only, the partition is one-way.
-    pub blocked_peers: Vec<ValidatorIndex>,
+    pub blocked_peers: Vec<u32>,
     /// Added to every message sent.
     pub delay_ms: u64,
     /// Added to the wall clock.
@@ -62,12 +62,12 @@ pub struct Shaping {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct RoleAssignment {
-    pub view: View,
+    pub view: u64,
     /// The proposers of `view` and of the next views, if none is skipped.
-    pub proposers: Vec<ValidatorIndex>,
-    pub aggregators: Vec<ValidatorIndex>,
-    pub combiners: Vec<ValidatorIndex>,
-    pub mergers: Vec<ValidatorIndex>,
+    pub proposers: Vec<u32>,
+    pub aggregators: Vec<u32>,
+    pub combiners: Vec<u32>,
+    pub mergers: Vec<u32>,
 }
 
 /// Counters since the start of the process, and maxima since then or since `DELETE /v1/development/maxima`.
@@ -75,7 +75,7 @@ pub struct RoleAssignment {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct Statistics {
-    pub view: View,
+    pub view: u64,
     pub view_timeouts: u64,
     /// Votes and shares that were sent again because their certificate was late.
     pub hedges: u64,
@@ -92,7 +92,7 @@ pub struct Statistics {
     pub bad_shares_rejected: u64,
     pub bad_signatures_rejected: u64,
     /// Every validator to which an invalid input was traced.
-    pub blamed: Vec<ValidatorIndex>,
+    pub blamed: Vec<u32>,
     pub pool_transactions: u64,
     pub connections: u64,
     pub bytes_sent: u64,
@@ -114,9 +114,9 @@ impl Statistics {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BlockTrace {
-    pub height: Height,
+    pub height: u64,
     pub slot: Slot,
-    pub proposer: ValidatorIndex,
+    pub proposer: u32,
     pub received_us: Option<i64>,
     pub prepare_sent_us: Option<i64>,
     pub prepared_us: Option<i64>,

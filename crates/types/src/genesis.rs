@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, PublicKey, Signature, Slot, TransportKey, ValidatorIndex, development::CombineMode};
+use crate::{Hash, PublicKey, Signature, Slot, TransportKey, development::CombineMode};
 
 /// Returns f, the number of faulty validators that `validator_count` validators tolerate.
 pub fn get_fault_bound(validator_count: usize) -> usize {
@@ -36,7 +36,7 @@ pub struct Genesis {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct GenesisValidator {
-    pub index: ValidatorIndex,
+    pub index: u32,
     pub region: String,
     /// `host:port` of the validator's peer listener.
     pub address: String,

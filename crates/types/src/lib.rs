@@ -8,6 +8,7 @@ mod byte_array;
 mod certificate;
 pub mod development;
 mod genesis;
+mod identifiers;
 mod limits;
 pub mod merkle;
 #[cfg(feature = "openapi")]
@@ -17,7 +18,7 @@ mod status;
 mod transaction;
 mod transaction_index;
 
-pub use bitmap::Bitmap;
+pub use bitmap::{Bitmap, BitmapIndex};
 pub use block::{Block, BlockError, Header};
 pub use byte_array::{ByteArray, Hash, PublicKey, Signature, TransportKey, TransportSignature};
 pub use certificate::{
@@ -25,6 +26,7 @@ pub use certificate::{
     TransactionProof,
 };
 pub use genesis::{Genesis, GenesisValidator, Parameters, get_fault_bound, get_threshold};
+pub use identifiers::{Epoch, Height, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use status::{Refusal, State, Status};
@@ -33,14 +35,8 @@ pub use transaction::{
 };
 pub use transaction_index::TransactionIndex;
 
-/// The index of a validator in the genesis.
-pub type ValidatorIndex = u32;
-/// The position of a block in the chain. The first block has height 1.
-pub type Height = u64;
-/// A consensus view. The first view is 1, and view 0 stands for the genesis.
-pub type View = u64;
 /// A scheduled block time: slot `s` is at `genesis_time_ms + s * block_interval_ms`.
 pub type Slot = u64;
 
 /// The epoch of every block, as long as the validator set is fixed by the genesis.
-pub const EPOCH: u64 = 0;
+pub const EPOCH: Epoch = Epoch(0);

@@ -54,7 +54,7 @@ pub struct DurableState {
 
 impl DurableState {
     pub fn get_tip_height(&self) -> Height {
-        self.tip.as_ref().map_or(0, |tip| tip.block.header.height)
+        self.tip.as_ref().map_or(Height::ZERO, |tip| tip.block.header.get_height())
     }
 
     pub fn apply(&mut self, record: &Record) {
@@ -65,13 +65,13 @@ impl DurableState {
             Record::Floor(view) => (self.floor, self.is_lost) = (self.floor.max(*view), false),
             Record::StateLost => self.is_lost = true,
             Record::Saved(saved) => self.saved = Some(saved.clone()),
-            Record::Final(tip) if tip.block.header.height > self.get_tip_height() => {
+            Record::Final(tip) if tip.block.header.get_height() > self.get_tip_height() => {
                 let header = &tip.block.header;
-                self.blocks.retain(|_, block| block.header.view > header.view);
-                self.votes.retain(|vote| vote.view > header.view);
+                self.blocks.retain(|_, block| block.header.get_view() > header.get_view());
+                self.votes.retain(|vote| vote.view > header.get_view());
                 self.proofs.retain(|statement, _| match statement {
-                    Statement::Commit { height, .. } => *height > header.height,
-                    _ => statement.get_view() > Some(header.view),
+                    Statement::Commit { height, .. } => *height > header.get_height(),
+                    _ => statement.get_view() > Some(header.get_view()),
                 });
                 self.tip = Some(tip.clone());
             }

@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Height, ValidatorIndex};
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
@@ -17,13 +15,13 @@ pub enum State {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Status {
-    pub index: ValidatorIndex,
+    pub index: u32,
     pub version: String,
     pub state: State,
     pub voting: bool,
-    pub preliminary_height: Height,
-    pub full_height: Height,
-    pub saved_height: Height,
+    pub preliminary_height: u64,
+    pub full_height: u64,
+    pub saved_height: u64,
 }
 
 /// Why a validator does not accept a transaction.

@@ -29,14 +29,14 @@ impl TransactionIndex {
     /// The lowest height that can hold a transaction which is still retained at `tip_height`.
     pub fn get_first_height(genesis: &Genesis, tip_height: Height) -> Height {
         let slot_count = (MAX_BLOCK_EXPIRY_MS + Self::RETENTION_MS).div_ceil(genesis.block_interval_ms);
-        tip_height.saturating_sub(slot_count).max(1)
+        tip_height.saturating_sub(slot_count).max(Height(1))
     }
 
     /// Adds the transactions of the final `block`, and evicts those that are past retention at its slot.
     pub fn insert_block(&mut self, block: &Block, slot_time_ms: u64) {
         for (id, expires_at_ms) in block.iter_expiries() {
             let bucket = self.buckets.entry(expires_at_ms / BUCKET_MS).or_default();
-            bucket.insert(get_prefix(id), block.header.height);
+            bucket.insert(get_prefix(id), block.header.get_height());
         }
         let oldest_bucket = slot_time_ms.saturating_sub(Self::RETENTION_MS) / BUCKET_MS;
         while let Some(entry) = self.buckets.first_entry().filter(|entry| *entry.key() < oldest_bucket) {

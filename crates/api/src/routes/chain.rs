@@ -38,6 +38,7 @@ pub(super) struct StreamQuery {
     /// `full` by default.
     level: Option<Level>,
     /// The first height to send. A future height waits. The default is the latest height.
+    #[param(value_type = Option<u64>)]
     from_height: Option<Height>,
 }
 
@@ -73,7 +74,9 @@ pub(super) async fn get_latest_finality(
     let (level, progress) = (query?.get_level(), api.ledger.get_progress());
     progress.ensure_ready()?;
     match progress.get_height(level) {
-        0 => Err(ErrorCode::NotFound.with_message(format!("no block has reached level {level} yet"))),
+        Height::ZERO => {
+            Err(ErrorCode::NotFound.with_message(format!("no block has reached level {level} yet")))
+        }
         height => api.history.get_finality(height, level).await.map(Json),
     }
 }

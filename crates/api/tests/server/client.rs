@@ -12,7 +12,7 @@ use hyper::{
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use tiercert_types::{Finality, Height};
+use tiercert_types::Finality;
 use tokio::{net::TcpStream, task::JoinHandle, time::timeout};
 
 use crate::validator::Validator;
@@ -166,7 +166,7 @@ impl EventStream {
         timeout(TEST_TIMEOUT, skip_heartbeats).await.unwrap()
     }
 
-    pub async fn expect_height(&mut self, height: Height) -> Finality {
+    pub async fn expect_height(&mut self, height: u64) -> Finality {
         let event = self.read_event().await;
         let json = event.strip_prefix(&format!("id: {height}\ndata: "));
         let finality: Finality =

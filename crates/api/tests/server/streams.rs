@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tiercert_types::{Level, Record, State};
+use tiercert_types::{Height, Level, Record, State};
 
 use crate::{
     client::{EventStream, TestRequest, build_get, connect_http2},
@@ -80,7 +80,7 @@ async fn a_saved_certificate_that_jumps_covers_every_height_below_it() {
         validator.publish_level(&block, Level::Full);
         validator.writer.append(&[Record::Final(block)]).unwrap();
     }
-    validator.ledger.publish_saved(validator.chain.certify_saved(3));
+    validator.ledger.publish_saved(validator.chain.certify_saved(Height(3)));
     for height in 1..=3 {
         validator.verifier.verify_finality(&stream.expect_height(height).await, Level::Saved).unwrap();
     }

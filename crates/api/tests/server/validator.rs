@@ -14,6 +14,7 @@ use tiercert_crypto::{Verifier, testing::TestChain};
 use tiercert_storage::Writer;
 use tiercert_types::{
     FinalBlock, Hash, Height, Level, Record, Refusal, Slot, State, Transaction, TransactionIndex,
+    ValidatorIndex,
     development::{BlockTrace, Diagnostics, Faults, Statistics},
 };
 use tokio::sync::{mpsc, oneshot};
@@ -91,11 +92,11 @@ impl Validator {
     pub fn start_on_chain(mut chain: TestChain, limits: Limits) -> Self {
         Arc::make_mut(&mut chain.genesis).genesis_time_ms = get_time_ms() - 3_600_000;
         let directory = TempDir::new().unwrap();
-        tiercert_storage::initialize(directory.path(), chain.genesis.chain_id, 2).unwrap();
+        tiercert_storage::initialize(directory.path(), chain.genesis.chain_id, ValidatorIndex(2)).unwrap();
         let (writer, reader, _) =
-            tiercert_storage::open(directory.path(), chain.genesis.chain_id, 2).unwrap();
+            tiercert_storage::open(directory.path(), chain.genesis.chain_id, ValidatorIndex(2)).unwrap();
         let index = Arc::<RwLock<TransactionIndex>>::default();
-        let ledger = Ledger::new(chain.genesis.clone(), 2, reader, index.clone(), None);
+        let ledger = Ledger::new(chain.genesis.clone(), ValidatorIndex(2), reader, index.clone(), None);
         ledger.set_state(State::Ready, true);
 
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -135,10 +136,10 @@ impl Validator {
             Level::Preliminary => {
                 self.ledger.publish_preliminary(block.block.clone(), block.preliminary.clone())
             }
-            Level::Full => self.ledger.publish_full(height, block.full.clone()),
+            Level::Full => self.ledger.publish_full(Height(height), block.full.clone()),
             Level::Saved => {
                 self.writer.append(&[Record::Final(block.clone())]).unwrap();
-                self.ledger.publish_saved(self.chain.certify_saved(height));
+                self.ledger.publish_saved(self.chain.certify_saved(Height(height)));
             }
         }
     }
@@ -149,7 +150,7 @@ impl Validator {
         block
     }
 
-    pub fn save_empty_blocks(&mut self, count: Height) {
+    pub fn save_empty_blocks(&mut self, count: u64) {
         (0..count).for_each(|_| drop(self.save_block(None, &[])));
     }
 

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tiercert_client::Height;
 use tiercert_report::results::{PerLevel, Percentiles, Round, Stage, Transactions};
-use tiercert_types::{Height, Level, development::BlockTrace};
+use tiercert_types::{Level, development::BlockTrace};
 
 use super::{compute_p99_without_timeouts, find_slowest};
 use crate::{

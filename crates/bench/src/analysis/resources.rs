@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tiercert_report::results::{Combine, HostSummary, Resources, Spread, Usage};
-use tiercert_types::{ValidatorIndex, development::RoleAssignment};
+use tiercert_types::development::RoleAssignment;
 
 use crate::{
     Recording, convert_to_ms,
@@ -72,7 +72,7 @@ impl<'a> ClusterUsage<'a> {
     }
 
     pub fn summarize_combining(&self, observed_backlog: u64) -> Combine {
-        let mut blamed: BTreeSet<ValidatorIndex> =
+        let mut blamed: BTreeSet<u32> =
             self.validators.iter().flat_map(|(usage, _)| &usage.statistics.blamed).copied().collect();
         for (index, actual) in self.recording.list_faults() {
             let fault = &self.recording.plan.scenario.faults[index];
@@ -124,12 +124,12 @@ impl<'a> ClusterUsage<'a> {
         }
     }
 
-    fn summarize_role(&self, get_holders: fn(&RoleAssignment) -> &Vec<ValidatorIndex>) -> Usage {
+    fn summarize_role(&self, get_holders: fn(&RoleAssignment) -> &Vec<u32>) -> Usage {
         let holders = self.recording.iter_events().filter_map(|(_, event)| match event {
             Event::Roles(roles) => Some(get_holders(roles)),
             _ => None,
         });
-        let holders: BTreeSet<&ValidatorIndex> = holders.flatten().collect();
+        let holders: BTreeSet<&u32> = holders.flatten().collect();
         self.summarize_usage(|usage| holders.contains(&usage.validator))
     }
 

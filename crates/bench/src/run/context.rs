@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tiercert_client::{Client, EndpointError, Failure, Options};
-use tiercert_types::{Genesis, ValidatorIndex};
+use tiercert_types::Genesis;
 use tokio::runtime::{Builder, Runtime};
 
 use super::clock::Clock;
@@ -50,7 +50,7 @@ impl Context {
     }
 
     /// Returns a client that shares the cache and connections of `client`, and uses only `validators`.
-    pub fn select_endpoints(&self, client: &Client, validators: &[ValidatorIndex]) -> Client {
+    pub fn select_endpoints(&self, client: &Client, validators: &[u32]) -> Client {
         let addresses = validators.iter().map(|&validator| &self.api_addresses[validator as usize]);
         client.with_endpoints(addresses).expect("create_client has accepted every address")
     }

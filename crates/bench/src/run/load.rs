@@ -16,8 +16,8 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::Rng;
-use tiercert_client::{Client, EndpointError, Error, Failure, Options};
-use tiercert_types::{Hash, Height, Level, Transaction, TransactionProof, ValidatorIndex};
+use tiercert_client::{Client, EndpointError, Error, Failure, Height, Options};
+use tiercert_types::{Hash, Level, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
     time::{sleep, timeout},
@@ -51,8 +51,8 @@ impl Load {
     /// Sends this host's transactions that are scheduled from `first_time_us` on.
     pub fn start(context: &Arc<Context>, first_time_us: i64) -> anyhow::Result<Self> {
         let (plan, load) = (&context.plan, &context.plan.scenario.load);
-        let is_own = |entry: &ValidatorIndex| plan.get_placement(*entry).client_host == context.host;
-        let entries: Vec<ValidatorIndex> = plan.iter_validators().filter(is_own).collect();
+        let is_own = |entry: &u32| plan.get_placement(*entry).client_host == context.host;
+        let entries: Vec<u32> = plan.iter_validators().filter(is_own).collect();
         let burst_rates = load.bursts.iter().map(|burst| burst.transactions_per_second);
         let peak_rate = burst_rates.fold(load.transactions_per_second, f64::max);
         let own_rate = peak_rate * entries.len() as f64 / plan.scenario.validators as f64;
@@ -94,11 +94,7 @@ impl Generator {
         })
     }
 
-    async fn dispatch_transactions(
-        self: Arc<Self>,
-        entries: RangeInclusive<ValidatorIndex>,
-        first_time_us: i64,
-    ) {
+    async fn dispatch_transactions(self: Arc<Self>, entries: RangeInclusive<u32>, first_time_us: i64) {
         let context = &self.context;
         let end_us = convert_to_us(context.plan.scenario.duration_s);
         let is_own = |scheduled: &ScheduledTransaction| {
@@ -143,12 +139,7 @@ impl Generator {
         context.recorder.record(Event::Transaction(ordinal, outcome));
     }
 
-    async fn resolve_outcome(
-        &self,
-        transaction: &Transaction,
-        entry: ValidatorIndex,
-        time_us: i64,
-    ) -> Outcome {
+    async fn resolve_outcome(&self, transaction: &Transaction, entry: u32, time_us: i64) -> Outcome {
         let context = &self.context;
         let time_left = context.get_duration_until(time_us + context.plan.scenario.deadline_ms as i64 * 1000);
         if time_left.is_zero() {
@@ -177,7 +168,7 @@ impl Generator {
     async fn submit_with_failover(
         &self,
         transaction: &Transaction,
-        entry: ValidatorIndex,
+        entry: u32,
     ) -> Result<TransactionProof, Vec<EndpointError>> {
         let plan = &self.context.plan;
         let region = plan.get_placement(entry).region;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tiercert_client::{Client, Error, Failure, Options};
-use tiercert_types::{Level, ValidatorIndex};
+use tiercert_types::Level;
 use tokio::{
     runtime::Runtime,
     task::{JoinHandle, JoinSet},
@@ -41,7 +41,7 @@ impl Monitor {
     }
 
     /// Replaces the probed validators with a sample of `validators`.
-    pub fn probe_refusals(&mut self, validators: &[ValidatorIndex]) {
+    pub fn probe_refusals(&mut self, validators: &[u32]) {
         self.probes = JoinSet::new();
         let sample_size = PROBED_VALIDATOR_COUNT.div_ceil(self.context.plan.get_host_count());
         for &validator in validators.iter().step_by(validators.len().div_ceil(sample_size).max(1)) {
@@ -52,7 +52,7 @@ impl Monitor {
     }
 
     /// Records when each of `validators` has served a recent block with a slot after `end_us`.
-    pub fn await_catch_up(&mut self, fault: usize, validators: &[ValidatorIndex], end_us: i64) {
+    pub fn await_catch_up(&mut self, fault: usize, validators: &[u32], end_us: i64) {
         let (context, mut waits) = (self.context.clone(), JoinSet::new());
         for &validator in validators {
             let client = context.select_endpoints(&self.client, &[validator]);
@@ -69,7 +69,7 @@ impl Monitor {
     }
 }
 
-async fn probe_validator(context: Arc<Context>, client: Client, validator: ValidatorIndex) {
+async fn probe_validator(context: Arc<Context>, client: Client, validator: u32) {
     loop {
         let sent_us = context.get_time_us();
         let answer = match client.get_latest_finality(Level::Preliminary).await {

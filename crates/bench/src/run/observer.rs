@@ -10,7 +10,7 @@ use std::{
 };
 
 use tiercert_client::{Client, FollowEvent, Options, Start};
-use tiercert_types::{Level, ValidatorIndex};
+use tiercert_types::Level;
 use tokio::runtime::Runtime;
 
 use super::context::{Context, start_runtime};
@@ -64,7 +64,7 @@ struct Stream {
     client: Client,
     observer: usize,
     level: Level,
-    validators: Vec<ValidatorIndex>,
+    validators: Vec<u32>,
     start: Start,
     slot_time_us: Arc<AtomicI64>,
 }
@@ -81,7 +81,7 @@ impl Stream {
     async fn follow_until_return(&mut self) -> Option<usize> {
         let (context, level) = (&*self.context, self.level);
         let region = context.plan.observers[self.observer].region;
-        let is_local = |validator: &ValidatorIndex| context.plan.regions[region].contains(validator);
+        let is_local = |validator: &u32| context.plan.regions[region].contains(validator);
         let local_validators = &self.validators[..self.validators.partition_point(is_local)];
         let local_client = context.select_endpoints(&self.client, local_validators);
         let mut local_search = pin!(async {

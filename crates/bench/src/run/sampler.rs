@@ -5,14 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::{ValidatorIndex, development::Statistics};
+use tiercert_types::development::Statistics;
 
 use super::system::ProcessReading;
 use crate::history::ValidatorUsage;
 
 #[derive(Default)]
 pub(super) struct Sampler {
-    accounts: BTreeMap<ValidatorIndex, Account>,
+    accounts: BTreeMap<u32, Account>,
     /// Whether a new reading adds its difference from the previous one to the totals.
     pub is_measuring: bool,
 }
@@ -28,13 +28,13 @@ struct Account {
 
 impl Sampler {
     /// Notes that `validator` has a new process, whose counters are zero.
-    pub fn reset_readings(&mut self, validator: ValidatorIndex) {
+    pub fn reset_readings(&mut self, validator: u32) {
         let account = self.accounts.entry(validator).or_default();
         let total = ValidatorUsage { validator, ..std::mem::take(&mut account.total) };
         *account = Account { time: Some(Instant::now()), total, ..Account::default() };
     }
 
-    pub fn add_process_reading(&mut self, validator: ValidatorIndex, time: Instant, reading: ProcessReading) {
+    pub fn add_process_reading(&mut self, validator: u32, time: Instant, reading: ProcessReading) {
         let Account { time: previous_time, process: previous, total, .. } =
             self.accounts.entry(validator).or_default();
         if self.is_measuring {
@@ -46,7 +46,7 @@ impl Sampler {
         (*previous_time, *previous) = (Some(time), reading);
     }
 
-    pub fn add_statistics(&mut self, validator: ValidatorIndex, reading: &Statistics) {
+    pub fn add_statistics(&mut self, validator: u32, reading: &Statistics) {
         let Account { statistics: previous, total, .. } = self.accounts.entry(validator).or_default();
         let total = &mut total.statistics;
         if self.is_measuring {

@@ -13,7 +13,6 @@ use std::{
 use memchr::memmem;
 use rand::RngExt;
 use tiercert_report::results;
-use tiercert_types::ValidatorIndex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -46,7 +45,7 @@ impl Subscribers {
     pub fn start(context: &Arc<Context>) -> anyhow::Result<Self> {
         let (plan, counters) = (&context.plan, Arc::<Counters>::default());
         let mut generator = plan.create_generator("subscribers", 0);
-        let validators: Vec<ValidatorIndex> = (0..plan.scenario.load.subscribers)
+        let validators: Vec<u32> = (0..plan.scenario.load.subscribers)
             .map(|_| generator.random_range(plan.iter_validators()))
             .filter(|&validator| plan.get_placement(validator).client_host == context.host)
             .collect();
@@ -73,7 +72,7 @@ fn add_if_measured(context: &Context, counter: &AtomicU64, count: usize) {
     }
 }
 
-async fn keep_subscribed(context: Arc<Context>, counters: Arc<Counters>, mut validator: ValidatorIndex) {
+async fn keep_subscribed(context: Arc<Context>, counters: Arc<Counters>, mut validator: u32) {
     loop {
         sleep(Duration::from_millis(rand::random_range(0..MAX_CONNECT_DELAY_MS))).await;
         if let Err(error) = read_stream(&context, &counters, validator).await {
@@ -84,7 +83,7 @@ async fn keep_subscribed(context: Arc<Context>, counters: Arc<Counters>, mut val
     }
 }
 
-async fn read_stream(context: &Context, counters: &Counters, validator: ValidatorIndex) -> io::Result<()> {
+async fn read_stream(context: &Context, counters: &Counters, validator: u32) -> io::Result<()> {
     let address = &context.api_addresses[validator as usize];
     let mut stream = timeout(READ_TIMEOUT, TcpStream::connect(address)).await??;
     let request = format!("GET /v1/finality/stream HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n\r\n");

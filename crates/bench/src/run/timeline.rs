@@ -10,9 +10,10 @@ use std::{
 };
 
 use anyhow::Context as _;
+use tiercert_client::Height;
 use tiercert_devnet::LocalValidator;
 use tiercert_report::results::UnexpectedExit;
-use tiercert_types::{Height, ValidatorIndex, development::Diagnostics};
+use tiercert_types::development::Diagnostics;
 
 use super::{context::Context, monitor::Monitor, system::HostReading, validators::Validators};
 use crate::{
@@ -52,7 +53,7 @@ pub(super) struct Timeline<'a> {
     steps: Vec<(i64, Step)>,
     first_host_reading: HostReading,
     /// For each traced validator of this host, the height of the last recorded trace.
-    traced_heights: BTreeMap<ValidatorIndex, Height>,
+    traced_heights: BTreeMap<u32, Height>,
 }
 
 /// Returns how long before each end of the window the readings of `validator_count` validators begin.
@@ -171,7 +172,7 @@ impl<'a> Timeline<'a> {
 
     /// Records the new traces that are complete or too old to become so, or with `is_last` all new ones.
     pub fn collect_traces(&mut self, is_last: bool) {
-        let traced: Vec<ValidatorIndex> = self.traced_heights.keys().copied().collect();
+        let traced: Vec<u32> = self.traced_heights.keys().copied().collect();
         for (validator, Diagnostics { mut traces, .. }) in
             self.validators.take_readings(&traced, Duration::ZERO)
         {
@@ -249,7 +250,7 @@ impl<'a> Timeline<'a> {
 
     fn change_disks(
         &self,
-        targets: &[ValidatorIndex],
+        targets: &[u32],
         change_disk: impl Fn(&LocalValidator) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         targets.iter().filter_map(|&validator| self.validators.get_local(validator)).try_for_each(|local| {
@@ -260,7 +261,7 @@ impl<'a> Timeline<'a> {
 
     /// Returns up to `count` validators that hold `role`, sorted, as the most advanced of a few local
     /// validators sees them.
-    fn find_role_holders(&mut self, role: Role, count: usize) -> Vec<ValidatorIndex> {
+    fn find_role_holders(&mut self, role: Role, count: usize) -> Vec<u32> {
         let responsive = self.validators.list_responsive();
         let sample: Vec<_> =
             responsive.iter().copied().step_by(responsive.len().div_ceil(3).max(1)).collect();
@@ -297,8 +298,8 @@ impl<'a> Timeline<'a> {
 }
 
 /// Returns, for each observer, the validator that it follows when the window starts.
-fn list_traced_validators(plan: &Plan) -> impl Iterator<Item = ValidatorIndex> {
-    let is_running = |validator: &ValidatorIndex| !plan.is_halted_at(*validator, Some(0));
+fn list_traced_validators(plan: &Plan) -> impl Iterator<Item = u32> {
+    let is_running = |validator: &u32| !plan.is_halted_at(*validator, Some(0));
     plan.observers.iter().filter_map(move |observer| observer.validators.iter().copied().find(is_running))
 }
 

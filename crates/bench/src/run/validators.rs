@@ -14,10 +14,7 @@ use std::{
 
 use anyhow::Context;
 use tiercert_devnet::{Cluster, LocalValidator, fetch_diagnostics, put_faults, reset_maxima};
-use tiercert_types::{
-    ValidatorIndex,
-    development::{Diagnostics, Faults},
-};
+use tiercert_types::development::{Diagnostics, Faults};
 
 use super::{concurrency::map_concurrently, sampler::Sampler, system::read_process};
 use crate::{
@@ -29,15 +26,15 @@ pub(super) struct Validators {
     pub cluster: Cluster,
     pub sampler: Sampler,
     /// The sorted targets of each active fault, by its index in the scenario.
-    pub active_faults: BTreeMap<usize, Vec<ValidatorIndex>>,
+    pub active_faults: BTreeMap<usize, Vec<u32>>,
     /// The correction of this host's clock that the validators apply.
     pub clock_offset_us: i64,
     plan: Arc<Plan>,
     /// Validators to spawn once no fault keeps them dead. One that exits by itself is not among them.
-    killed: BTreeSet<ValidatorIndex>,
-    paused: BTreeSet<ValidatorIndex>,
+    killed: BTreeSet<u32>,
+    paused: BTreeSet<u32>,
     /// The faults that each process is known to have.
-    applied_faults: BTreeMap<ValidatorIndex, Faults>,
+    applied_faults: BTreeMap<u32, Faults>,
     /// Whether a running process has not confirmed its faults.
     pub has_unconfirmed_faults: bool,
 }
@@ -58,15 +55,15 @@ impl Validators {
         }
     }
 
-    pub fn get_local(&self, validator: ValidatorIndex) -> Option<&LocalValidator> {
+    pub fn get_local(&self, validator: u32) -> Option<&LocalValidator> {
         self.cluster.get_layout().validators.get(&validator)
     }
 
-    pub fn is_responsive(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_responsive(&self, validator: u32) -> bool {
         self.cluster.get_pid(validator).is_some() && !self.paused.contains(&validator)
     }
 
-    pub fn list_responsive(&self) -> Vec<ValidatorIndex> {
+    pub fn list_responsive(&self) -> Vec<u32> {
         self.select_local(|validator| self.is_responsive(validator))
     }
 
@@ -113,11 +110,7 @@ impl Validators {
     }
 
     /// Reads the counters of those of `validators` that have a process here, and returns their diagnostics.
-    pub fn take_readings(
-        &mut self,
-        validators: &[ValidatorIndex],
-        spacing: Duration,
-    ) -> Vec<(ValidatorIndex, Diagnostics)> {
+    pub fn take_readings(&mut self, validators: &[u32], spacing: Duration) -> Vec<(u32, Diagnostics)> {
         // Every validator is read just before the measured window, so its maxima cover only that.
         let fetch = if self.sampler.is_measuring { fetch_diagnostics } else { reset_maxima };
         let readings = map_concurrently(validators, spacing, |&validator| {
@@ -152,7 +145,7 @@ impl Validators {
         self.applied_faults.extend(confirmed.into_iter().flatten());
     }
 
-    fn select_local(&self, is_selected: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
+    fn select_local(&self, is_selected: impl Fn(u32) -> bool) -> Vec<u32> {
         self.cluster
             .get_layout()
             .validators
@@ -162,19 +155,19 @@ impl Validators {
             .collect()
     }
 
-    fn iter_active(&self) -> impl Iterator<Item = (&Fault, &[ValidatorIndex])> {
+    fn iter_active(&self) -> impl Iterator<Item = (&Fault, &[u32])> {
         self.active_faults.iter().map(|(&fault, targets)| (&self.plan.scenario.faults[fault], &targets[..]))
     }
 
-    fn has_fault(&self, validator: ValidatorIndex, has_kind: impl Fn(FaultKind) -> bool) -> bool {
+    fn has_fault(&self, validator: u32, has_kind: impl Fn(FaultKind) -> bool) -> bool {
         self.iter_active()
             .any(|(fault, targets)| has_kind(fault.kind) && targets.binary_search(&validator).is_ok())
     }
 
-    fn compute_faults(&self, validator: ValidatorIndex) -> Faults {
+    fn compute_faults(&self, validator: u32) -> Faults {
         let mut faults = Faults { clock_offset_us: self.clock_offset_us, ..Faults::default() };
         for (fault, targets) in self.iter_active() {
-            let is_target = |validator: &ValidatorIndex| targets.binary_search(validator).is_ok();
+            let is_target = |validator: &u32| targets.binary_search(validator).is_ok();
             let (direction, probability) =
                 (fault.direction.unwrap_or_default(), fault.probability.unwrap_or(1.0));
             match (fault.kind, is_target(&validator)) {

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use rustix::process::{Resource, Rlimit, prlimit};
-use tiercert_types::{ValidatorIndex, VoteKind};
+use tiercert_types::{Height, ValidatorIndex, VoteKind};
 
 use crate::support::{TestCluster, assert_retained, fetch_json, send_request, wait_for, wait_for_status};
 
@@ -12,12 +12,12 @@ const FRAME_HEADER_BYTES: usize = 64;
 const ENTRY_TAG_OFFSET: usize = 16;
 const VOTE_TAG: u8 = 0;
 
-fn get_data_directory(cluster: &TestCluster, index: ValidatorIndex) -> PathBuf {
+fn get_data_directory(cluster: &TestCluster, index: u32) -> PathBuf {
     cluster.processes.get_layout().validators[&index].data_dir.clone()
 }
 
 /// Rewrites `active.log` of a stopped validator.
-fn edit_log(cluster: &TestCluster, index: ValidatorIndex, edit: impl FnOnce(&mut Vec<u8>)) {
+fn edit_log(cluster: &TestCluster, index: u32, edit: impl FnOnce(&mut Vec<u8>)) {
     let path = get_data_directory(cluster, index).join("active.log");
     let mut log = fs::read(&path).unwrap();
     edit(&mut log);
@@ -134,9 +134,15 @@ fn a_failed_write_stops_the_validator_and_every_vote_that_counted_is_on_its_disk
     let height = wait_for_status(&api_url, |_| true).preliminary_height;
     let finality = fetch_json(&format!("{api_url}/v1/finality/{height}?level=preliminary"));
     let prepare_vote = VoteKind::Prepare(serde_json::from_value(finality["block_hash"].clone()).unwrap());
-    let (.., state) =
-        tiercert_storage::open(&get_data_directory(&cluster, 0), cluster.get_genesis().chain_id, 0).unwrap();
-    assert!(state.get_tip_height() >= height || state.votes.iter().any(|vote| vote.kind == prepare_vote));
+    let (.., state) = tiercert_storage::open(
+        &get_data_directory(&cluster, 0),
+        cluster.get_genesis().chain_id,
+        ValidatorIndex(0),
+    )
+    .unwrap();
+    assert!(
+        state.get_tip_height() >= Height(height) || state.votes.iter().any(|vote| vote.kind == prepare_vote)
+    );
 
     cluster.restart(&[0]);
     assert!(cluster.save_transaction(1, "after").finality.preliminary.signers.contains(0));

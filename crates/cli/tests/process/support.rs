@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tiercert_crypto::Verifier;
 use tiercert_devnet::{Cluster, ClusterSpec, PortRange, fetch_status, prepare, spawn_child};
-use tiercert_types::{Genesis, Level, State, Status, TransactionProof, ValidatorIndex};
+use tiercert_types::{Genesis, Level, State, Status, TransactionProof};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiercert");
 /// It only ends a test that would hang. No test measures speed.
@@ -198,12 +198,12 @@ impl TestCluster {
         assert!(unready_indices.is_empty(), "validators {unready_indices:?} are not ready");
     }
 
-    pub fn restart(&mut self, indices: &[ValidatorIndex]) {
+    pub fn restart(&mut self, indices: &[u32]) {
         indices.iter().for_each(|&index| self.processes.spawn(index).unwrap());
     }
 
     /// Kills validator `index`, and runs it again from a shell that first executes `shell_command`.
-    pub fn restart_in_shell(&mut self, index: ValidatorIndex, shell_command: &str) -> Process {
+    pub fn restart_in_shell(&mut self, index: u32, shell_command: &str) -> Process {
         self.processes.kill(&[index]);
         let mut command = Command::new("sh");
         command.args(["-c", &format!("{shell_command} && exec \"$0\" node --config \"$1\""), EXECUTABLE]);
@@ -215,13 +215,13 @@ impl TestCluster {
 
     /// Finalizes a transaction through validator `index`, at level saved.
     #[track_caller]
-    pub fn save_transaction(&self, index: ValidatorIndex, payload: &str) -> TransactionProof {
+    pub fn save_transaction(&self, index: u32, payload: &str) -> TransactionProof {
         finalize_transaction(self.get_genesis(), &self.get_api_url(index), payload, Level::Saved)
     }
 
     /// Checks that validator `index` reports `no_quorum`, and then finalizes no block for ten slots.
     #[track_caller]
-    pub fn assert_stalled(&self, index: ValidatorIndex) {
+    pub fn assert_stalled(&self, index: u32) {
         let api_url = self.get_api_url(index);
         let stalled = wait_for_status(&api_url, |status| status.state == State::NoQuorum);
         thread::sleep(Duration::from_millis(10 * self.get_genesis().block_interval_ms));
@@ -229,7 +229,7 @@ impl TestCluster {
         assert_eq!((later.state, later.preliminary_height), (State::NoQuorum, stalled.preliminary_height));
     }
 
-    pub fn get_api_url(&self, index: ValidatorIndex) -> String {
+    pub fn get_api_url(&self, index: u32) -> String {
         self.processes.get_layout().validators[&index].api_url.clone()
     }
 

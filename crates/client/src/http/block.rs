@@ -1,7 +1,8 @@
 //! Block bodies, checked against their headers.
 
+use crate::Height;
 use serde::Deserialize;
-use tiercert_types::{Finality, Hash, Header, Height, Transaction, TransactionProof, merkle};
+use tiercert_types::{Finality, Hash, Header, Transaction, TransactionProof, merkle};
 
 use super::{
     Client, Error, Failure, Served,

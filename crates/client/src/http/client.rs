@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tiercert_crypto::Verifier;
-use tiercert_types::{Finality, Genesis, Hash, Height, Level, TransactionProof};
+use tiercert_types::{Finality, Genesis, Hash, Level, TransactionProof};
 
 use super::{Endpoints, Error, Failure, Options, Served};
-use crate::CachingVerifier;
+use crate::{CachingVerifier, Height};
 
 /// A verifying client of one chain. Clones are cheap, and share the certificate cache and the connections.
 #[derive(Clone)]

@@ -2,8 +2,9 @@
 
 use std::{error::Error as _, iter};
 
+use crate::Height;
 use serde::Deserialize;
-use tiercert_types::{Hash, Height, MAX_PAYLOAD_BYTES};
+use tiercert_types::{Hash, MAX_PAYLOAD_BYTES};
 
 /// The most endpoint errors that one message lists.
 const MAX_LISTED_ERRORS: usize = 4;

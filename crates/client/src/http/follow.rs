@@ -9,11 +9,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use crate::Height;
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use tiercert_types::{Finality, Hash, Height, Level, Slot};
+use tiercert_types::{Finality, Hash, Level, Slot};
 use tokio::time::{sleep, timeout};
 
 use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream};

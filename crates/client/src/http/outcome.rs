@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use crate::Height;
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use tiercert_types::{Finality, Hash, Header, Height, Level, MAX_BLOCK_EXPIRY_MS, TransactionProof};
+use tiercert_types::{Finality, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, TransactionProof};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Client, Error, Failure, VerifiedBlock};

@@ -2,6 +2,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use serde_json::json;
 use tiercert_config::{InitOptions, generate_keys, initialize_validator, load_validator, read_genesis};
+use tiercert_types::ValidatorIndex;
 
 use crate::{Ceremony, assert_refused, edit_json, edit_text};
 
@@ -15,7 +16,7 @@ fn initialize_one() -> (Ceremony, PathBuf) {
 
 fn is_log_lost(config_path: &std::path::Path) -> bool {
     let setup = load_validator(config_path).unwrap();
-    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, setup.config.index)
+    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, ValidatorIndex(setup.config.index))
         .unwrap()
         .2
         .is_lost

@@ -7,7 +7,7 @@ use tiercert_crypto::{
     BlsScheme, Claim, Error, Scheme, ShareSecret, TransportSecret, VoteSecret, deal, deal_from_seed,
     testing::TestChain, verify_possession,
 };
-use tiercert_types::{Aggregate, Bitmap, PublicKey};
+use tiercert_types::{Aggregate, Bitmap, PublicKey, ValidatorIndex};
 
 use crate::*;
 
@@ -33,7 +33,7 @@ fn required_a_rogue_key_has_no_proof_of_possession() {
     // In a genesis, the key would let validator 3 alone sign for validators 1 to 3.
     Arc::make_mut(&mut chain.genesis).validators[3].vote_key = rogue_key;
     let forgery = Aggregate { signers: Bitmap::from_indices(4, 1..4), ..chain.sign_aggregate(&COMMIT, [3]) };
-    assert!(chain.get_scheme(0).verify(&[Claim::Aggregate(&COMMIT, &forgery)]));
+    assert!(chain.get_scheme(ValidatorIndex(0)).verify(&[Claim::Aggregate(&COMMIT, &forgery)]));
     for proof in [proofs[3], proofs[3] - proofs[1] - proofs[2]] {
         roster[3] = (rogue_key, encode_point(proof));
         assert_eq!(verify_possession(&roster), Err(Error::InvalidPossession(3)));
@@ -80,11 +80,16 @@ fn a_scheme_refuses_secrets_that_do_not_match_the_genesis() {
     };
     for (field, owners) in [("vote_key", [0, 1, 1]), ("transport_key", [1, 0, 1]), ("share_keys", [1, 1, 0])]
     {
-        assert_eq!(get_error(&chain, 1, owners), Error::SecretMismatch { field, index: 1 });
+        assert_eq!(get_error(&chain, ValidatorIndex(1), owners), Error::SecretMismatch { field, index: 1 });
     }
-    assert_eq!(get_error(&chain, 4, [0; 3]), Error::UnknownValidator { index: 4, validator_count: 4 });
+    assert_eq!(
+        get_error(&chain, ValidatorIndex(4), [0; 3]),
+        Error::UnknownValidator { index: 4, validator_count: 4 }
+    );
     Arc::make_mut(&mut chain.genesis).validators[2].share_keys.pop();
-    assert!(get_error(&chain, 0, [0; 3]).to_string().contains("validator 2 has 1 share_keys"));
+    assert!(
+        get_error(&chain, ValidatorIndex(0), [0; 3]).to_string().contains("validator 2 has 1 share_keys")
+    );
 }
 
 #[test]

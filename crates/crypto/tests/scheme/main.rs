@@ -7,10 +7,10 @@ mod votes;
 
 use blstrs::{G1Affine, G1Projective, Scalar};
 use group::Group;
-use tiercert_types::{ByteArray, Signature, Statement};
+use tiercert_types::{ByteArray, Height, Signature, Statement};
 
-const COMMIT: Statement = Statement::Commit { height: 5, block_hash: ByteArray([7; 32]) };
-const EARLIER_COMMIT: Statement = Statement::Commit { height: 4, block_hash: ByteArray([6; 32]) };
+const COMMIT: Statement = Statement::Commit { height: Height(5), block_hash: ByteArray([7; 32]) };
+const EARLIER_COMMIT: Statement = Statement::Commit { height: Height(4), block_hash: ByteArray([6; 32]) };
 
 fn decode_point(signature: &Signature) -> G1Projective {
     G1Affine::from_compressed_unchecked(&signature.0).unwrap().into()

@@ -14,8 +14,11 @@ type Shares = Vec<(ValidatorIndex, Share)>;
 
 fn create_shares(validator_count: u32, share_width: usize) -> (BlsScheme, Shares) {
     let chain = TestChain::new(validator_count as usize, share_width);
-    let shares = (0..validator_count).map(|index| (index, chain.sign_share(&COMMIT, index))).collect();
-    (chain.get_scheme(0), shares)
+    let shares = (0..validator_count)
+        .map(ValidatorIndex)
+        .map(|index| (index, chain.sign_share(&COMMIT, index)))
+        .collect();
+    (chain.get_scheme(ValidatorIndex(0)), shares)
 }
 
 /// Asserts that every check method, every search method and the recheck reject exactly `expected`.
@@ -124,7 +127,7 @@ fn malformed_stale_and_mislabelled_shares_are_rejected() {
     shares[5].1.0.clear();
     shares[6].1.0.pop();
     shares[7].1.0.extend_from_within(..1);
-    (shares[8].0, shares[9].0, shares[10].0) = (12, u32::MAX, 9);
+    (shares[8].0, shares[9].0, shares[10].0) = [12, u32::MAX, 9].map(ValidatorIndex).into();
     assert_invalid_shares(&scheme, &shares, &Vec::from_iter(0..11));
 }
 

@@ -4,7 +4,7 @@ use blstrs::{G1Projective, Scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::{Claim, Scheme, SearchMethod, Verifier, VerifyError, testing::TestChain};
-use tiercert_types::{Aggregate, Bitmap, Hash, Level, Statement};
+use tiercert_types::{Aggregate, Bitmap, Hash, Level, Statement, ValidatorIndex, View};
 
 use crate::*;
 
@@ -16,7 +16,8 @@ fn create_votes(chain: &TestChain) -> Vec<Aggregate> {
 fn find_invalid_parts(chain: &TestChain, scheme: &impl Scheme, parts: &[Aggregate]) -> Vec<usize> {
     let result = scheme.aggregate(&COMMIT, &parts.iter().collect::<Vec<_>>());
     let remaining = parts.iter().enumerate().filter(|(index, _)| !result.invalid_parts.contains(index));
-    let expected = chain.sign_aggregate(&COMMIT, remaining.flat_map(|(_, part)| part.signers.iter()));
+    let expected =
+        chain.sign_aggregate(&COMMIT, remaining.flat_map(|(_, part)| part.signers.iter_validators()));
     assert_eq!(result.aggregate, Some(expected).filter(|expected| !expected.signers.is_empty()));
     result.invalid_parts
 }
@@ -24,7 +25,7 @@ fn find_invalid_parts(chain: &TestChain, scheme: &impl Scheme, parts: &[Aggregat
 #[test]
 fn aggregates_verify_for_signer_sets_of_every_density() {
     let chain = TestChain::new(70, 1);
-    let (scheme, mut generator) = (chain.get_scheme(3), ChaCha8Rng::seed_from_u64(1));
+    let (scheme, mut generator) = (chain.get_scheme(ValidatorIndex(3)), ChaCha8Rng::seed_from_u64(1));
     assert_eq!(scheme.sign_vote(&COMMIT), chain.sign_aggregate(&COMMIT, [3]).signature);
     for percent in (5..=100).step_by(5) {
         let signers = (0..70).filter(|&index| index == percent / 2 || generator.random_ratio(percent, 100));
@@ -38,7 +39,7 @@ fn aggregates_verify_for_signer_sets_of_every_density() {
 #[test]
 fn every_search_method_finds_exactly_the_invalid_votes() {
     let chain = TestChain::new(32, 1);
-    let (scheme, votes) = (chain.get_scheme(0), create_votes(&chain));
+    let (scheme, votes) = (chain.get_scheme(ValidatorIndex(0)), create_votes(&chain));
     let mut generator = ChaCha8Rng::seed_from_u64(2);
     for percent in [0, 2, 2, 5, 5, 10, 10, 30, 100] {
         let mut parts = votes[..generator.random_range(17..=32)].to_vec();
@@ -60,13 +61,13 @@ fn an_invalid_shard_aggregate_is_found() {
     let mut parts: Vec<_> =
         (0..4).map(|shard| chain.sign_aggregate(&COMMIT, shard * 10..shard * 10 + 9)).collect();
     parts[2].signers.insert(29);
-    assert_eq!(find_invalid_parts(&chain, &chain.get_scheme(0), &parts), [2]);
+    assert_eq!(find_invalid_parts(&chain, &chain.get_scheme(ValidatorIndex(0)), &parts), [2]);
 }
 
 #[test]
 fn crafted_errors_never_get_a_valid_part_listed() {
     let chain = TestChain::new(16, 1);
-    let (scheme, votes) = (chain.get_scheme(0), create_votes(&chain));
+    let (scheme, votes) = (chain.get_scheme(ValidatorIndex(0)), create_votes(&chain));
     // Equal errors at indices 2 and 6 have the weighted residual of a single error at index 4.
     let mut cases = vec![vec![(2, 1), (6, 1)], vec![(0, 2), (1, -1)], vec![(1, 1), (2, -2), (3, 1), (9, 1)]];
     let mut generator = ChaCha8Rng::seed_from_u64(3);
@@ -89,7 +90,7 @@ fn crafted_errors_never_get_a_valid_part_listed() {
 #[test]
 fn a_duplicate_signer_is_never_counted_twice() {
     let chain = TestChain::new(4, 1);
-    let (scheme, votes) = (chain.get_scheme(0), create_votes(&chain));
+    let (scheme, votes) = (chain.get_scheme(ValidatorIndex(0)), create_votes(&chain));
     let result = scheme.aggregate(&COMMIT, &[&votes[0], &votes[1], &votes[1]]);
     assert_eq!(
         (result.aggregate, result.invalid_parts),
@@ -105,7 +106,7 @@ fn a_duplicate_signer_is_never_counted_twice() {
 #[test]
 fn identity_points_malformed_points_and_malformed_bitmaps_are_rejected() {
     let chain = TestChain::new(10, 1);
-    let (scheme, votes) = (chain.get_scheme(0), create_votes(&chain));
+    let (scheme, votes) = (chain.get_scheme(ValidatorIndex(0)), create_votes(&chain));
     let bitmaps = [
         Bitmap::default(),
         Bitmap::new(10),
@@ -115,7 +116,7 @@ fn identity_points_malformed_points_and_malformed_bitmaps_are_rejected() {
     let wrong_bitmaps = bitmaps.map(|signers| Aggregate { signers, ..votes[1].clone() });
     let wrong_points =
         create_malformed_signatures().map(|signature| Aggregate { signature, ..votes[1].clone() });
-    let empty = chain.sign_aggregate(&COMMIT, []);
+    let empty = chain.sign_aggregate(&COMMIT, [0_u32; 0]);
     for part in wrong_bitmaps.into_iter().chain(wrong_points).chain([empty]) {
         assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &part)]));
         assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &votes[0]), Claim::Aggregate(&COMMIT, &part)]));
@@ -129,7 +130,7 @@ fn identity_points_malformed_points_and_malformed_bitmaps_are_rejected() {
 #[test]
 fn signatures_outside_the_subgroup_are_rejected() {
     let chain = TestChain::new(10, 1);
-    let (scheme, mut parts) = (chain.get_scheme(0), create_votes(&chain));
+    let (scheme, mut parts) = (chain.get_scheme(ValidatorIndex(0)), create_votes(&chain));
     let mut group_signature = chain.sign_as_group(&COMMIT);
     add_error(&mut group_signature, create_small_order_point());
     assert!(!scheme.verify(&[Claim::Group(&COMMIT, &group_signature)]));
@@ -145,7 +146,7 @@ fn signatures_outside_the_subgroup_are_rejected() {
 #[test]
 fn errors_in_two_claims_do_not_cancel() {
     let chain = TestChain::new(4, 1);
-    let scheme = chain.get_scheme(0);
+    let scheme = chain.get_scheme(ValidatorIndex(0));
     let (mut aggregate, mut signature) = (chain.sign_aggregate(&COMMIT, 0..3), chain.sign_as_group(&COMMIT));
     assert!(scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate), Claim::Group(&COMMIT, &signature)]));
     add_error(&mut aggregate.signature, create_error(1));
@@ -157,7 +158,7 @@ fn errors_in_two_claims_do_not_cancel() {
 fn required_a_prepare_quorum_is_not_a_preliminary_certificate() {
     let chain = TestChain::new(4, 1);
     let mut finality = chain.build_finality(&chain.build_final_block(None, 1, &[]));
-    let prepare = Statement::Prepare { view: finality.header.height, block_hash: finality.block_hash };
+    let prepare = Statement::Prepare { view: View(finality.header.height), block_hash: finality.block_hash };
     finality.preliminary = chain.sign_aggregate(&prepare, 0..4);
     let result = Verifier::new(&chain.genesis).unwrap().verify_finality(&finality, Level::Preliminary);
     assert_eq!(result, Err(VerifyError::InvalidSignature(Level::Preliminary)));
@@ -168,10 +169,11 @@ fn required_the_forgeable_plain_sum_of_shares_is_not_a_certificate() {
     // With t = 4 the polynomial is cubic, so f(1) + ... + f(5) = 5 (f(2) - f(3) + f(4)).
     let chain = TestChain::new(5, 1);
     let forge_sum = |points: &[G1Projective]| (points[1] - points[2] + points[3]) * Scalar::from(5);
-    let shares: Vec<_> = (0..5).map(|index| decode_point(&chain.sign_share(&COMMIT, index).0[0])).collect();
+    let shares: Vec<_> =
+        (0..5).map(|index| decode_point(&chain.sign_share(&COMMIT, ValidatorIndex(index)).0[0])).collect();
     assert_eq!(forge_sum(&shares), shares.iter().sum::<G1Projective>());
     let votes: Vec<_> = create_votes(&chain).iter().map(|vote| decode_point(&vote.signature)).collect();
-    let scheme = chain.get_scheme(0);
+    let scheme = chain.get_scheme(ValidatorIndex(0));
     for signature in [forge_sum(&shares), forge_sum(&votes)].map(encode_point) {
         let aggregate = Aggregate { signers: Bitmap::full(5), signature };
         assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate)]));
@@ -182,9 +184,10 @@ fn required_the_forgeable_plain_sum_of_shares_is_not_a_certificate() {
 #[test]
 fn a_proposal_signature_binds_the_proposer_and_the_digest() {
     let chain = TestChain::new(4, 1);
-    let (digest, scheme) = (Hash::compute(&[b"proposal"]), chain.get_scheme(0));
-    let signature = chain.get_scheme(2).sign_digest(&digest);
-    let verdicts = [2, 1, 4, u32::MAX].map(|proposer| scheme.verify_digest(proposer, &digest, &signature));
+    let (digest, scheme) = (Hash::compute(&[b"proposal"]), chain.get_scheme(ValidatorIndex(0)));
+    let signature = chain.get_scheme(ValidatorIndex(2)).sign_digest(&digest);
+    let verdicts = [2, 1, 4, u32::MAX]
+        .map(|proposer| scheme.verify_digest(ValidatorIndex(proposer), &digest, &signature));
     assert_eq!(verdicts, [true, false, false, false]);
-    assert!(!scheme.verify_digest(2, &Hash::default(), &signature));
+    assert!(!scheme.verify_digest(ValidatorIndex(2), &Hash::default(), &signature));
 }

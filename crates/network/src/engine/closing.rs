@@ -106,7 +106,7 @@ impl Engine {
     /// After a simultaneous dial, the lower index closes the connection that it dialled. No accepted connection
     /// is closed in favour of another, so twins do not displace each other.
     pub(super) fn close_duplicates(&mut self, peer: ValidatorIndex) {
-        let mut open = self.peers[peer as usize].connections.clone();
+        let mut open = self.peers[peer].connections.clone();
         open.retain(|&id| self.connections[id].stage == Stage::Open);
         if self.index < peer && open.iter().any(|&id| !self.connections[id].is_dialed) {
             open.retain(|&id| self.connections[id].is_dialed);
@@ -173,12 +173,12 @@ impl Engine {
             }
         }
         if let Some(error) = &error {
-            tracing::trace!(peer = connection.peer, stage = ?connection.stage, %error, "connection failed");
+            tracing::trace!(peer = connection.peer.map(|peer| peer.0), stage = ?connection.stage, %error, "connection failed");
         }
         let Some(peer) = connection.peer else {
             return self.unauthenticated.retain(|&other| other != id);
         };
-        let state = &mut self.peers[peer as usize];
+        let state = &mut self.peers[peer];
         if matches!(connection.stage, Stage::Connecting | Stage::Handshaking) {
             state.attempts.retain(|&other| other != id);
             if let Some(error) = &error {
@@ -189,7 +189,7 @@ impl Engine {
             self.statistics.connections -= 1;
             let was_in_use = connection.stage == Stage::Open && connection.has_carried_message;
             if error.is_some() && was_in_use && self.find_primary(peer).is_none() {
-                self.peers[peer as usize].needs_probe = true;
+                self.peers[peer].needs_probe = true;
             }
         }
         self.schedule_write(peer);

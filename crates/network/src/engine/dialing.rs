@@ -26,23 +26,23 @@ impl Engine {
     pub fn set_persistent_peers(&mut self, peers: &[ValidatorIndex]) {
         let mut is_listed = vec![false; self.peers.len()];
         for &peer in peers.iter().filter(|&&peer| self.is_peer(peer)) {
-            is_listed[peer as usize] = true;
+            is_listed[peer] = true;
         }
         for (peer, is_persistent) in (0..).zip(is_listed) {
             if std::mem::replace(&mut self.peers[peer as usize].is_persistent, is_persistent) != is_persistent
             {
-                self.schedule_write(peer);
+                self.schedule_write(ValidatorIndex(peer));
             }
         }
         self.flush();
     }
 
     pub(super) fn is_peer(&self, index: ValidatorIndex) -> bool {
-        index != self.index && (index as usize) < self.peers.len()
+        index != self.index && index.as_usize() < self.peers.len()
     }
 
     fn needs_dial(&self, peer: ValidatorIndex) -> bool {
-        let state = &self.peers[peer as usize];
+        let state = &self.peers[peer];
         (state.is_persistent || state.needs_probe || !self.queues.is_empty(peer))
             && self.find_primary(peer).is_none()
             && state.attempts.iter().all(|&id| self.connections[id].stage == Stage::Connecting)
@@ -53,7 +53,7 @@ impl Engine {
         if !self.needs_dial(peer) {
             return;
         }
-        let state = &self.peers[peer as usize];
+        let state = &self.peers[peer];
         let mut time = Instant::now() + self.shaper.get_setup_delay(peer);
         if self.index < peer && self.queues.is_empty(peer) {
             time += DIAL_STAGGER;
@@ -65,27 +65,27 @@ impl Engine {
         }
         if state.next_dial_at.is_none_or(|next_dial_at| time < next_dial_at) {
             self.cancel_dial_timer(peer);
-            self.peers[peer as usize].next_dial_at = Some(time);
+            self.peers[peer].next_dial_at = Some(time);
             self.timers.insert((time, Timer::Dial(peer)));
         }
     }
 
     fn cancel_dial_timer(&mut self, peer: ValidatorIndex) {
-        if let Some(time) = self.peers[peer as usize].next_dial_at.take() {
+        if let Some(time) = self.peers[peer].next_dial_at.take() {
             self.timers.remove(&(time, Timer::Dial(peer)));
         }
     }
 
     pub(super) fn dial_peer(&mut self, peer: ValidatorIndex) {
-        self.peers[peer as usize].next_dial_at = None;
+        self.peers[peer].next_dial_at = None;
         if !self.needs_dial(peer) {
             return;
         }
-        let state = &mut self.peers[peer as usize];
+        let state = &mut self.peers[peer];
         let now = Instant::now();
         let is_retry = state.last_dial_at.replace(now).is_some_and(|time| now - time < BACKOFF_RESET_TIME);
         state.backoff = if is_retry { (state.backoff * 2).min(MAX_BACKOFF) } else { MIN_BACKOFF };
-        match self.genesis.validators[peer as usize].address.parse() {
+        match self.genesis.validators[peer].address.parse() {
             Ok(address) => state.addresses = vec![address],
             // The last known addresses are dialled while the name is resolved again.
             Err(_) => self.resolve_peer(peer),
@@ -94,9 +94,9 @@ impl Engine {
     }
 
     fn resolve_peer(&mut self, peer: ValidatorIndex) {
-        if !self.peers[peer as usize].is_resolving {
-            match self.resolver.request_addresses(peer, &self.genesis.validators[peer as usize].address) {
-                Ok(()) => self.peers[peer as usize].is_resolving = true,
+        if !self.peers[peer].is_resolving {
+            match self.resolver.request_addresses(peer, &self.genesis.validators[peer].address) {
+                Ok(()) => self.peers[peer].is_resolving = true,
                 Err(error) => self.handle_dial_failure(peer, &error),
             }
         }
@@ -104,12 +104,12 @@ impl Engine {
 
     pub(super) fn handle_resolutions(&mut self) {
         while let Some((peer, result)) = self.resolver.take_resolution() {
-            let is_awaited = self.peers[peer as usize].addresses.is_empty() && self.needs_dial(peer);
-            self.peers[peer as usize].is_resolving = false;
+            let is_awaited = self.peers[peer].addresses.is_empty() && self.needs_dial(peer);
+            self.peers[peer].is_resolving = false;
             match result {
-                Ok(addresses) => self.peers[peer as usize].addresses = addresses,
+                Ok(addresses) => self.peers[peer].addresses = addresses,
                 Err(error) if is_awaited => self.handle_dial_failure(peer, &error),
-                Err(error) => tracing::debug!(peer, %error, "cannot resolve the peer's address"),
+                Err(error) => tracing::debug!(%peer, %error, "cannot resolve the peer's address"),
             }
             if is_awaited {
                 self.connect_to_addresses(peer);
@@ -120,14 +120,14 @@ impl Engine {
     fn connect_to_addresses(&mut self, peer: ValidatorIndex) {
         let mut last_error = None;
         let mut has_started = false;
-        for address in self.peers[peer as usize].addresses.clone() {
+        for address in self.peers[peer].addresses.clone() {
             let stream = socket::start_connect(address).or_else(|error| {
                 let can_retry = socket::is_descriptor_exhaustion(&error) && self.release_descriptor();
                 if can_retry { socket::start_connect(address) } else { Err(error) }
             });
             match stream.and_then(|stream| self.add_connection(stream, Some(peer))) {
                 Ok(id) => {
-                    self.peers[peer as usize].attempts.push(id);
+                    self.peers[peer].attempts.push(id);
                     has_started = true;
                 }
                 Err(error) => last_error = Some(error),
@@ -155,7 +155,7 @@ impl Engine {
     /// Cancels the next dial, and every attempt but `id`. The peer has not seen those open, so it loses nothing.
     pub(super) fn cancel_other_attempts(&mut self, id: SocketId, peer: ValidatorIndex) {
         self.cancel_dial_timer(peer);
-        for other in self.peers[peer as usize].attempts.clone() {
+        for other in self.peers[peer].attempts.clone() {
             if other != id {
                 self.remove_connection(other, None);
             }
@@ -170,7 +170,7 @@ impl Engine {
         error: &io::Error,
     ) {
         let is_same_dial = |&id: &SocketId| self.connections[id].active_at < started_at + MAX_BACKOFF / 2;
-        if !self.peers[peer as usize].attempts.iter().any(is_same_dial) {
+        if !self.peers[peer].attempts.iter().any(is_same_dial) {
             self.handle_dial_failure(peer, error);
         }
     }
@@ -180,10 +180,10 @@ impl Engine {
             return;
         }
         self.drop_queue(peer);
-        let state = &mut self.peers[peer as usize];
+        let state = &mut self.peers[peer];
         state.needs_probe = false;
         if !std::mem::replace(&mut state.is_unreachable, true) {
-            tracing::debug!(peer, %error, "peer is unreachable");
+            tracing::debug!(%peer, %error, "peer is unreachable");
             self.events.push_back(Event::Unreachable(peer));
         }
     }

@@ -173,7 +173,7 @@ impl Engine {
             Interest::READABLE,
         )?;
 
-        let region = &genesis.validators[index as usize].region;
+        let region = &genesis.validators[index].region;
         let peers = genesis
             .validators
             .iter()
@@ -280,7 +280,7 @@ impl Engine {
     pub fn flush(&mut self) {
         loop {
             if let Some(peer) = self.peers_to_write.pop_front() {
-                self.peers[peer as usize].needs_write = false;
+                self.peers[peer].needs_write = false;
                 self.write_to_peer(peer);
                 continue;
             }
@@ -345,7 +345,7 @@ impl Engine {
     }
 
     fn find_primary(&self, peer: ValidatorIndex) -> Option<SocketId> {
-        let connections = &self.peers[peer as usize].connections;
+        let connections = &self.peers[peer].connections;
         connections.iter().copied().rfind(|&id| self.connections[id].stage == Stage::Open)
     }
 }

@@ -49,11 +49,11 @@ impl Engine {
     }
 
     fn open_connection(&mut self, id: SocketId, peer: ValidatorIndex) {
-        if self.peers[peer as usize].connections.len() >= MAX_PEER_CONNECTIONS {
-            self.remove_connection(self.peers[peer as usize].connections[0], None);
+        if self.peers[peer].connections.len() >= MAX_PEER_CONNECTIONS {
+            self.remove_connection(self.peers[peer].connections[0], None);
         }
         self.unauthenticated.retain(|&other| other != id);
-        let state = &mut self.peers[peer as usize];
+        let state = &mut self.peers[peer];
         state.attempts.retain(|&other| other != id);
         for &older in &state.connections {
             // If the peer has restarted or timed out, this write draws the reset that removes the connection.

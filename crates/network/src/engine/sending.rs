@@ -14,8 +14,7 @@ use crate::Priority;
 impl Engine {
     pub fn enqueue(&mut self, peer: ValidatorIndex, bytes: Bytes, priority: Priority) {
         if !self.is_peer(peer) || bytes.len() > self.limits.message_bytes {
-            tracing::warn!(
-                peer,
+            tracing::warn!(%peer,
                 length = bytes.len(),
                 "dropped a message with an invalid destination or length"
             );
@@ -30,7 +29,7 @@ impl Engine {
             return;
         }
         let now = Instant::now();
-        let is_unreachable = self.peers[peer as usize].is_unreachable;
+        let is_unreachable = self.peers[peer].is_unreachable;
         let departure =
             if is_unreachable { now } else { self.shaper.reserve_uplink(bytes.len(), priority, now) };
         let due = self.shaper.draw_due_time(peer, departure, now);
@@ -61,7 +60,7 @@ impl Engine {
     }
 
     pub(super) fn schedule_write(&mut self, peer: ValidatorIndex) {
-        if !std::mem::replace(&mut self.peers[peer as usize].needs_write, true) {
+        if !std::mem::replace(&mut self.peers[peer].needs_write, true) {
             self.peers_to_write.push_back(peer);
         }
     }
@@ -70,8 +69,8 @@ impl Engine {
     pub(super) fn write_to_peer(&mut self, peer: ValidatorIndex) {
         let primary = self.find_primary(peer);
         // In reverse, because a failure removes the connection from the list.
-        for index in (0..self.peers[peer as usize].connections.len()).rev() {
-            let id = self.peers[peer as usize].connections[index];
+        for index in (0..self.peers[peer].connections.len()).rev() {
+            let id = self.peers[peer].connections[index];
             if primary != Some(id) {
                 self.close_if_writing_frame(id);
             }
@@ -87,7 +86,7 @@ impl Engine {
     }
 
     fn write_frames(&mut self, id: SocketId, peer: ValidatorIndex, is_primary: bool) -> io::Result<()> {
-        let is_kept = is_primary && self.peers[peer as usize].is_persistent;
+        let is_kept = is_primary && self.peers[peer].is_persistent;
         let now = Instant::now();
         while self.write_records(id)? && self.connections[id].stage == Stage::Open {
             let connection = &mut self.connections[id];
@@ -120,7 +119,7 @@ impl Engine {
         let session = connection.session.as_mut().expect("a connected socket has a session");
         let byte_count = session.write_socket(&mut connection.stream)? as u64;
         self.statistics.bytes_sent += byte_count;
-        if connection.peer.is_some_and(|peer| self.peers[peer as usize].is_cross_region) {
+        if connection.peer.is_some_and(|peer| self.peers[peer].is_cross_region) {
             self.statistics.cross_region_bytes_sent += byte_count;
         }
         Ok(!session.tls.wants_write())

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tiercert_network::{Event, Network, NetworkConfig};
-use tiercert_types::ByteArray;
+use tiercert_types::{ByteArray, ValidatorIndex};
 
 use crate::fixture::{Cluster, derive_key, derive_seed};
 
@@ -28,7 +28,7 @@ async fn assert_no_delivery(modify: impl FnOnce(&mut NetworkConfig)) {
         .await;
     cluster.run_for(200).await;
     assert!(cluster.nodes.iter().all(|node| node.messages.is_empty()));
-    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(1)]);
+    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(ValidatorIndex(1))]);
     assert_eq!(cluster.get_statistics(0).handshakes, 0);
 }
 
@@ -53,7 +53,9 @@ async fn a_validator_at_the_address_of_another_does_not_get_its_messages() {
     cluster.start_node(0);
     cluster.start_node_with(2, |config| config.listen_address = address);
     cluster.send_control(0, 1, "for validator 1");
-    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(1)]).await;
+    cluster
+        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
+        .await;
     cluster.run_for(100).await;
     assert_eq!(cluster.get_payloads(1).len(), 0);
 }
@@ -82,7 +84,7 @@ async fn random_bytes_and_stalled_handshakes_are_disconnected() {
     cluster.send_control(1, 0, "valid");
     cluster.wait_for_messages(0, 1).await;
     cluster.run_until(|_| streams.iter().all(is_closed)).await;
-    assert_eq!(cluster.nodes[0].messages, [(1, "valid".into())]);
+    assert_eq!(cluster.nodes[0].messages, [(ValidatorIndex(1), "valid".into())]);
     assert_eq!(cluster.get_statistics(0).handshakes, 1);
 }
 
@@ -97,7 +99,7 @@ async fn an_invalid_configuration_gets_an_error_that_names_the_cause() {
     };
     assert_error("cannot listen for peers on 127.0.0.1", |_| {});
     assert_error("transport_key of validator 0", |config| config.transport_seed = derive_seed(1));
-    assert_error("transport_key of validator 5", |config| config.index = 5);
+    assert_error("transport_key of validator 5", |config| config.index = ValidatorIndex(5));
     assert_error("validator 1 has no transport_key", |config| {
         Arc::make_mut(&mut config.genesis).validators[1].transport_key = None
     });

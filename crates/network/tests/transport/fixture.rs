@@ -15,11 +15,11 @@ use tiercert_types::{ByteArray, Genesis, GenesisValidator, TransportKey, Validat
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub fn derive_seed(index: ValidatorIndex) -> [u8; 32] {
+pub fn derive_seed(index: u32) -> [u8; 32] {
     tiercert_types::Hash::compute(&[&index.to_be_bytes()]).0
 }
 
-pub fn derive_key(index: ValidatorIndex) -> TransportKey {
+pub fn derive_key(index: u32) -> TransportKey {
     let pair = Ed25519KeyPair::from_seed_unchecked(&derive_seed(index)).unwrap();
     ByteArray(pair.public_key().as_ref().try_into().unwrap())
 }
@@ -97,14 +97,14 @@ impl Cluster {
         cluster
     }
 
-    pub fn get_address(&self, index: ValidatorIndex) -> SocketAddr {
+    pub fn get_address(&self, index: u32) -> SocketAddr {
         self.reservations[index as usize].1
     }
 
-    pub fn create_config(&self, index: ValidatorIndex) -> NetworkConfig {
+    pub fn create_config(&self, index: u32) -> NetworkConfig {
         NetworkConfig {
             genesis: Arc::new(self.genesis.clone()),
-            index,
+            index: ValidatorIndex(index),
             transport_seed: derive_seed(index),
             listen_address: self.get_address(index),
             max_message_bytes: MAX_MESSAGE_BYTES,
@@ -113,23 +113,23 @@ impl Cluster {
     }
 
     /// Starts validator `index` on an address that no peer dials.
-    pub fn start_twin(&mut self, index: ValidatorIndex) {
+    pub fn start_twin(&mut self, index: u32) {
         self.start_node_with(index, |config| config.listen_address.set_port(0));
     }
 
-    pub fn start_node(&mut self, index: ValidatorIndex) {
+    pub fn start_node(&mut self, index: u32) {
         self.start_node_with(index, |_| {});
     }
 
-    pub fn start_node_with(&mut self, index: ValidatorIndex, modify: impl FnOnce(&mut NetworkConfig)) {
+    pub fn start_node_with(&mut self, index: u32, modify: impl FnOnce(&mut NetworkConfig)) {
         let mut config = self.create_config(index);
         modify(&mut config);
         let network = Network::start(config).unwrap();
         self.nodes.push(Node { network, messages: Vec::new(), reachability: Vec::new(), is_paused: false });
     }
 
-    pub fn send_control(&self, node_index: usize, to: ValidatorIndex, payload: impl Into<Bytes>) {
-        self.nodes[node_index].network.send(to, payload.into(), Priority::Control);
+    pub fn send_control(&self, node_index: usize, to: u32, payload: impl Into<Bytes>) {
+        self.nodes[node_index].network.send(ValidatorIndex(to), payload.into(), Priority::Control);
     }
 
     pub fn get_payloads(&self, node_index: usize) -> Vec<Bytes> {
@@ -141,9 +141,9 @@ impl Cluster {
     }
 
     /// Connects two nodes, and makes `to` persistent for `node_index`.
-    pub async fn connect_nodes(&mut self, node_index: usize, to: ValidatorIndex) {
+    pub async fn connect_nodes(&mut self, node_index: usize, to: u32) {
         let total = self.count_connections().iter().sum::<u64>();
-        self.nodes[node_index].network.set_persistent_peers(&[to]);
+        self.nodes[node_index].network.set_persistent_peers(&[ValidatorIndex(to)]);
         self.run_until(|cluster| cluster.count_connections().iter().sum::<u64>() >= total + 2).await;
     }
 

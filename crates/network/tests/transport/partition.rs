@@ -4,6 +4,7 @@ use std::{fs, net::SocketAddr, os::fd::BorrowedFd, time::Instant};
 
 use socket2::{SockFilter, SockRef};
 use tiercert_network::Event;
+use tiercert_types::ValidatorIndex;
 
 use crate::fixture::Cluster;
 
@@ -30,7 +31,9 @@ async fn a_silent_partition_is_reported_and_traffic_resumes_after_it() {
     set_packet_loss(cluster.get_address(1), true);
     let start = Instant::now();
     cluster.send_control(0, 1, "lost");
-    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(1)]).await;
+    cluster
+        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
+        .await;
     println!("detection: {:?}", start.elapsed());
     cluster.run_for(rand::random_range(0..3000)).await;
 
@@ -43,7 +46,10 @@ async fn a_silent_partition_is_reported_and_traffic_resumes_after_it() {
     cluster.send_control(1, 0, "answer");
     cluster.wait_for_messages(0, 1).await;
     assert_eq!(cluster.get_payloads(1), ["healed"]);
-    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(1), Event::Reachable(1)]);
+    assert_eq!(
+        cluster.nodes[0].reachability,
+        [Event::Unreachable(ValidatorIndex(1)), Event::Reachable(ValidatorIndex(1))]
+    );
     cluster.run_until(|cluster| cluster.count_connections() == [1, 1]).await;
 }
 

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tiercert_network::Priority;
+use tiercert_types::ValidatorIndex;
 use tiercert_types::development::{Faults, Shaping};
 
 use crate::fixture::Cluster;
@@ -55,7 +56,7 @@ async fn the_rate_cap_covers_all_peers_together_and_control_overtakes_bulk() {
     let mut cluster = start_shaped(Shaping { mbit_s: Some(8.0), ..Shaping::default() });
     let start = Instant::now();
     for to in [2, 1] {
-        cluster.nodes[0].network.send(to, vec![0; 250_000].into(), Priority::Bulk);
+        cluster.nodes[0].network.send(ValidatorIndex(to), vec![0; 250_000].into(), Priority::Bulk);
     }
     cluster.send_control(0, 1, "vote");
     cluster.wait_for_messages(1, 2).await;

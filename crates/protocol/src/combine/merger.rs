@@ -87,7 +87,7 @@ impl Merger {
     pub fn take_job(&mut self, context: &mut Context, subject: Subject) -> Option<Job> {
         while let Some((coordinator, request)) = self.requests.pop_first() {
             let copies: Option<Vec<_>> =
-                request.part.iter().map(|owner| Some((owner, self.get_usable(owner)?))).collect();
+                request.part.iter_validators().map(|owner| Some((owner, self.get_usable(owner)?))).collect();
             let Some(mut copies) = copies else {
                 self.is_changed = true;
                 self.send_holdings(context, subject, vec![coordinator]);

@@ -84,7 +84,7 @@ impl OwnShares {
                 .send(checker, Message::Share { subject, share: share.clone(), attempt, is_direct: false });
             if attempt >= DIRECT_ATTEMPT {
                 let mergers = context.get_fallback_peers(MERGER_COUNT.min(context.topology.validator_count));
-                let merger = mergers[context.index as usize % mergers.len()];
+                let merger = mergers[context.index.as_usize() % mergers.len()];
                 context.send(
                     [merger],
                     Message::Share { subject, share: share.clone(), attempt, is_direct: true },

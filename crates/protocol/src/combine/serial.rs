@@ -10,7 +10,7 @@ use crate::{Subject, context::Context, overlay::roles::Roles};
 
 /// The active validator with the lowest index.
 pub fn get_combiner(roles: &Roles) -> Vec<ValidatorIndex> {
-    roles.active.iter().take(1).collect()
+    roles.active.iter_validators().take(1).collect()
 }
 
 #[derive(Default)]

@@ -20,8 +20,10 @@ impl Workload {
     pub fn record_job(&mut self, index: ValidatorIndex, job: &Job) -> usize {
         let owners = job.get_owners();
         if let Task::Merge { contributors, .. } = &job.task {
-            let only_checked =
-                self.checked.iter().filter(|owner| contributors.contains(*owner) && !owners.contains(owner));
+            let only_checked = self
+                .checked
+                .iter_validators()
+                .filter(|owner| contributors.contains(*owner) && !owners.contains(owner));
             return owners.len() + only_checked.count();
         }
         let is_counted =

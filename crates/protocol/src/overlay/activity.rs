@@ -9,7 +9,7 @@ use tiercert_types::{Bitmap, ValidatorIndex, View};
 use crate::{Hop, Message, context::Context};
 
 /// The number of views for which a vote or a forwarded set counts.
-const MEMORY_VIEWS: View = 2;
+const MEMORY_VIEWS: u64 = 2;
 
 /// The latest set of each sender, with the view in which it arrived.
 #[derive(Default)]
@@ -49,7 +49,9 @@ impl Activity {
             return;
         }
         if hop == Hop::Region
-            && voters.iter().all(|voter| topology.get_shard(voter) == topology.get_shard(sender))
+            && voters
+                .iter()
+                .all(|voter| topology.get_shard(ValidatorIndex(voter)) == topology.get_shard(sender))
         {
             self.from_combiners.0.insert(sender, (view, voters));
         } else if hop == Hop::Direct && context.roles.get_current().get_aggregator_rank(sender).is_some() {

@@ -258,7 +258,7 @@ impl Aggregation {
     ) {
         let (topology, signers) = (context.topology.clone(), &votes.aggregate.signers);
         let Some(first_signer) =
-            signers.iter().next().filter(|_| signers.is_valid_for(topology.validator_count))
+            signers.iter_validators().next().filter(|_| signers.is_valid_for(topology.validator_count))
         else {
             return;
         };
@@ -268,7 +268,7 @@ impl Aggregation {
         } else {
             topology.get_shard(sender) == shard
         };
-        if !is_authorized || signers.iter().any(|signer| topology.get_shard(signer) != shard) {
+        if !is_authorized || signers.iter_validators().any(|signer| topology.get_shard(signer) != shard) {
             return;
         }
         let Some(Tally { quorum, roles, .. }) = self.open_tally(sender, votes.statement, roles) else {

@@ -13,7 +13,7 @@ use tiercert_types::{Bitmap, ValidatorIndex, View};
 
 use super::topology::{Topology, interleave};
 
-pub const TERM_VIEWS: View = 256;
+pub const TERM_VIEWS: u64 = 256;
 pub const MAX_STRIPE_COUNT: usize = 8;
 pub const MERGER_COUNT: usize = 12;
 const STANDBY_AGGREGATOR_COUNT: usize = 2;
@@ -245,8 +245,8 @@ impl RoleCache {
     const CAPACITY: usize = 6;
 
     pub fn new(topology: Arc<Topology>) -> Self {
-        let active_sets = BTreeMap::from([(0, Bitmap::full(topology.validator_count))]);
-        Self { topology, view: 0, active_sets, computed: RefCell::default() }
+        let active_sets = BTreeMap::from([(View::ZERO, Bitmap::full(topology.validator_count))]);
+        Self { topology, view: View::ZERO, active_sets, computed: RefCell::default() }
     }
 
     /// Makes `view` the current view, with roles drawn from `active`.
@@ -263,7 +263,7 @@ impl RoleCache {
     pub fn get(&self, view: View) -> Arc<Roles> {
         let entry = self.active_sets.range(..=view).next_back().or(self.active_sets.first_key_value());
         let (_, active) = entry.expect("active_sets is never empty");
-        let term = view / TERM_VIEWS;
+        let term = view.0 / TERM_VIEWS;
         let mut computed = self.computed.borrow_mut();
         if let Some(roles) = computed.iter().find(|roles| roles.term == term && roles.active == *active) {
             return roles.clone();

@@ -56,7 +56,7 @@ impl Assembly {
     fn send(&mut self, context: &mut Context, mut recipients: Vec<ValidatorIndex>, index: u8, hop: Hop) {
         let Some(bytes) = self.stripes[index as usize].clone() else { return };
         if hop == Hop::Direct {
-            recipients.retain(|&peer| peer != context.index && peer != self.proposal.header.proposer);
+            recipients.retain(|&peer| peer != context.index && peer != self.proposal.header.get_proposer());
         }
         self.sent_bytes += bytes.len() * recipients.iter().filter(|&&peer| peer != context.index).count();
         context.send(recipients, Message::Stripe { proposal: self.proposal.clone(), index, bytes, hop });
@@ -69,8 +69,8 @@ impl Assembly {
         }
         self.forwarded[index as usize] = hop;
         let (topology, region) = (context.topology.clone(), context.get_region());
-        let roles = context.roles.get(self.proposal.header.view);
-        let proposer_region = topology.get_region(self.proposal.header.proposer);
+        let roles = context.roles.get(self.proposal.header.get_view());
+        let proposer_region = topology.get_region(self.proposal.header.get_proposer());
         if hop == Hop::Transit && previous_hop < Hop::Region && region != proposer_region {
             let third_regions =
                 (0..topology.region_count).filter(|&third| third != region && third != proposer_region);
@@ -110,7 +110,7 @@ impl Assembly {
         let mut remaining = body.clone();
         self.stripes.iter_mut().flatten().for_each(|stripe| *stripe = remaining.split_to(stripe.len()));
         let block = Block::from_parts(self.proposal.header.clone(), self.proposal.metadata.clone(), body);
-        block.inspect_err(|_| context.blame_signer(self.proposal.header.proposer)).ok().map(Arc::new)
+        block.inspect_err(|_| context.blame_signer(self.proposal.header.get_proposer())).ok().map(Arc::new)
     }
 }
 
@@ -130,7 +130,7 @@ pub struct Stripes {
 
 impl Stripes {
     pub fn contains(&self, proposal: &Proposal) -> bool {
-        self.assemblies.contains_key(&(proposal.header.view, proposal.header.proposer))
+        self.assemblies.contains_key(&(proposal.header.get_view(), proposal.header.get_proposer()))
     }
 
     /// Starts to assemble `proposal`, whose proposer the caller has checked. Returns whether it is authentic.
@@ -139,7 +139,7 @@ impl Stripes {
         let digest = proposal.compute_digest(&context.genesis.chain_id);
         let is_authentic = (1..=MAX_STRIPE_COUNT).contains(&stripe_count)
             && Hash::compute(&[&proposal.metadata]) == header.metadata_hash
-            && context.scheme.verify_digest(header.proposer, &digest, &proposal.signature);
+            && context.scheme.verify_digest(header.get_proposer(), &digest, &proposal.signature);
         if !is_authentic {
             context.blame_relay(sender);
             return false;
@@ -155,7 +155,7 @@ impl Stripes {
         proposal: Arc<Proposal>,
         stripes: Vec<Option<Bytes>>,
     ) -> &mut Assembly {
-        let key = (proposal.header.view, proposal.header.proposer);
+        let key = (proposal.header.get_view(), proposal.header.get_proposer());
         let assembly = Assembly {
             proposal,
             forwarded: vec![Hop::Direct; stripes.len()],
@@ -178,7 +178,7 @@ impl Stripes {
         (index, bytes): (u8, Bytes),
         hop: Hop,
     ) -> bool {
-        let assembly = self.assemblies.get_mut(&(proposal.header.view, proposal.header.proposer));
+        let assembly = self.assemblies.get_mut(&(proposal.header.get_view(), proposal.header.get_proposer()));
         let Some(assembly) =
             assembly.filter(|assembly| assembly.proposal.stripe_hashes == proposal.stripe_hashes)
         else {
@@ -193,7 +193,7 @@ impl Stripes {
             }
             if bytes.len() > context.genesis.parameters.max_block_bytes.div_ceil(proposal.stripe_hashes.len())
             {
-                context.blame_signer(proposal.header.proposer);
+                context.blame_signer(proposal.header.get_proposer());
                 return false;
             }
             *stripe = Some(bytes);
@@ -232,7 +232,9 @@ impl Stripes {
 
     /// Sends one stripe of the proposal of `view`, after which `recipient` pulls the others.
     pub fn announce(&mut self, context: &mut Context, recipient: ValidatorIndex, view: View) {
-        for (_, assembly) in self.assemblies.range_mut((view, 0)..=(view, ValidatorIndex::MAX)) {
+        for (_, assembly) in
+            self.assemblies.range_mut((view, ValidatorIndex(0))..=(view, ValidatorIndex(u32::MAX)))
+        {
             if let Some(index) = assembly.stripes.iter().position(Option::is_some)
                 && context.admit_request(recipient)
             {
@@ -263,7 +265,7 @@ impl Stripes {
             proofs,
         };
         proposal.signature = context.scheme.sign_digest(&proposal.compute_digest(&context.genesis.chain_id));
-        let (index, roles) = (context.index, context.roles.get(block.header.view));
+        let (index, roles) = (context.index, context.roles.get(block.header.get_view()));
         let assembly =
             self.insert_assembly(context, index, Arc::new(proposal), stripes.into_iter().map(Some).collect());
         for &region in regions {
@@ -275,7 +277,7 @@ impl Stripes {
     }
 
     pub fn get_arrival(&self, view: View) -> Arrival {
-        let assemblies = self.assemblies.range((view, 0)..=(view, ValidatorIndex::MAX));
+        let assemblies = self.assemblies.range((view, ValidatorIndex(0))..=(view, ValidatorIndex(u32::MAX)));
         let arrivals = assemblies
             .map(|(_, assembly)| if assembly.is_complete() { Arrival::Complete } else { Arrival::Partial });
         arrivals.max().unwrap_or(Arrival::Nothing)
@@ -291,7 +293,7 @@ impl Stripes {
                 *amplification = amplification.max(assembly.sent_bytes as f64 / body_bytes.max(1) as f64);
             }
         }
-        for (&(view, proposer), assembly) in self.assemblies.range_mut((view, 0)..) {
+        for (&(view, proposer), assembly) in self.assemblies.range_mut((view, ValidatorIndex(0))..) {
             if !assembly.is_complete() && context.is_due(assembly.pull_at_us) {
                 let peer = match assembly.pull_count {
                     0 => assembly.upstream,

@@ -52,7 +52,7 @@ impl Topology {
             let host_count = hosts.len() as u32;
             placements[validator.index as usize].host =
                 *hosts.entry(validator.get_host()).or_insert(host_count);
-            regions.entry(&validator.region).or_default().push(validator.index);
+            regions.entry(&validator.region).or_default().push(ValidatorIndex(validator.index));
         }
 
         // Small groups keep each process below a quarter of the shares, and bound the time of one check.
@@ -61,12 +61,12 @@ impl Topology {
         let (mut shards, mut groups) = (Vec::new(), Vec::new());
         for (region, members) in regions.values_mut().enumerate() {
             // Validators on one host share a shard, which keeps most traffic on that host.
-            members.sort_by_key(|&member| placements[member as usize].host);
+            members.sort_by_key(|&member| placements[member].host);
             for members in split_evenly(members, genesis.parameters.shard_size) {
                 for group in split_evenly(members, group_size) {
                     for &member in group {
-                        placements[member as usize].shard = shards.len() as u32;
-                        placements[member as usize].group = groups.len() as u32;
+                        placements[member].shard = shards.len() as u32;
+                        placements[member].group = groups.len() as u32;
                     }
                     groups.push(group.to_vec());
                 }
@@ -74,9 +74,9 @@ impl Topology {
             }
         }
 
-        let mut proposer_order: Vec<_> = (0..validator_count as ValidatorIndex).collect();
+        let mut proposer_order: Vec<_> = ValidatorIndex::iter_all(validator_count).collect();
         proposer_order
-            .sort_by_cached_key(|index| Hash::compute(&[&genesis.chain_id.0, &index.to_be_bytes()]));
+            .sort_by_cached_key(|index| Hash::compute(&[&genesis.chain_id.0, &index.0.to_be_bytes()]));
         let redundancy = genesis.parameters.redundancy;
         Self {
             validator_count,
@@ -91,11 +91,11 @@ impl Topology {
     }
 
     pub fn get_shard(&self, validator: ValidatorIndex) -> usize {
-        self.placements[validator as usize].shard as usize
+        self.placements[validator].shard as usize
     }
 
     pub fn get_group(&self, validator: ValidatorIndex) -> usize {
-        self.placements[validator as usize].group as usize
+        self.placements[validator].group as usize
     }
 
     pub fn get_region(&self, validator: ValidatorIndex) -> usize {
@@ -106,7 +106,7 @@ impl Topology {
     pub fn spread_over_hosts(&self, validators: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
         let (mut positions, mut lists) = (BTreeMap::new(), Vec::<Vec<_>>::new());
         for &validator in validators {
-            let position = *positions.entry(self.placements[validator as usize].host).or_insert(lists.len());
+            let position = *positions.entry(self.placements[validator].host).or_insert(lists.len());
             lists.resize(lists.len().max(position + 1), Vec::new());
             lists[position].push(validator);
         }

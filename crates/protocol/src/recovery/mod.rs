@@ -59,8 +59,10 @@ impl Recovery {
             scan_at_us: 0,
             answered_since_us: None,
             logged_votes: state.votes.clone(),
-            pruned_view: state.floor.max(state.tip.as_ref().map_or(0, |tip| tip.block.header.view)),
-            final_view: 0,
+            pruned_view: state
+                .floor
+                .max(state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view())),
+            final_view: View::ZERO,
             is_lost: state.is_lost,
             floor: state.floor,
             provisional_floor: None,
@@ -170,14 +172,15 @@ impl Validator {
             self.verify_certificate(sender, proof, self.context.now.monotonic_us);
         }
         if let Some((header, aggregate)) =
-            response.highest_final.filter(|(header, _)| header.view > self.get_proved_view())
+            response.highest_final.filter(|(header, _)| header.get_view() > self.get_proved_view())
         {
-            let statement = Statement::Commit { height: header.height, block_hash: header.compute_hash() };
+            let statement =
+                Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() };
             let certificate = Certificate { statement, aggregate };
             if !self.context.verify_certificates(&[&certificate], None) {
                 return self.context.blame_relay(sender);
             }
-            self.recovery.final_view = header.view;
+            self.recovery.final_view = header.get_view();
             if self.is_needed(&statement) {
                 self.accept_certificate(certificate, sender, self.context.now.monotonic_us);
             }
@@ -207,7 +210,7 @@ impl Validator {
             return self.context.blame_relay(sender);
         }
         tracing::warn!(
-            view = vote.view,
+            view = vote.view.0,
             "the log lacks a vote that this validator sent: waiting for t running peers"
         );
         self.recovery.is_lost = true;
@@ -266,7 +269,7 @@ impl Validator {
         // An old log may lack a skip vote in a view that has ended, and no such view needs a commit vote.
         recovery.floor = recovery.floor.max(highest_view);
         tracing::info!(
-            view = highest_view + 1,
+            view = highest_view.0 + 1,
             "fewer than t peers are running: voting resumes from the log"
         );
         self.recovery.finish(now_us);
@@ -279,7 +282,7 @@ impl Validator {
         recovery.floor = recovery.floor.max(floor);
         context.append(Record::Floor(recovery.floor));
         recovery.floor_sync_id = Some(context.request_sync());
-        tracing::info!(floor = recovery.floor, "recovered from t peers: voting resumes above the floor");
+        tracing::info!(floor = recovery.floor.0, "recovered from t peers: voting resumes above the floor");
         recovery.finish(context.now.monotonic_us);
     }
 }

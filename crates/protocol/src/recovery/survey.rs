@@ -48,13 +48,13 @@ impl Survey {
 
     /// Whether `answer` is worth verifying. Any fresh answer serves, so a higher view alone is not.
     pub fn is_news(&self, peer: ValidatorIndex, answer: &Answer) -> bool {
-        self.answers[peer as usize].is_none_or(|known| {
+        self.answers[peer].is_none_or(|known| {
             known.condition != answer.condition || known.highest_view > answer.highest_view
         })
     }
 
     pub fn insert_answer(&mut self, peer: ValidatorIndex, answer: Answer) {
-        self.answers[peer as usize] = Some(answer);
+        self.answers[peer] = Some(answer);
     }
 
     pub fn mark_responder(&mut self, peer: ValidatorIndex) {
@@ -69,7 +69,7 @@ impl Survey {
         for (shard_index, (shard, request)) in topology.shards.iter().zip(&mut self.requests).enumerate() {
             let mut members = shard.members.clone();
             members.retain(|&member| {
-                member != context.index && (is_refreshing || self.answers[member as usize].is_none())
+                member != context.index && (is_refreshing || self.answers[member].is_none())
             });
             let has_failed = request.delegate.is_some_and(|delegate| {
                 context.unreachable.contains(delegate)
@@ -89,7 +89,7 @@ impl Survey {
             request.repetition_count += 1;
             let delegate =
                 responder.filter(|_| request.repetition_count < REQUESTS_PER_DELEGATE).unwrap_or_else(|| {
-                    let start = context.index as usize % DELEGATE_COUNT + request.rotation;
+                    let start = context.index.as_usize() % DELEGATE_COUNT + request.rotation;
                     (request.rotation, request.repetition_count) = (request.rotation + 1, 0);
                     // An unreachable hint may be outdated, so those peers get their turn too.
                     let reachable = context.select(&shard.members, start, 1)[0];

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_protocol::{Answer, Condition, Message, RecoveryResponse, Subject};
-use tiercert_types::{Certificate, Level, Statement, ValidatorIndex, View};
+use tiercert_types::{Certificate, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
 use crate::{Config, MILLISECOND, SECOND, checker::Checker, config::Keys};
@@ -62,11 +62,11 @@ impl Adversary {
             attack_at_us: u64::MAX,
             tactics: Tactics::default(),
             byzantine: config.byzantine.clone(),
-            latest: (1, Subject { height: 1, block_hash: keys.genesis.chain_id }),
+            latest: (View(1), Subject { height: Height(1), block_hash: keys.genesis.chain_id }),
             keys,
             rng: ChaCha8Rng::seed_from_u64(seed),
             recorded: Vec::new(),
-            crafted_view: 0,
+            crafted_view: View::ZERO,
         }
     }
 
@@ -81,9 +81,10 @@ impl Adversary {
 
     /// Returns one validator, about half of them, or all.
     fn draw_recipients(&mut self) -> Vec<ValidatorIndex> {
-        let validators = 0..self.keys.schemes.len() as ValidatorIndex;
+        let validator_count = self.keys.schemes.len();
+        let validators = ValidatorIndex::iter_all(validator_count);
         match self.rng.random_range(0..4) {
-            0 => vec![self.rng.random_range(validators)],
+            0 => vec![ValidatorIndex(self.rng.random_range(0..validator_count as u32))],
             1 => validators.collect(),
             _ => validators.filter(|_| self.rng.random()).collect(),
         }
@@ -91,7 +92,7 @@ impl Adversary {
 
     fn draw_answer(&mut self) -> Answer {
         let conditions = [Condition::Running, Condition::Stalled, Condition::Recovering];
-        let highest_view = if self.rng.random_bool(0.2) { View::MAX } else { 0 };
+        let highest_view = if self.rng.random_bool(0.2) { View::MAX } else { View::ZERO };
         Answer { condition: conditions[self.rng.random_range(0..3)], highest_view }
     }
 
@@ -124,10 +125,10 @@ impl Adversary {
         match message {
             Message::Stripe { proposal, .. }
                 if self.tactics.crafts_proposals
-                    && proposal.header.proposer == sender
-                    && proposal.header.view > self.crafted_view =>
+                    && proposal.header.get_proposer() == sender
+                    && proposal.header.get_view() > self.crafted_view =>
             {
-                self.crafted_view = proposal.header.view;
+                self.crafted_view = proposal.header.get_view();
                 for _ in 0..self.rng.random_range(1..=3) {
                     let variant = self.build_variant(proposal, checker);
                     self.inject(sender, 0, variant);
@@ -145,7 +146,7 @@ impl Adversary {
             Message::Attestation { challenge, attestation } if self.tactics.lies_in_recovery => {
                 attestation.answer = self.draw_answer();
                 let digest = attestation.answer.compute_digest(&self.keys.genesis.chain_id, challenge);
-                attestation.signature = self.keys.schemes[sender as usize].sign_digest(&digest);
+                attestation.signature = self.keys.schemes[sender].sign_digest(&digest);
             }
             _ if self.rng.random_bool(self.tactics.mutation_probability) => self.mutate(message),
             _ => {}
@@ -154,11 +155,14 @@ impl Adversary {
 
     fn record(&mut self, message: &Message) {
         if let Message::Stripe { proposal, .. } = message
-            && (self.latest.0 + 1..self.latest.0 + 1000).contains(&proposal.header.view)
-            && !self.byzantine.contains(&proposal.header.proposer)
+            && (self.latest.0 + 1..self.latest.0 + 1000).contains(&proposal.header.get_view())
+            && !self.byzantine.contains(&proposal.header.get_proposer())
         {
             let header = &proposal.header;
-            self.latest = (header.view, Subject { height: header.height, block_hash: header.compute_hash() });
+            self.latest = (
+                header.get_view(),
+                Subject { height: header.get_height(), block_hash: header.compute_hash() },
+            );
         }
         let index = self.rng.random_range(0..RECORDED_MESSAGE_COUNT);
         match self.recorded.get_mut(index) {
@@ -203,7 +207,7 @@ impl Adversary {
                 None => generate_message(
                     &mut self.rng,
                     &self.keys.genesis,
-                    &*self.keys.schemes[sender as usize],
+                    &*self.keys.schemes[sender],
                     self.latest,
                 ),
             };

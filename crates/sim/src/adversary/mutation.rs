@@ -4,7 +4,7 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{Hop, MergeRequest, Message, Progress, Subject};
 use tiercert_types::{
-    Aggregate, Bitmap, ByteArray, Certificate, Genesis, Statement, Transaction, ValidatorIndex,
+    Aggregate, Bitmap, ByteArray, Certificate, Genesis, Height, Statement, Transaction, ValidatorIndex, View,
 };
 
 const BOUNDARY_VALUES: [u64; 6] = [0, 1, 1 << 31, u32::MAX as u64, u64::MAX - 1, u64::MAX];
@@ -38,7 +38,7 @@ pub fn generate_message(
     rng: &mut impl Rng,
     genesis: &Genesis,
     scheme: &dyn Scheme,
-    (view, subject): (u64, Subject),
+    (view, subject): (View, Subject),
 ) -> Message {
     let validator_count = genesis.validators.len();
     let mut draw_number = |current: u64| match rng.random_range(0..8) {
@@ -47,20 +47,20 @@ pub fn generate_message(
         2 => current + rng.random_range(0..40),
         _ => current + rng.random_range(0..2),
     };
-    let (view, height, attempt) = (draw_number(view), draw_number(subject.height), draw_number(0) as u32);
+    let (view, height, attempt) = (draw_number(view.0), draw_number(subject.height.0), draw_number(0) as u32);
     let block_hash = if rng.random() { subject.block_hash } else { ByteArray(rng.random()) };
-    let subject = Subject { height, block_hash };
+    let subject = Subject { height: Height(height), block_hash };
     let statements = [
-        Statement::Prepare { view, block_hash },
-        Statement::Skip { view },
+        Statement::Prepare { view: View(view), block_hash },
+        Statement::Skip { view: View(view) },
         subject.to_statement(),
-        Statement::Store { height },
+        Statement::Store { height: Height(height) },
     ];
     let (statement, signed) = (statements[rng.random_range(0..4)], statements[rng.random_range(0..4)]);
     let signature = scheme.sign_vote(if rng.random() { &statement } else { &signed });
     let first = rng.random_range(0..validator_count);
     let size = *[1, 2, genesis.threshold, validator_count].choose(rng).expect("the array is not empty");
-    let signers = (first..first + size).map(|index| (index % validator_count) as ValidatorIndex);
+    let signers = (first..first + size).map(|index| ValidatorIndex::from_usize(index % validator_count));
     let signers = Bitmap::from_indices(validator_count, signers);
     let votes = Certificate { statement, aggregate: Aggregate { signers: signers.clone(), signature } };
     let share = scheme.sign_share(&signed);
@@ -71,12 +71,14 @@ pub fn generate_message(
         4 => Message::Certificate(votes),
         5 => Message::Share { subject, share, attempt, is_direct: rng.random() },
         6 => {
-            let shares = signers.iter().filter_map(|owner| Some((owner, scheme.decode_unchecked(&share)?)));
+            let shares =
+                signers.iter_validators().filter_map(|owner| Some((owner, scheme.decode_unchecked(&share)?)));
             Message::CheckedShares { subject, shares: shares.collect() }
         }
         7 => Message::Holdings { subject, owners: signers },
         8 => {
-            let part = Bitmap::from_indices(validator_count, signers.iter().take(rng.random_range(0..3)));
+            let part =
+                Bitmap::from_indices(validator_count, signers.iter_validators().take(rng.random_range(0..3)));
             Message::MergeRequest(MergeRequest {
                 subject,
                 attempt,
@@ -94,14 +96,14 @@ pub fn generate_message(
             Message::Transactions { transactions: vec![transaction], attempt, hop }
         }
         12 => Message::Progress(Progress {
-            view,
+            view: View(view),
             has_proposal: rng.random(),
-            missing_proof: Some(view),
-            preliminary_height: height,
-            full_height: height,
-            saved_height: height,
+            missing_proof: Some(View(view)),
+            preliminary_height: Height(height),
+            full_height: Height(height),
+            saved_height: Height(height),
         }),
-        13 => Message::FinalRequest { from_height: height.saturating_sub(3), block_count: attempt },
+        13 => Message::FinalRequest { from_height: Height(height.saturating_sub(3)), block_count: attempt },
         14 => Message::ResendRequest { statement, is_share: rng.random() },
         15 => Message::AttestationRequest { challenge: block_hash },
         _ => Message::RecoveryRequest { nonce: view, is_delegated: rng.random() },

@@ -20,7 +20,11 @@ impl Adversary {
         let payload = rng.random::<[u8; 8]>().to_vec().into();
         let mut transactions = vec![Transaction { payload, expires_at_ms: slot_time_ms + 60_000 }];
         let parent = checker.blocks.get(&header.parent_hash);
-        let recent = checker.blocks.values().filter(|block| block.header.view + 4 >= header.view).choose(rng);
+        let recent = checker
+            .blocks
+            .values()
+            .filter(|block| block.header.get_view() + 4 >= header.get_view())
+            .choose(rng);
         match rng.random_range(0..14) {
             0 => transactions.push(transactions[0].clone()),
             1 => transactions.extend(recent.iter().flat_map(|block| block.get_transactions()).take(1)),
@@ -42,7 +46,7 @@ impl Adversary {
                 let (cursor, _, parent_report, _): Metadata =
                     borsh::from_slice(&metadata).expect("the metadata decodes");
                 let mut report = Bitmap::full(genesis.validators.len());
-                let correct = report.iter().filter(|index| !self.byzantine.contains(index));
+                let correct = report.iter_validators().filter(|index| !self.byzantine.contains(index));
                 correct
                     .take(genesis.get_fault_bound())
                     .collect::<Vec<_>>()
@@ -61,7 +65,7 @@ impl Adversary {
             stripe_hashes: vec![Hash::compute(&[&block.body])],
             ..original.clone()
         };
-        let scheme = &self.keys.schemes[proposal.header.proposer as usize];
+        let scheme = &self.keys.schemes[proposal.header.get_proposer()];
         proposal.signature = scheme.sign_digest(&proposal.compute_digest(&genesis.chain_id));
         Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Direct }
     }

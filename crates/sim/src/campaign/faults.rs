@@ -1,7 +1,7 @@
 //! The fault schedule of a campaign. Each seed enables only some kinds, so that no kind always masks another.
 
 use rand::{RngExt, seq::SliceRandom};
-use tiercert_types::development::Faults;
+use tiercert_types::{Height, development::Faults};
 
 use super::{Campaign, pick};
 use crate::{
@@ -166,10 +166,12 @@ impl Campaign {
             Fault::ReplaceDisk => self.replace_disk(process, duration_us),
             Fault::DamageBlock => {
                 let correct = all.iter().filter(|&&process| simulation.is_correct(process));
-                let common_height =
-                    correct.map(|&process| simulation.get_stored_height(process)).min().unwrap_or(0);
-                if common_height > 0 && simulation.is_correct(process) {
-                    simulation.damage_block(process, rng.random_range(1..=common_height));
+                let common_height = correct
+                    .map(|&process| simulation.get_stored_height(process))
+                    .min()
+                    .unwrap_or(Height::ZERO);
+                if common_height > Height::ZERO && simulation.is_correct(process) {
+                    simulation.damage_block(process, Height(rng.random_range(1..=common_height.0)));
                 }
             }
             Fault::ChangeDemand => {

@@ -15,7 +15,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{
-    Level, Parameters, State, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound,
+    Height, Level, Parameters, State, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound,
 };
 
 use crate::{Config, MILLISECOND, ProcessId, Property, SECOND, Simulation, Tactics, Violation};
@@ -77,7 +77,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             *delay_ms = rng.random_range(0..=if from == to { 2 } else { max_delay_ms })
         });
     });
-    let mut byzantine: Vec<_> = (0..validator_count as ValidatorIndex).collect();
+    let mut byzantine: Vec<_> = ValidatorIndex::iter_all(validator_count).collect();
     if rng.random_bool(0.8) {
         byzantine.shuffle(rng);
     }
@@ -257,7 +257,7 @@ impl Campaign {
             |simulation| {
                 running.iter().all(|&process| {
                     simulation.get_state(process) == Some(State::Ready)
-                        && simulation.get_stored_height(process) >= shown_height
+                        && simulation.get_stored_height(process) >= Height(shown_height)
                 })
             },
         )?;

@@ -122,7 +122,7 @@ impl Checker {
 
     pub fn record_disk_fault(&mut self, index: ValidatorIndex, fault: DiskFault, tip_height: Height) {
         let lost_height =
-            self.restorations.get(&index).map_or(0, |earlier| earlier.lost_height).max(tip_height);
+            self.restorations.get(&index).map_or(Height::ZERO, |earlier| earlier.lost_height).max(tip_height);
         self.restorations.insert(index, Restoration { fault, lost_height, floor: None });
     }
 
@@ -159,7 +159,7 @@ impl Checker {
     }
 
     pub fn check_preliminary(&mut self, block: &Arc<Block>, aggregate: &Aggregate) {
-        let height = block.header.height;
+        let height = block.header.get_height();
         let statement = Statement::Commit { height, block_hash: block.hash };
         if !self.verify(statement, Some(&aggregate.signers), aggregate.signature) {
             self.report(Property::P1, format!("the preliminary certificate of {block:?} does not verify"));
@@ -172,7 +172,7 @@ impl Checker {
         self.published.insert(statement);
         self.blocks.insert(block.hash, block.clone());
         self.mark_final(height, block.hash);
-        if height == self.chain.len() as Height + 1 {
+        if height == Height(self.chain.len() as u64 + 1) {
             self.extend_chain(block);
         }
     }
@@ -208,7 +208,7 @@ impl Checker {
         height: Height,
         FullCertificate { contributors, signature }: &FullCertificate,
     ) {
-        let Some(block) = self.chain.get(height as usize - 1) else {
+        let Some(block) = self.chain.get(height.0 as usize - 1) else {
             return self.report(Property::P3, format!("height {height} is full but not preliminary"));
         };
         let statement = Statement::Commit { height, block_hash: block.hash };
@@ -227,7 +227,7 @@ impl Checker {
         saved: &SavedCertificate,
         get_stored_height: impl Fn(ValidatorIndex) -> Height,
     ) {
-        let height = saved.height;
+        let height = saved.get_height();
         if !self.verify(Statement::Store { height }, Some(&saved.signers), saved.signature) {
             return self
                 .report(Property::P4, format!("the saved certificate at height {height} does not verify"));
@@ -236,7 +236,7 @@ impl Checker {
         let is_faulty = |signer| self.byzantine.contains(signer) || self.is_restoring(signer);
         let copy_count = saved
             .signers
-            .iter()
+            .iter_validators()
             .filter(|&signer| is_faulty(signer) || get_stored_height(signer) >= height)
             .count();
         if copy_count <= self.fault_bound {
@@ -244,7 +244,7 @@ impl Checker {
         }
     }
 
-    pub fn check_blame(&mut self, process: ProcessId, blamed: &[ValidatorIndex]) {
+    pub fn check_blame(&mut self, process: ProcessId, blamed: &[u32]) {
         if let Some(peer) =
             blamed.iter().find(|&&peer| !self.byzantine.contains(peer) && !self.forgers.contains(peer))
         {

@@ -20,7 +20,7 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
         }
         Message::Final(stored) => {
             let statement =
-                Statement::Commit { height: stored.block.header.height, block_hash: stored.block.hash };
+                Statement::Commit { height: stored.block.header.get_height(), block_hash: stored.block.hash };
             vec![(statement, &stored.preliminary)]
         }
         Message::Stripe { proposal, .. } => {
@@ -29,7 +29,10 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
         Message::RecoveryResponse(response) => {
             let certificates = response.highest_proof.iter().chain(&response.evidence);
             let highest_final = response.highest_final.iter().map(|(header, aggregate)| {
-                (Statement::Commit { height: header.height, block_hash: header.compute_hash() }, aggregate)
+                (
+                    Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() },
+                    aggregate,
+                )
             });
             certificates.map(|votes| (votes.statement, &votes.aggregate)).chain(highest_final).collect()
         }
@@ -38,13 +41,15 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
 }
 
 fn get_tip_view(state: &DurableState) -> View {
-    state.tip.as_ref().map_or(0, |tip| tip.block.header.view)
+    state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view())
 }
 
 /// The highest view whose end `state` can prove to a peer.
 fn get_proved_view(state: &DurableState) -> View {
     let views = state.proofs.keys().filter_map(|statement| match statement {
-        Statement::Commit { block_hash, .. } => state.blocks.get(block_hash).map(|block| block.header.view),
+        Statement::Commit { block_hash, .. } => {
+            state.blocks.get(block_hash).map(|block| block.header.get_view())
+        }
         _ => statement.get_view(),
     });
     views.fold(get_tip_view(state), View::max)
@@ -67,7 +72,7 @@ impl Checker {
                 }
             }
             Record::Final(stored) => {
-                let height = stored.block.header.height;
+                let height = stored.block.header.get_height();
                 self.check_preliminary(&stored.block, &stored.preliminary);
                 self.check_full(height, &stored.full);
             }
@@ -152,7 +157,7 @@ impl Checker {
 
     /// P1, extended to ancestors, for which every correct validator must cast a commit vote.
     pub(super) fn mark_final(&mut self, height: Height, mut hash: Hash) {
-        for height in (1..=height).rev() {
+        for height in Height(1).iter_through(height).rev() {
             match self.final_hashes.insert(height, hash) {
                 Some(other) if other != hash => {
                     return self.report(
@@ -178,7 +183,7 @@ impl Checker {
                 return;
             }
             Statement::Commit { block_hash, .. } => {
-                let view = self.blocks.get(&block_hash).map_or(View::MAX, |block| block.header.view);
+                let view = self.blocks.get(&block_hash).map_or(View::MAX, |block| block.header.get_view());
                 Vote { view, kind: VoteKind::Commit(block_hash) }
             }
             Statement::Store { height } => {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Tactics, Traffic};
-use tiercert_types::{Certificate, Level, Refusal, State, Statement, development::Faults};
+use tiercert_types::{
+    Certificate, Height, Level, Refusal, State, Statement, ValidatorIndex, View, development::Faults,
+};
 
 use crate::support::*;
 
@@ -19,7 +21,7 @@ fn prepare_quorum_is_never_shown_as_finality() -> TestResult {
             statement: Statement::Prepare { view, block_hash },
             aggregate,
         }) => Some(Certificate {
-            statement: Statement::Commit { height: *view, block_hash: *block_hash },
+            statement: Statement::Commit { height: Height(view.0), block_hash: *block_hash },
             aggregate: aggregate.clone(),
         }),
         _ => None,
@@ -28,7 +30,7 @@ fn prepare_quorum_is_never_shown_as_finality() -> TestResult {
     let relabelled = proofs.take();
     assert!(relabelled.len() > 10);
     (0..3).for_each(|process| {
-        simulation.inject_message(3, process, Message::Certificate(relabelled[0].clone()))
+        simulation.inject_message(ValidatorIndex(3), process, Message::Certificate(relabelled[0].clone()))
     });
     simulation.run_for(SECOND)?;
     assert!(simulation.deliveries.is_empty());
@@ -45,7 +47,8 @@ fn vote_and_store_vote_wait_for_the_sync() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
     simulation.processes[0].max_sync_us = 10 * SECOND;
     simulation.run_for(100 * MILLISECOND)?;
-    let (view, height) = (get_diagnostics(&simulation, 0).roles.view, simulation.get_height(0, Level::Full));
+    let (view, height) =
+        (View(get_diagnostics(&simulation, 0).roles.view), simulation.get_height(0, Level::Full));
     let votes = record_messages(&mut simulation, move |sender, message| match *message {
         Message::Vote { statement: Statement::Store { height: voted }, .. } if voted > height => Some(sender),
         Message::Vote { statement, .. } if statement.get_view() > Some(view) => Some(sender),
@@ -101,7 +104,7 @@ fn only_valid_blocks_of_a_byzantine_proposer_become_final() -> TestResult {
         block.iter_entries().any(|(payload, _)| payload.len() == 8)
     };
     assert!(chain.iter().filter(is_crafted).count() > 3);
-    assert!(chain.last().unwrap().header.view > chain.len() as u64 + 30);
+    assert!(chain.last().unwrap().header.get_view() > View(chain.len() as u64 + 30));
     simulation.finish()
 }
 
@@ -168,8 +171,11 @@ fn faulty_proposers_cannot_capture_the_schedule() -> TestResult {
     simulation.set_tactics(Tactics { crafts_proposals: true, ..Tactics::default() });
     simulation.run_for(120 * SECOND)?;
     for blocks in simulation.get_chain().windows(20) {
-        let proposers: BTreeSet<_> =
-            blocks.iter().map(|block| block.header.proposer).filter(|&index| index < 7).collect();
+        let proposers: BTreeSet<_> = blocks
+            .iter()
+            .map(|block| block.header.get_proposer())
+            .filter(|&index| index < ValidatorIndex(7))
+            .collect();
         assert!(proposers.len() >= 4, "20 consecutive blocks have only the correct proposers {proposers:?}");
     }
     assert!(simulation.get_chain().len() > 100);
@@ -181,7 +187,8 @@ fn backlog_is_bounded_and_submissions_are_refused() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::Shares, Traffic::Merging]);
     simulation.run_for(30 * SECOND)?;
-    let backlog = simulation.get_height(0, Level::Preliminary) - simulation.get_height(0, Level::Full);
+    let backlog =
+        simulation.get_height(0, Level::Preliminary).distance_from(simulation.get_height(0, Level::Full));
     assert!((5..=12).contains(&backlog), "the backlog is {backlog}");
     let transaction = simulation.create_transaction(10, 60_000);
     assert!(matches!(simulation.submit(0, &transaction), Some(Err(Refusal::Overloaded | Refusal::NoQuorum))));
@@ -228,7 +235,7 @@ fn pending_blocks_are_pulled_when_no_peer_has_the_history() -> TestResult {
     simulation.run_for(4 * SECOND - 1)?;
     drop_traffic(&mut simulation, &ALL, &[2], &[Traffic::Blocks]);
     simulation.run_for(4 * SECOND)?;
-    assert_eq!(simulation.get_chain().len() as u64, height - 1);
+    assert_eq!(simulation.get_chain().len() as u64, height.0 - 1);
     simulation.crash(3);
     simulation.network.filter = None;
     simulation.network.drop_rules.clear();
@@ -242,11 +249,11 @@ fn late_certificate_does_not_end_the_refusals() -> TestResult {
     simulation.run_for(SECOND)?;
     (2..4).for_each(|process| drop(simulation.crash(process)));
     simulation.run_for(2 * SECOND)?;
-    let view = get_diagnostics(&simulation, 0).roles.view;
+    let view = View(get_diagnostics(&simulation, 0).roles.view);
     for _ in 0..100 {
         simulation.run_for(50 * MILLISECOND)?;
         assert_ne!(simulation.get_state(0), Some(State::Ready));
     }
-    assert!(get_diagnostics(&simulation, 0).roles.view > view);
+    assert!(View(get_diagnostics(&simulation, 0).roles.view) > view);
     Ok(())
 }

@@ -8,7 +8,8 @@ use tiercert_crypto::{GroupVerifier, Verifier, testing::TestChain};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, DiskFault, SECOND, Simulation, Tactics, Violation, mutate_bytes};
 use tiercert_types::{
-    Aggregate, Bitmap, Certificate, Level, Transaction, TransactionProof, development::Faults, merkle,
+    Aggregate, Bitmap, Certificate, Level, Transaction, TransactionProof, ValidatorIndex,
+    development::Faults, merkle,
 };
 
 use crate::support::*;
@@ -62,7 +63,7 @@ fn forged_votes_never_displace_real_ones() -> TestResult {
                 Certificate { statement, aggregate: Aggregate { signers: Bitmap::full(4), signature } };
             (0..3).for_each(|process| {
                 simulation.inject_message(
-                    3,
+                    ValidatorIndex(3),
                     process,
                     Message::ShardVotes { votes: forgery.clone(), is_relayed: false },
                 )

@@ -2,7 +2,7 @@
 
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic};
-use tiercert_types::{Level, Statement};
+use tiercert_types::{Height, Level, Statement, View};
 
 use crate::support::*;
 
@@ -23,7 +23,7 @@ fn restarted_validator_casts_no_vote_up_to_p_plus_2() -> TestResult {
         simulation.run_for(200 * MILLISECOND)?;
         simulation.crash(0);
         fault.into_iter().for_each(|fault| simulation.replace_disk(0, fault));
-        let highest_view = get_diagnostics(&simulation, 1).roles.view - 1;
+        let highest_view = View(get_diagnostics(&simulation, 1).roles.view) - 1;
         let views = record_messages(&mut simulation, |sender, message| match message {
             Message::Vote { statement, .. } if sender == 0 => statement.get_view(),
             _ => None,
@@ -47,7 +47,7 @@ fn empty_disk_needs_t_answers_even_in_a_stalled_cluster() -> TestResult {
     drop_traffic(&mut simulation, &ALL, &[3], &[Traffic::Recovery]);
     simulation.start(0);
     simulation.run_for(10 * SECOND)?;
-    assert!(simulation.get_height(0, Level::Full) > 15 && !is_voting(&simulation, 0));
+    assert!(simulation.get_height(0, Level::Full) > Height(15) && !is_voting(&simulation, 0));
     simulation.pause(3);
     simulation.run_for(30 * SECOND)?;
     assert!(!is_voting(&simulation, 0));
@@ -103,7 +103,7 @@ fn resumed_validator_casts_no_commit_vote_in_a_view_that_has_ended() -> TestResu
     ALL.into_iter().for_each(|process| simulation.start(process));
     simulation.run_for(5 * SECOND)?;
     let heights = heights.take();
-    assert!(last_missed >= first_missed && heights.iter().min() > Some(&last_missed), "{heights:?}");
+    assert!(last_missed >= first_missed && heights.iter().min() > Some(&Height(last_missed)), "{heights:?}");
     simulation.network.drop_rules.clear();
     simulation.wait_for_new_block(&ALL, Level::Saved, 5 * SECOND).map(drop)
 }
@@ -199,13 +199,13 @@ fn store_vote_is_cast_for_every_height() -> TestResult {
 fn damaged_block_is_repaired_from_peers_before_the_next_store_vote() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::Blocks]);
-    simulation.damage_block(0, 2);
+    simulation.damage_block(0, Height(2));
     let height = simulation.get_height(0, Level::Full);
     let store_votes = record_messages(&mut simulation, move |sender, message| {
         matches!(message, Message::Vote { statement: Statement::Store { height: voted }, .. } if sender == 0 && *voted > height).then_some(())
     });
     simulation.run_for(5 * SECOND)?;
-    assert_eq!((simulation.get_stored_height(0), store_votes.borrow().len()), (1, 0));
+    assert_eq!((simulation.get_stored_height(0), store_votes.borrow().len()), (Height(1), 0));
     simulation.network.drop_rules.clear();
     simulation.run_for(3 * SECOND)?;
     assert!(simulation.get_stored_height(0) > height && !store_votes.borrow().is_empty());

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, DropRule, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{
-    Level, State,
+    Height, Level, State, ValidatorIndex,
     development::{Diagnostics, RoleAssignment},
 };
 
@@ -15,13 +15,13 @@ pub type TestResult = Result<(), Violation>;
 pub fn start_cluster(config: Config) -> Result<Simulation, Violation> {
     let mut simulation = Simulation::new(config);
     simulation.run_for(4 * SECOND)?;
-    assert!(simulation.get_height(0, Level::Saved) > 0, "{}", simulation.describe_processes());
+    assert!(simulation.get_height(0, Level::Saved) > Height::ZERO, "{}", simulation.describe_processes());
     Ok(simulation)
 }
 
 pub fn build_config(validator_count: usize, byzantine: &[ProcessId]) -> Config {
     Config {
-        byzantine: byzantine.iter().map(|&process| process as u32).collect(),
+        byzantine: byzantine.iter().map(|&process| ValidatorIndex::from_usize(process)).collect(),
         ..Config::new(validator_count)
     }
 }
@@ -111,7 +111,7 @@ pub fn measure_rounds_at_level(
             .expect("a later block was delivered");
         let deliveries = simulation.deliveries.iter().filter(|delivery| {
             delivery.level == level
-                && delivery.height == block.header.height
+                && delivery.height == block.header.get_height()
                 && observers.contains(&delivery.process)
         });
         let end_us = deliveries.map(|delivery| delivery.time_us).max().expect("observers is not empty");

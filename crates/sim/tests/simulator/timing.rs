@@ -7,7 +7,7 @@
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Tactics, Violation};
-use tiercert_types::{Level, State, development::Faults};
+use tiercert_types::{Height, Level, State, ValidatorIndex, development::Faults};
 
 use crate::support::*;
 
@@ -237,8 +237,11 @@ fn cluster_that_is_killed_at_once_loses_nothing_and_resumes_within_15_s() -> Tes
 #[test]
 fn restored_validator_catches_up_at_50_times_the_block_rate_beside_lying_twins() -> TestResult {
     run_trials(|trial| {
-        let mut simulation =
-            start_cluster(Config { seed: trial.0.random(), twins: vec![9], ..build_config(10, &[9]) })?;
+        let mut simulation = start_cluster(Config {
+            seed: trial.0.random(),
+            twins: vec![ValidatorIndex(9)],
+            ..build_config(10, &[9])
+        })?;
         simulation.set_faults(9, Faults { equivocate: true, ..Faults::default() });
         simulation.set_tactics(Tactics { lies_in_recovery: true, flood_count: 1, ..Tactics::default() });
         simulation.run_for(200 * SECOND)?;
@@ -247,7 +250,7 @@ fn restored_validator_catches_up_at_50_times_the_block_rate_beside_lying_twins()
             simulation.replace_disk(target, fault);
             simulation.start(target);
             let has_caught_up =
-                |simulation: &Simulation| simulation.get_height(target, Level::Full) >= height;
+                |simulation: &Simulation| simulation.get_height(target, Level::Full) >= Height(height);
             let elapsed_us =
                 simulation.wait_until("catch-up", height * 500 * MILLISECOND / 50, has_caught_up)?;
             println!("{elapsed_us} us to catch up {height} blocks");
@@ -271,7 +274,9 @@ fn clock_that_is_hours_ahead_affects_only_its_validator() -> TestResult {
         wait_until_ready(&mut simulation, &[target], 3 * SECOND)?;
         let height = simulation.get_chain().len();
         let has_proposed = |simulation: &Simulation| {
-            simulation.get_chain()[height..].iter().any(|block| block.header.proposer as ProcessId == target)
+            simulation.get_chain()[height..]
+                .iter()
+                .any(|block| block.header.get_proposer().as_usize() == target)
         };
         simulation.wait_until("the validator proposes a final block", 55 * SECOND, has_proposed).map(drop)
     })

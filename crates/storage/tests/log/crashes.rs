@@ -1,7 +1,7 @@
 //! A crash loses at most a suffix of the unsynced records, and never sets `is_lost`.
 
 use proptest::prelude::*;
-use tiercert_types::{DurableState, Record, Statement, Vote, VoteKind};
+use tiercert_types::{DurableState, Record, Statement, View, Vote, VoteKind};
 
 use crate::test_log::*;
 
@@ -50,7 +50,7 @@ impl UnsyncedAppend {
         self.log.model = self.log.open().2;
         let record_count = self.states.iter().position(|state| *state == self.log.model).expect("a prefix");
         // Nothing that was cut off may reappear behind a later record.
-        self.log.commit(&[Record::Floor(1)]);
+        self.log.commit(&[Record::Floor(View(1))]);
         self.log.assert_intact();
         record_count
     }
@@ -88,7 +88,7 @@ fn any_subset_of_unsynced_sectors_yields_a_prefix() {
 fn frames_far_behind_a_missing_sector_are_removed() {
     let log = TestLog::create(usize::MAX);
     let old = log.read_file(ACTIVE);
-    log.open().0.append(&(1..1000).map(Record::Floor).collect::<Vec<_>>()).unwrap();
+    log.open().0.append(&(1..1000).map(View).map(Record::Floor).collect::<Vec<_>>()).unwrap();
     let first_sector = get_data_length(&old) / SECTOR_BYTES;
     log.write_file(ACTIVE, &mix_sectors(&old, &log.read_file(ACTIVE), |sector| sector != first_sector));
     log.assert_intact();
@@ -118,16 +118,18 @@ fn crash_at_any_step_of_a_segment_change_loses_nothing() {
 
 /// Builds a record of the given `kind` for a view near the tip of `state`, old views included.
 fn build_record(state: &DurableState, kind: u8, distance: u64) -> Record {
-    let tip_height = state.get_tip_height();
+    let tip_height = state.get_tip_height().0;
     let view = 2 * tip_height + distance;
     let block = CHAIN.build_block(view.div_ceil(2), view);
     match kind {
         0 | 1 => Record::Block(block),
-        2 => Record::Vote(Vote { view, kind: VoteKind::Prepare(block.hash) }),
-        3 => Record::Vote(Vote { view, kind: VoteKind::Skip }),
-        4 => CHAIN.build_proof(Statement::Prepare { view, block_hash: block.hash }),
-        5 => CHAIN.build_proof(Statement::Commit { height: block.header.height, block_hash: block.hash }),
-        6 => Record::Floor(view),
+        2 => Record::Vote(Vote { view: View(view), kind: VoteKind::Prepare(block.hash) }),
+        3 => Record::Vote(Vote { view: View(view), kind: VoteKind::Skip }),
+        4 => CHAIN.build_proof(Statement::Prepare { view: View(view), block_hash: block.hash }),
+        5 => {
+            CHAIN.build_proof(Statement::Commit { height: block.header.get_height(), block_hash: block.hash })
+        }
+        6 => Record::Floor(View(view)),
         7 => Record::StateLost,
         8 => CHAIN.build_saved(tip_height),
         9 => Record::Final(CHAIN.build_final(1 + distance.min(tip_height))),

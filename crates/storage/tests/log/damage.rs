@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tiercert_storage::{Error, Reader, open};
-use tiercert_types::{DurableState, Record};
+use tiercert_types::{DurableState, Height, Record, View};
 
 use crate::{
     fixtures::{CHAIN_ID, VALIDATOR_INDEX},
@@ -13,14 +13,14 @@ use crate::{
 fn assert_safe(log: &TestLog, reader: &Reader, state: &DurableState) {
     let (model, tip_height) = (&log.model, state.get_tip_height());
     let appended: Vec<_> =
-        (1..=model.get_tip_height() + 1).flat_map(|height| CHAIN.build_batches(height).concat()).collect();
+        (1..=model.get_tip_height().0 + 1).flat_map(|height| CHAIN.build_batches(height).concat()).collect();
     let recovered = (state.votes.iter().copied().map(Record::Vote))
         .chain(state.blocks.values().cloned().map(Record::Block))
         .chain(state.proofs.values().cloned().map(Record::Proof))
         .chain(state.saved.clone().map(Record::Saved))
         .chain(state.tip.clone().map(Record::Final));
     recovered.for_each(|record| assert!(appended.contains(&record), "{record:?} was not appended"));
-    let closed_view = state.floor.max(2 * tip_height);
+    let closed_view = state.floor.max(View(2 * tip_height.0));
     for record in &appended {
         if let Record::Vote(vote) = record {
             assert!(
@@ -47,7 +47,7 @@ fn bit_flip_at_any_offset_costs_at_most_one_height_and_no_vote() {
             log.write_file(name, &flipped);
             let (_, reader, state) = log.open();
             assert_safe(&log, &reader, &state);
-            let missing_count = find_damaged_heights(&reader).len() as u64 + 3 - state.get_tip_height();
+            let missing_count = find_damaged_heights(&reader).len() as u64 + 3 - state.get_tip_height().0;
             assert!(missing_count <= 1 && (name == ACTIVE || !state.is_lost), "{name} at {offset}");
             assert_eq!(log.open().2, state, "{name} at {offset}");
             lost_count += u64::from(state.is_lost);
@@ -81,7 +81,7 @@ fn zeroed_sector_before_a_later_sync_sets_is_lost() {
     log.write_file(ACTIVE, &bytes);
     let (_, reader, state) = log.open();
     assert_eq!(state, DurableState { is_lost: true, ..log.model });
-    assert_eq!(find_damaged_heights(&reader), [1]);
+    assert_eq!(find_damaged_heights(&reader), [Height(1)]);
 }
 
 #[test]
@@ -91,10 +91,10 @@ fn missing_directory_is_lost_until_a_floor() {
     assert_eq!(open_log().2, DurableState { is_lost: true, ..DurableState::default() });
     let (mut writer, _, state) = open_log();
     assert!(state.is_lost);
-    writer.append(&[Record::Floor(7)]).unwrap();
+    writer.append(&[Record::Floor(View(7))]).unwrap();
     writer.sync().unwrap();
     drop(writer);
-    assert_eq!(open_log().2, DurableState { floor: 7, ..DurableState::default() });
+    assert_eq!(open_log().2, DurableState { floor: View(7), ..DurableState::default() });
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn missing_empty_or_old_active_segment_is_lost_and_keeps_the_sealed_heights() {
             let (_, reader, state) = log.open();
             assert_eq!(
                 (state.is_lost, state.get_tip_height(), find_damaged_heights(&reader)),
-                (true, 4, vec![])
+                (true, Height(4), vec![])
             );
         }
     }
@@ -120,10 +120,10 @@ fn missing_sealed_segment_is_found_by_scrub_and_repaired() {
     let mut log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 7);
     log.remove_file(&get_sealed_name(2));
     let (mut writer, reader, state) = log.open();
-    assert_eq!((state, reader.scrub(1, u64::MAX).unwrap()), (log.model.clone(), 8));
-    assert_eq!(reader.get_damaged_heights(), [3, 4]);
+    assert_eq!((state, reader.scrub(Height(1), u64::MAX).unwrap()), (log.model.clone(), Height(8)));
+    assert_eq!(reader.get_damaged_heights(), [Height(3), Height(4)]);
     writer.append(&[3, 4].map(|height| Record::Final(CHAIN.build_final(height)))).unwrap();
-    assert_eq!(find_damaged_heights(&reader), [0_u64; 0]);
+    assert_eq!(find_damaged_heights(&reader), []);
     drop(writer);
 
     // The repair outlasts a change of segment and a rebuild of the index.
@@ -140,10 +140,10 @@ fn damaged_tip_lowers_the_tip_and_keeps_its_view_closed() {
     let mut log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 4);
     log.remove_file(&get_sealed_name(2));
     let (.., state) = log.open();
-    assert_eq!((state.get_tip_height(), state.floor, state.is_lost), (2, 8, false));
+    assert_eq!((state.get_tip_height(), state.floor, state.is_lost), (Height(2), View(8), false));
     assert_eq!((state.saved, &state.votes), (None, &log.model.votes));
     (3..=4).for_each(|height| log.commit(&CHAIN.build_batches(height)[2..].concat()));
-    log.model.floor = 8;
+    log.model.floor = View(8);
     log.assert_intact();
 }
 

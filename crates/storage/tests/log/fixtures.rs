@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tiercert_types::{
-    Aggregate, Bitmap, Block, ByteArray, Certificate, FinalBlock, FullCertificate, Hash, Header, Height,
-    Record, SavedCertificate, Statement, Transaction, View, Vote, VoteKind,
+    Aggregate, Bitmap, Block, ByteArray, Certificate, FinalBlock, FullCertificate, Hash, Header, Record,
+    SavedCertificate, Statement, Transaction, ValidatorIndex, View, Vote, VoteKind,
 };
 
 pub const CHAIN_ID: Hash = ByteArray([7; 32]);
-pub const VALIDATOR_INDEX: u32 = 3;
+pub const VALIDATOR_INDEX: ValidatorIndex = ValidatorIndex(3);
 
 /// Generates the records of a chain in which the block at height `h` has view `2h`.
 #[derive(Clone, Copy)]
@@ -24,7 +24,7 @@ impl Chain {
     }
 
     /// Payloads are zero apart from one byte: the hardest case for telling a bit flip from a torn write.
-    pub fn build_block(&self, height: Height, view: View) -> Arc<Block> {
+    pub fn build_block(&self, height: u64, view: u64) -> Arc<Block> {
         let mut payload = vec![0; self.payload_bytes];
         payload[self.payload_bytes / 2] = 1;
         let transactions: Vec<_> = (0..self.transaction_count as u64)
@@ -34,7 +34,7 @@ impl Chain {
         Arc::new(Block::seal(header, vec![0xFF; self.validator_count.div_ceil(8)].into(), &transactions))
     }
 
-    pub fn build_final(&self, height: Height) -> FinalBlock {
+    pub fn build_final(&self, height: u64) -> FinalBlock {
         let Aggregate { signers: contributors, signature } = self.build_aggregate(height + 2);
         let (block, preliminary) = (self.build_block(height, 2 * height), self.build_aggregate(height));
         FinalBlock { block, preliminary, full: FullCertificate { contributors, signature } }
@@ -44,14 +44,14 @@ impl Chain {
         Record::Proof(Certificate { statement, aggregate: self.build_aggregate(5) })
     }
 
-    pub fn build_saved(&self, height: Height) -> Record {
+    pub fn build_saved(&self, height: u64) -> Record {
         let Aggregate { signers, signature } = self.build_aggregate(height + 4);
         Record::Saved(SavedCertificate { height, signers, signature })
     }
 
     /// Returns the batches that a validator appends for one block: prepare, commit, final and saved.
-    pub fn build_batches(&self, height: Height) -> [Vec<Record>; 4] {
-        let (final_block, view) = (self.build_final(height), 2 * height);
+    pub fn build_batches(&self, height: u64) -> [Vec<Record>; 4] {
+        let (final_block, view) = (self.build_final(height), View(2 * height));
         let block_hash = final_block.block.hash;
         [
             vec![

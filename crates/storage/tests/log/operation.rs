@@ -3,7 +3,7 @@
 use std::{fs, path::Path, thread};
 
 use tiercert_storage::{Error, Limits, initialize, open, open_with_limits};
-use tiercert_types::{ByteArray, Record};
+use tiercert_types::{ByteArray, Height, Record, ValidatorIndex, View};
 
 use crate::{
     fixtures::{CHAIN_ID, Chain, VALIDATOR_INDEX},
@@ -16,15 +16,21 @@ fn each_kind_of_read_returns_the_appended_block() {
     let (_writer, reader, _) = log.open();
     for height in 1..=7 {
         let expected = CHAIN.build_final(height);
-        assert_eq!(reader.read_final_encoded(height).unwrap(), Some(borsh::to_vec(&expected).unwrap()));
-        let finality = reader.read_finality(height).unwrap().unwrap();
+        assert_eq!(
+            reader.read_final_encoded(Height(height)).unwrap(),
+            Some(borsh::to_vec(&expected).unwrap())
+        );
+        let finality = reader.read_finality(Height(height)).unwrap().unwrap();
         assert_eq!((&finality.header, finality.block_hash), (&expected.block.header, expected.block.hash));
         assert_eq!((finality.preliminary, finality.full), (expected.preliminary, Some(expected.full)));
     }
-    for height in [0, 8, u64::MAX] {
+    for height in [Height::ZERO, Height(8), Height::MAX] {
         assert_eq!(reader.read_final(height).unwrap(), None);
     }
-    assert_eq!((reader.scrub(0, 1).unwrap(), reader.scrub(2, u64::MAX).unwrap()), (2, 8));
+    assert_eq!(
+        (reader.scrub(Height::ZERO, 1).unwrap(), reader.scrub(Height(2), u64::MAX).unwrap()),
+        (Height(2), Height(8))
+    );
 }
 
 #[test]
@@ -52,17 +58,20 @@ fn concurrent_reads_see_every_appended_height_across_segments() {
     });
     while !appending.is_finished() {
         let height = reader.get_tip_height();
-        assert_eq!(reader.read_final(height).unwrap(), (height > 0).then(|| CHAIN.build_final(height)));
+        assert_eq!(
+            reader.read_final(height).unwrap(),
+            (height > Height::ZERO).then(|| CHAIN.build_final(height.0))
+        );
     }
     appending.join().unwrap();
-    assert_eq!((reader.get_tip_height(), find_damaged_heights(&reader)), (200, vec![]));
+    assert_eq!((reader.get_tip_height(), find_damaged_heights(&reader)), (Height(200), vec![]));
     assert!(directory.path().join(get_sealed_name(3)).exists());
 }
 
 #[test]
 fn segment_stays_bounded_without_final_blocks() {
     let mut log = TestLog::create(SMALL_SEGMENT_FRAMES);
-    log.commit(&(1..1000).map(Record::Floor).collect::<Vec<_>>());
+    log.commit(&(1..1000).map(View).map(Record::Floor).collect::<Vec<_>>());
     assert!(get_data_length(&log.read_file(ACTIVE)) < 4096);
     log.assert_intact();
 }
@@ -71,7 +80,7 @@ fn segment_stays_bounded_without_final_blocks() {
 fn final_block_that_skips_a_height_is_refused() {
     let log = TestLog::create(usize::MAX);
     let result = log.open().0.append(&[Record::Final(CHAIN.build_final(2))]);
-    assert!(matches!(result, Err(Error::HeightGap { height: 2, tip_height: 0 })));
+    assert!(matches!(result, Err(Error::HeightGap { height: Height(2), tip_height: Height::ZERO })));
     log.assert_intact();
 }
 
@@ -94,7 +103,10 @@ fn another_chain_or_validator_is_refused_and_changes_nothing() {
         }
         let snapshot = log.take_snapshot();
         assert!(matches!(open(path, ByteArray([8; 32]), VALIDATOR_INDEX), Err(Error::WrongChain { .. })));
-        assert!(matches!(open(path, CHAIN_ID, 4), Err(Error::WrongValidator { found: 3, expected: 4, .. })));
+        assert!(matches!(
+            open(path, CHAIN_ID, ValidatorIndex(4)),
+            Err(Error::WrongValidator { found: ValidatorIndex(3), expected: ValidatorIndex(4), .. })
+        ));
         assert!(matches!(initialize(path, CHAIN_ID, VALIDATOR_INDEX), Err(Error::AlreadyInitialized { .. })));
         assert!(log.take_snapshot() == snapshot);
     }
@@ -111,7 +123,7 @@ fn newer_format_is_refused() {
 #[test]
 fn format_version_1_opens() {
     let mut expected = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 1);
-    expected.commit(&[Record::Floor(3), Record::StateLost, Record::Block(CHAIN.build_block(3, 6))]);
+    expected.commit(&[Record::Floor(View(3)), Record::StateLost, Record::Block(CHAIN.build_block(3, 6))]);
     expected.commit(&[Record::Final(CHAIN.build_final(2)), Record::Final(CHAIN.build_final(1))]);
     expected.commit(&CHAIN.build_batches(3)[..2].concat());
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-v1");

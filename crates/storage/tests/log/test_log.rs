@@ -33,7 +33,7 @@ impl TestLog {
     }
 
     /// Creates a log of `height_count` heights and both votes for the next one, with a sync for each batch.
-    pub fn create_with_heights(max_segment_frames: usize, height_count: Height) -> Self {
+    pub fn create_with_heights(max_segment_frames: usize, height_count: u64) -> Self {
         let mut log = Self::create(max_segment_frames);
         let batches = (1..=height_count + 1).flat_map(|height| CHAIN.build_batches(height));
         batches.take(4 * height_count as usize + 2).for_each(|batch| log.commit(&batch));
@@ -91,7 +91,7 @@ impl TestLog {
         let (_, reader, state) = self.open();
         assert_eq!(state, self.model);
         assert_eq!(reader.get_tip_height(), state.get_tip_height());
-        assert_eq!(find_damaged_heights(&reader), [0_u64; 0]);
+        assert_eq!(find_damaged_heights(&reader), []);
     }
 }
 
@@ -109,11 +109,11 @@ pub fn find_damaged_heights(reader: &Reader) -> Vec<Height> {
     let is_damaged = |height: &Height| match reader.read_final(*height) {
         Err(Error::Damaged { height: reported }) if reported == *height => true,
         result => {
-            assert_eq!(result.unwrap(), Some(CHAIN.build_final(*height)));
+            assert_eq!(result.unwrap(), Some(CHAIN.build_final(height.0)));
             false
         }
     };
-    let damaged: Vec<_> = (1..=reader.get_tip_height()).filter(is_damaged).collect();
+    let damaged: Vec<_> = Height(1).iter_through(reader.get_tip_height()).filter(is_damaged).collect();
     assert_eq!(reader.get_damaged_heights(), damaged);
     damaged
 }
