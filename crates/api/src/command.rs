@@ -29,10 +29,6 @@ pub enum Command {
         transaction: Transaction,
         reply: oneshot::Sender<std::result::Result<(), Refusal>>,
     },
-    /// Verifies and publishes the certificates that were deferred for lack of demand, then replies.
-    Refresh {
-        reply: oneshot::Sender<()>,
-    },
     SetFaults(Faults),
     ResetMaxima,
     GetDiagnostics {
@@ -68,13 +64,6 @@ impl CommandSender {
             Ok(reply) => reply.map_err(|_| build_stopped_error()),
             Err(_) => Err(ErrorCode::Timeout
                 .with_message("the protocol thread did not reply in time; the outcome is unknown")),
-        }
-    }
-
-    /// Brings the ledger up to date. A failure is tolerated: what the ledger already holds stays valid.
-    pub async fn refresh_ledger(&self) {
-        if let Err(error) = self.call(Instant::now(), |reply| Command::Refresh { reply }).await {
-            tracing::debug!(?error, "the ledger was not refreshed");
         }
     }
 

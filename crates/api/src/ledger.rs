@@ -10,7 +10,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicI64, Ordering::Relaxed},
     },
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
@@ -19,13 +19,12 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tiercert_storage::Reader;
 use tiercert_types::{
-    Aggregate, Block, Finality, FullCertificate, Genesis, Hash, Height, Level, Refusal, SavedCertificate,
-    Slot, State, Status, TransactionIndex, ValidatorIndex,
+    Aggregate, Block, Finality, FullCertificate, Genesis, Hash, Health, Height, Level, NotReadyReason,
+    SavedCertificate, Slot, State, Status, TransactionIndex, ValidatorIndex,
 };
 use tokio::sync::Notify;
 
 use crate::{
-    demand::Demand,
     error::{ApiError, ErrorCode, Result},
     metrics::Latencies,
 };
@@ -55,7 +54,8 @@ impl RecentFinality {
 pub(crate) struct Progress {
     heights: [Height; 3],
     pub state: State,
-    pub voting: bool,
+    /// `None` if `state` is ready, and during the shutdown.
+    pub not_ready_reason: Option<NotReadyReason>,
     /// The time of the slot after the latest block's. No transaction that expires before it can be included.
     pub next_slot_time_ms: u64,
 }
@@ -66,10 +66,13 @@ impl Progress {
     }
 
     pub fn ensure_ready(&self) -> Result<()> {
+        let build_message = || {
+            self.not_ready_reason.map_or("the validator is shutting down".into(), |reason| reason.to_string())
+        };
         match self.state {
             State::Ready => Ok(()),
-            State::Syncing => Err(Refusal::Syncing.into()),
-            State::NoQuorum => Err(Refusal::NoQuorum.into()),
+            State::Syncing => Err(ErrorCode::Syncing.with_message(build_message())),
+            State::NoQuorum => Err(ErrorCode::NoQuorum.with_message(build_message())),
         }
     }
 
@@ -92,7 +95,9 @@ impl Progress {
 
 struct Chain {
     progress: Progress,
-    ready_until: Option<Instant>,
+    health: Health,
+    ready_until: Instant,
+    is_shutting_down: bool,
     /// Both queues hold consecutive heights and end at the preliminary height.
     finalities: VecDeque<Arc<RecentFinality>>,
     blocks: VecDeque<Arc<Block>>,
@@ -100,16 +105,32 @@ struct Chain {
 }
 
 impl Chain {
+    fn get_progress(&self) -> Progress {
+        let has_expired = self.ready_until <= Instant::now();
+        let reason = self.health.not_ready_reason.or(has_expired.then_some(NotReadyReason::NoQuorum));
+        let (state, not_ready_reason) = match self.is_shutting_down {
+            true => (State::Syncing, None),
+            false => (reason.map_or(State::Ready, NotReadyReason::get_state), reason),
+        };
+        Progress { state, not_ready_reason, ..self.progress }
+    }
+
     fn get_entry<'a, T>(&self, queue: &'a VecDeque<T>, height: Height) -> Option<&'a T> {
         let depth = self.progress.get_height(Level::Preliminary).0.checked_sub(height.0)?;
         queue.iter().nth_back(depth.try_into().ok()?)
     }
 }
 
+/// Counts as an open stream or wait until it is dropped.
+pub(crate) struct ListenerGuard {
+    _reference: Arc<()>,
+}
+
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) reader: Reader,
-    pub(crate) demand: Demand,
+    /// Each [`ListenerGuard`] holds one more reference.
+    listeners: Arc<()>,
     /// For each level, signalled when its height or the state changes.
     pub(crate) published: [Notify; 3],
     pub(crate) latencies: Latencies,
@@ -117,8 +138,6 @@ pub struct Ledger {
     transaction_index: Arc<RwLock<TransactionIndex>>,
     chain: Mutex<Chain>,
     clock_offset_us: AtomicI64,
-    /// Blocks of earlier slots may have been verified lazily, so their latency is not recorded.
-    demand_start_ms: AtomicU64,
 }
 
 impl Ledger {
@@ -137,26 +156,27 @@ impl Ledger {
         let progress = Progress {
             heights: [tip_height, tip_height, saved_height],
             state: State::Syncing,
-            voting: false,
+            not_ready_reason: None,
             next_slot_time_ms: 0,
         };
         Arc::new(Self {
             genesis,
             reader,
-            demand: Demand::default(),
+            listeners: Arc::default(),
             published: Default::default(),
             latencies: Latencies::new(),
             validator_index,
             transaction_index,
             chain: Mutex::new(Chain {
                 progress,
-                ready_until: None,
+                health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
+                ready_until: Instant::now(),
+                is_shutting_down: false,
                 finalities: VecDeque::new(),
                 blocks: VecDeque::new(),
                 saved,
             }),
             clock_offset_us: AtomicI64::new(0),
-            demand_start_ms: AtomicU64::new(0),
         })
     }
 
@@ -205,26 +225,27 @@ impl Ledger {
         });
     }
 
-    /// A validator that is not voting is never reported as `ready`, but as `syncing`.
-    pub fn set_state(&self, state: State, voting: bool) {
-        let state = if state == State::Ready && !voting { State::Syncing } else { state };
+    /// Call it after the heights that `health` vouches for are published. It allocates only if `health` changed.
+    ///
+    /// From `ready_until` on, `ready` is reported as `no_quorum`, also if the protocol thread is paused or blocked.
+    pub fn set_health(&self, health: &Health, ready_until: Instant) {
         let mut chain = self.chain.lock();
-        chain.progress.voting = voting;
-        let previous = std::mem::replace(&mut chain.progress.state, state);
+        let must_notify = chain.health.not_ready_reason != health.not_ready_reason
+            || (health.not_ready_reason.is_none() && ready_until < chain.ready_until);
+        if chain.health != *health {
+            chain.health = health.clone();
+        }
+        chain.ready_until = ready_until;
         drop(chain);
-        if previous != state {
+        if must_notify {
             Level::ALL.into_iter().for_each(|level| self.notify_listeners(level));
         }
     }
 
-    /// From `deadline` on, `ready` is reported as `no_quorum`, also if the protocol thread is paused or blocked.
-    pub fn set_ready_until(&self, deadline: Instant) {
-        self.chain.lock().ready_until = Some(deadline);
-    }
-
-    /// Whether a request that concerns a level other than full is open, or was made in the last 10 s.
-    pub fn has_demand(&self) -> bool {
-        self.demand.is_active()
+    /// From now on the state is `syncing`, whatever the protocol reports.
+    pub(crate) fn begin_shutdown(&self) {
+        self.chain.lock().is_shutting_down = true;
+        Level::ALL.into_iter().for_each(|level| self.notify_listeners(level));
     }
 
     /// Shifts the clock against which expiry times are checked, as an injected fault.
@@ -233,27 +254,38 @@ impl Ledger {
     }
 
     pub fn get_status(&self) -> Status {
-        let Progress { heights: [preliminary_height, full_height, saved_height], state, voting, .. } =
-            self.get_progress();
-        let (index, version) = (self.validator_index, env!("CARGO_PKG_VERSION").to_owned());
-        Status {
-            index: index.0,
-            version,
-            state,
-            voting,
-            preliminary_height: preliminary_height.0,
-            full_height: full_height.0,
-            saved_height: saved_height.0,
-        }
+        self.get_progress_and_status().1
+    }
+
+    /// Both describe the same instant.
+    pub(crate) fn get_progress_and_status(&self) -> (Progress, Status) {
+        let chain = self.chain.lock();
+        let (progress, health) = (chain.get_progress(), &chain.health);
+        let [preliminary_height, full_height, saved_height] = progress.heights.map(|height| height.0);
+        let status = Status {
+            index: self.validator_index.0,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            state: progress.state,
+            voting: health.is_voting && !chain.is_shutting_down,
+            preliminary_height,
+            full_height,
+            saved_height,
+            chain_id: Some(self.genesis.chain_id),
+            not_ready_reason: progress.not_ready_reason,
+            down_validators: health.down_validators.iter().map(|index| index.0).collect(),
+            quorum_margin: Some(health.quorum_margin),
+            clock_error_ms: health.clock_error_ms,
+        };
+        (progress, status)
     }
 
     /// Applies `update`, raises the height of `level`, and evicts the heights that storage now serves.
     fn advance_level(&self, level: Level, height: Height, update: impl FnOnce(&mut Chain)) {
-        let (tip_height, has_demand) = (self.reader.get_tip_height(), self.has_demand());
+        let tip_height = self.reader.get_tip_height();
         let mut chain = self.chain.lock();
         update(&mut chain);
         let previous = std::mem::replace(&mut chain.progress.heights[level as usize], height);
-        if has_demand && chain.progress.state == State::Ready {
+        if chain.health.not_ready_reason.is_none() {
             let finalities = (previous + 1)
                 .iter_through(height)
                 .filter_map(|height| chain.get_entry(&chain.finalities, height));
@@ -269,24 +301,18 @@ impl Ledger {
 
     fn record_latency(&self, level: Level, slot: Slot) {
         let slot_time_ms = self.genesis.get_slot_time_ms(slot);
-        if slot_time_ms >= self.demand_start_ms.load(Relaxed) {
-            self.latencies.record_latency(level, self.get_time_ms().saturating_sub(slot_time_ms));
-        }
+        self.latencies.record_latency(level, self.get_time_ms().saturating_sub(slot_time_ms));
     }
 
     fn notify_listeners(&self, level: Level) {
-        if self.demand.has_listeners() {
+        if Arc::strong_count(&self.listeners) > 1 {
             self.published[level as usize].notify_one();
         }
     }
 
-    /// Records a client's request, and returns whether there was demand before it.
-    pub(crate) fn record_request(&self) -> bool {
-        let had_demand = self.demand.record_request();
-        if !had_demand {
-            self.demand_start_ms.store(self.get_time_ms(), Relaxed);
-        }
-        had_demand
+    /// A listener must be added before it reads the progress, whose lock then orders it before any publication.
+    pub(crate) fn add_listener(&self) -> ListenerGuard {
+        ListenerGuard { _reference: self.listeners.clone() }
     }
 
     pub(crate) fn get_time_ms(&self) -> u64 {
@@ -295,11 +321,7 @@ impl Ledger {
     }
 
     pub(crate) fn get_progress(&self) -> Progress {
-        let Chain { mut progress, ready_until, .. } = *self.chain.lock();
-        if progress.state == State::Ready && ready_until.is_some_and(|deadline| deadline <= Instant::now()) {
-            progress.state = State::NoQuorum;
-        }
-        progress
+        self.chain.lock().get_progress()
     }
 
     pub(crate) fn get_recent_finality(&self, height: Height) -> Option<Arc<RecentFinality>> {

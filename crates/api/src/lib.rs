@@ -3,10 +3,11 @@
 //! The protocol thread publishes finality to a [`Ledger`] and receives [`Command`]s. [`serve`] runs on
 //! another thread and does all work whose cost depends on clients, so no client can delay a vote.
 
+#![forbid(unsafe_code)]
+
 mod budget;
 mod command;
 mod connection;
-mod demand;
 mod error;
 mod history;
 mod ledger;

@@ -83,14 +83,13 @@ fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str
 }
 
 fn register_ledger(registry: &mut Registry, api: &ApiState) {
-    let (ledger, progress) = (&api.ledger, api.ledger.get_progress());
+    let (ledger, (progress, status)) = (&api.ledger, api.ledger.get_progress_and_status());
     let heights = Family::<Label, Gauge>::default();
     for level in Level::ALL {
         heights.get_or_create(&build_level_label(level)).set(progress.get_height(level).0 as i64);
     }
     registry.register("height", "The latest height at each level", heights);
-    let help =
-        "Time from a block's slot to each level, recorded while the validator is ready and has clients";
+    let help = "Time from a block's slot to each level, recorded while the validator is ready";
     registry.register("finality_latency_seconds", help, ledger.latencies.0.clone());
     let states = Family::<Label, Gauge>::default();
     for (state, name) in
@@ -104,7 +103,7 @@ fn register_ledger(registry: &mut Registry, api: &ApiState) {
     register_gauges(
         registry,
         [
-            ("voting", "Whether the validator votes", progress.voting.into()),
+            ("voting", "Whether the validator votes", status.voting.into()),
             ("combine_backlog", "Heights that are preliminary but not yet full", backlog),
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
         ],

@@ -9,7 +9,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use socket2::SockRef;
-use tiercert_types::{Level, Limits, State};
+use tiercert_types::{Level, Limits};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -56,7 +56,7 @@ pub async fn serve(
             () = server.accept_connections(listener) => {}
             _ = shutdown => {}
         }
-        api.ledger.set_state(State::Syncing, false);
+        api.ledger.begin_shutdown();
         let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
         while api.requests.get_used() > 0 && Instant::now() < deadline {
             sleep(ACCEPT_RETRY_DELAY).await;

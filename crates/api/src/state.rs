@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
 use tiercert_types::Limits;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::mpsc;
 
 use crate::{
     Command, Ledger, budget::Budget, command::CommandSender, error::ErrorCode, history::History, waits::Waits,
@@ -32,8 +32,6 @@ pub(crate) struct ApiState {
     /// Indexed by [`ErrorCode`].
     pub error_counts: [Counter; ErrorCode::TABLE.len()],
     pub eviction_count: Counter,
-    /// Held during a refresh, so that concurrent requests do not overtake it.
-    refresh_lock: Mutex<()>,
 }
 
 fn compute_connection_limit(max_connections: usize, descriptor_limit: u64) -> usize {
@@ -62,17 +60,8 @@ impl ApiState {
             response_bytes,
             error_counts: Default::default(),
             eviction_count: Counter::default(),
-            refresh_lock: Mutex::default(),
             ledger,
             limits,
-        }
-    }
-
-    /// Records a client's request. If there was no demand before it, the ledger is brought up to date first.
-    pub async fn register_demand(&self) {
-        let _lock = self.refresh_lock.lock().await;
-        if !self.ledger.record_request() {
-            self.commands.refresh_ledger().await;
         }
     }
 }

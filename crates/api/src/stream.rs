@@ -15,9 +15,9 @@ use tokio::{
 
 use crate::{
     budget::{Reservation, attach_guard},
-    demand::ListenerGuard,
     error::{ApiError, Result},
     history::append_json,
+    ledger::ListenerGuard,
     state::ApiState,
 };
 
@@ -35,7 +35,7 @@ pub(crate) struct Subscriber {
     ending: Option<(Height, ApiError)>,
     next_heartbeat: Instant,
     changes: watch::Receiver<()>,
-    _guards: (Reservation, ListenerGuard, Option<ListenerGuard>),
+    _guards: (Reservation, ListenerGuard),
 }
 
 fn encode_events(finalities: &[Finality]) -> Bytes {
@@ -58,12 +58,7 @@ fn encode_error_event(error: &ApiError) -> Bytes {
 impl Subscriber {
     /// Starts at `first_height`, or else at the latest height. A validator that is not ready only replays.
     pub fn new(api: Arc<ApiState>, level: Level, first_height: Option<Height>) -> Result<Self> {
-        let demand = &api.ledger.demand;
-        let guards = (
-            api.streams.reserve(1)?,
-            demand.add_listener(),
-            (level != Level::Full).then(|| demand.add_dependent()),
-        );
+        let guards = (api.streams.reserve(1)?, api.ledger.add_listener());
         let (changes, progress) = (api.waits.subscribe_stream(level), api.ledger.get_progress());
         let latest_height = progress.get_height(level);
         let next_height = first_height.unwrap_or(latest_height).max(Height(1));

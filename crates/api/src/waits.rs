@@ -1,7 +1,7 @@
 //! Waiting for a transaction's inclusion and for a level to reach a height.
 //!
 //! A waiter subscribes, then checks the ledger, then sleeps, so it misses no publication. It holds a
-//! [`crate::demand::ListenerGuard`] throughout, without which publications are not relayed. Each block costs one
+//! [`crate::ledger::ListenerGuard`] throughout, without which publications are not relayed. Each block costs one
 //! pass over its ids and one over the waiters, and wakes only the waiters whose outcome it decides.
 
 use std::{collections::HashMap, sync::Arc};

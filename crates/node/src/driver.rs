@@ -6,7 +6,7 @@ use tiercert_api::{Command, Ledger};
 use tiercert_network::{Event, Network, Priority};
 use tiercert_protocol::{Input, Message, Output, Validator};
 use tiercert_types::{
-    ValidatorIndex,
+    Health, NotReadyReason, State, ValidatorIndex,
     development::{Diagnostics, Faults},
 };
 use tokio::{
@@ -89,14 +89,19 @@ impl Driver {
         if let Some(fraction) = self.contention.take_sample() {
             self.handle_input(Input::Contention(fraction));
         }
-        self.handle_input(Input::Demand(self.ledger.has_demand()));
+        self.handle_input(Input::Demand(true));
         while self.validator.advance(self.clock.read()) {
             self.execute_outputs();
         }
         self.log.flush();
         self.priority.set_raised(self.validator.has_role());
-        self.ledger.set_ready_until(self.clock.get_instant(self.validator.get_quorum_expiry_us()));
-        self.ledger.set_state(self.validator.get_state(), self.validator.is_voting());
+        let not_ready_reason = match self.validator.get_state() {
+            State::Ready => None,
+            State::Syncing => Some(NotReadyReason::CatchingUp),
+            State::NoQuorum => Some(NotReadyReason::NoQuorum),
+        };
+        let health = Health { not_ready_reason, is_voting: self.validator.is_voting(), ..Health::default() };
+        self.ledger.set_health(&health, self.clock.get_instant(self.validator.get_quorum_expiry_us()));
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -120,10 +125,6 @@ impl Driver {
         match command {
             Command::Submit { id, transaction, reply } => {
                 let _ = reply.send(self.validator.submit(id, transaction));
-            }
-            Command::Refresh { reply } => {
-                self.advance();
-                let _ = reply.send(());
             }
             Command::SetFaults(faults) => self.set_faults(faults),
             Command::ResetMaxima => self.handle_input(Input::ResetMaxima),

@@ -93,6 +93,16 @@ pub struct Statistics {
     pub bad_signatures_rejected: u64,
     /// Every validator to which an invalid input was traced.
     pub blamed: Vec<u32>,
+    /// The invalid threshold shares that this process found, by sender.
+    pub invalid_share_counts: BTreeMap<u32, u64>,
+    /// The invalid inputs that this process found, by sender.
+    pub invalid_input_counts: BTreeMap<u32, u64>,
+    pub quorum_losses: u64,
+    pub quorum_recoveries: u64,
+    /// Handshakes that failed because the peer has another genesis.
+    pub foreign_chain_handshakes: u64,
+    /// The validators whose key was seen in two processes.
+    pub duplicate_key_validators: Vec<u32>,
     pub pool_transactions: u64,
     pub connections: u64,
     pub bytes_sent: u64,

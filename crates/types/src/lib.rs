@@ -29,7 +29,7 @@ pub use genesis::{Genesis, GenesisValidator, Parameters, get_fault_bound, get_th
 pub use identifiers::{Epoch, Height, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
-pub use status::{Refusal, State, Status};
+pub use status::{Health, NotReadyReason, Refusal, State, Status};
 pub use transaction::{
     MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction, compute_transaction_id,
 };

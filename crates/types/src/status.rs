@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Hash, ValidatorIndex};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
@@ -11,7 +13,59 @@ pub enum State {
     NoQuorum,
 }
 
+/// Why a validator is not [`State::Ready`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum NotReadyReason {
+    #[error("the validator is waiting for the genesis time")]
+    BeforeGenesis,
+    #[error("the validator is recovering: it does not vote until enough peers have answered it")]
+    Recovering,
+    #[error("the validator is catching up")]
+    CatchingUp,
+    #[error("recent blocks of the validator are damaged on disk, and await repair from peers")]
+    DamagedBlocks,
+    #[error("the validator's clock differs from the chain's time")]
+    WrongClock,
+    #[error("the validator cannot reach a quorum")]
+    NoQuorum,
+    #[error("the validator's final heights have stopped advancing")]
+    FinalityStalled,
+}
+
+impl NotReadyReason {
+    pub const ALL: [Self; 7] = [
+        Self::BeforeGenesis,
+        Self::Recovering,
+        Self::CatchingUp,
+        Self::DamagedBlocks,
+        Self::WrongClock,
+        Self::NoQuorum,
+        Self::FinalityStalled,
+    ];
+
+    pub fn get_state(self) -> State {
+        if self == Self::NoQuorum { State::NoQuorum } else { State::Syncing }
+    }
+}
+
+/// The protocol's assessment of its validator and of the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    /// `None` if the validator is ready.
+    pub not_ready_reason: Option<NotReadyReason>,
+    pub is_voting: bool,
+    pub down_validators: Vec<ValidatorIndex>,
+    /// The number of validators that are up, minus t. It is negative without a quorum.
+    pub quorum_margin: i64,
+    /// Positive if the local clock is ahead, and 0 within the tolerance.
+    pub clock_error_ms: i64,
+}
+
 /// The response of `GET /v1/status`. It is the only response that a client cannot verify.
+///
+/// Older validators omit the fields from `chain_id` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Status {
@@ -22,6 +76,17 @@ pub struct Status {
     pub preliminary_height: u64,
     pub full_height: u64,
     pub saved_height: u64,
+    pub chain_id: Option<Hash>,
+    /// Null if `state` is `ready`, and while the validator shuts down.
+    pub not_ready_reason: Option<NotReadyReason>,
+    /// The indices of the validators that this one considers down.
+    #[serde(default)]
+    pub down_validators: Vec<u32>,
+    /// The number of validators that are up, minus t. It is negative without a quorum.
+    pub quorum_margin: Option<i64>,
+    /// Positive if the validator's clock is ahead, and 0 within the tolerance.
+    #[serde(default)]
+    pub clock_error_ms: i64,
 }
 
 /// Why a validator does not accept a transaction.

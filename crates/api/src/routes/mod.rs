@@ -9,15 +9,12 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Router,
-    extract::Query,
-    extract::{Request, State},
+    extract::State,
     http::{Method, Uri, header},
-    middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tiercert_types::Level;
 use utoipa::{
     OpenApi,
     openapi::{self, ContentBuilder, Ref, ResponseBuilder},
@@ -57,7 +54,6 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(chain::get_genesis))
         .routes(routes!(operations::get_status))
         .routes(routes!(get_openapi))
-        .route_layer(from_fn_with_state(api.clone(), register_demand))
         .routes(routes!(operations::check_liveness))
         .routes(routes!(operations::check_readiness))
         .routes(routes!(operations::get_metrics));
@@ -91,29 +87,6 @@ fn add_error_responses(document: &mut openapi::OpenApi) {
             operation.responses.responses.insert("default".to_owned(), response.clone().into());
         }
     }
-}
-
-/// The query keys by which a request names its level.
-#[derive(serde::Deserialize)]
-struct LevelSelection {
-    #[serde(default)]
-    level: Level,
-    wait: Option<String>,
-}
-
-async fn register_demand(State(api): Api, request: Request, next: Next) -> Response {
-    let is_levelled =
-        ["/v1/transactions", "/v1/finality"].iter().any(|prefix| request.uri().path().starts_with(prefix));
-    let selection = Query::<LevelSelection>::try_from_uri(request.uri());
-    let is_full = selection.is_ok_and(|Query(LevelSelection { level, wait })| {
-        level == Level::Full && wait.and_then(|wait| wait.parse().ok()).unwrap_or(Level::Full) == Level::Full
-    });
-    if is_levelled && is_full {
-        return next.run(request).await;
-    }
-    api.register_demand().await;
-    let _guard = api.ledger.demand.add_dependent();
-    next.run(request).await
 }
 
 async fn reject_path(uri: Uri) -> ApiError {

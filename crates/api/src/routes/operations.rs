@@ -31,9 +31,9 @@ pub(super) async fn check_liveness(api: Api) -> Json<Status> {
 /// Check that the validator is `ready`. Otherwise the answer is 503, with the state as its code.
 #[utoipa::path(get, path = "/health/ready", tag = "operations",
     responses((status = 200, description = "The validator is ready", body = Status)))]
-pub(super) async fn check_readiness(api: Api) -> Result<Json<Status>> {
-    api.ledger.get_progress().ensure_ready()?;
-    Ok(get_status(api).await)
+pub(super) async fn check_readiness(State(api): Api) -> Result<Json<Status>> {
+    let (progress, status) = api.ledger.get_progress_and_status();
+    progress.ensure_ready().map(|()| Json(status))
 }
 
 /// Get the Prometheus metrics.
@@ -41,7 +41,6 @@ pub(super) async fn check_readiness(api: Api) -> Result<Json<Status>> {
     responses((status = 200, description = "The text exposition format",
         content((String = "text/plain"), (String = "application/openmetrics-text")))))]
 pub(super) async fn get_metrics(State(api): Api, headers: HeaderMap) -> impl IntoResponse {
-    api.commands.refresh_ledger().await;
     let statistics = api.commands.get_diagnostics().await.ok().map(|diagnostics| diagnostics.statistics);
     let text = encode_metrics(&api, statistics.as_ref());
     let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();

@@ -20,8 +20,8 @@ use super::{Api, PathResult, QueryResult, chain::LevelQuery, parse_json};
 use crate::{
     Command,
     budget::Reservation,
-    demand::ListenerGuard,
     error::{ErrorCode, Result},
+    ledger::ListenerGuard,
     state::ApiState,
     waits::build_expired_error,
 };
@@ -80,7 +80,7 @@ impl<'a> Wait<'a> {
     /// Counts this wait against `max_waits`, which must precede any waiting.
     fn reserve_slot(&mut self) -> Result<()> {
         if self.guards.is_none() {
-            self.guards = Some((self.api.open_waits.reserve(1)?, self.api.ledger.demand.add_listener()));
+            self.guards = Some((self.api.open_waits.reserve(1)?, self.api.ledger.add_listener()));
         }
         Ok(())
     }

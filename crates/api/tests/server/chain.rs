@@ -2,10 +2,12 @@
 
 use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
-use futures::future::join_all;
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
-use tiercert_types::{FinalBlock, Finality, Genesis, Level, Record, State, Status, TransactionProof};
+use tiercert_types::{
+    FinalBlock, Finality, Genesis, Health, Level, NotReadyReason, Record, State, Status, TransactionProof,
+    ValidatorIndex,
+};
 
 use crate::{
     client::{build_get, build_request, build_submission, wait_until},
@@ -40,7 +42,7 @@ async fn stored_heights_are_served_in_every_state_and_leave_memory() {
     validator.save_empty_blocks(40);
     assert_eq!(Arc::strong_count(&block), 1);
     for state in [State::Ready, State::NoQuorum, State::Syncing] {
-        validator.ledger.set_state(state, true);
+        validator.set_state(state);
         let expected =
             json!({"header": block.header, "block_hash": block.hash, "transactions": transactions});
         assert_eq!(validator.get("/v1/blocks/1").await.parse::<Value>(200), expected);
@@ -152,31 +154,39 @@ async fn status_and_genesis_describe_the_validator() {
     let block = validator.seal_block(None, &[]);
     validator.publish_level(&block, Level::Preliminary);
     let expected = json!({"index": 2, "version": env!("CARGO_PKG_VERSION"), "state": "ready", "voting": true,
-        "preliminary_height": 3, "full_height": 2, "saved_height": 2});
+        "preliminary_height": 3, "full_height": 2, "saved_height": 2,
+        "chain_id": validator.chain.genesis.chain_id, "not_ready_reason": null, "down_validators": [],
+        "quorum_margin": 1, "clock_error_ms": 0});
     assert_eq!(validator.get("/v1/status").await.parse::<Value>(200), expected);
     assert_eq!(validator.get("/v1/genesis").await.parse::<Genesis>(200), *validator.chain.genesis);
-    validator.ledger.set_state(State::Ready, false);
-    assert_eq!(validator.get("/health/live").await.parse::<Status>(200).state, State::Syncing);
 }
 
 #[tokio::test]
-async fn requests_without_prior_demand_share_one_refresh_and_see_its_result() {
-    let mut validator = Validator::start();
-    for path in ["/health/ready", "/v1/development/diagnostics", "/metrics"] {
-        assert_eq!(validator.get(path).await.status, 200);
+async fn the_status_and_refusals_name_the_reason_and_the_validators_that_are_down() {
+    let validator = Validator::start();
+    for reason in NotReadyReason::ALL {
+        validator.set_health(&Health {
+            not_ready_reason: Some(reason),
+            is_voting: false,
+            down_validators: vec![ValidatorIndex(0), ValidatorIndex(3)],
+            quorum_margin: -1,
+            clock_error_ms: -4000,
+        });
+        let status: Status = validator.get("/health/live").await.parse(200);
+        let code = if reason == NotReadyReason::NoQuorum { "no_quorum" } else { "syncing" };
+        assert_eq!((json!(status.state), status.not_ready_reason), (json!(code), Some(reason)));
+        assert_eq!((status.voting, status.down_validators), (false, vec![0, 3]));
+        assert_eq!((status.quorum_margin, status.clock_error_ms), (Some(-1), -4000));
+        assert_eq!(validator.get("/health/ready").await.assert_error(503, code), reason.to_string());
     }
-    assert!(!validator.ledger.has_demand());
-    assert_eq!(validator.protocol.lock().refresh_count, 1);
-    let (block, ledger) = (validator.seal_block(None, &[]), validator.ledger.clone());
-    validator.protocol.lock().on_refresh = Some(Box::new(move || {
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        ledger.publish_preliminary(block.block, block.preliminary);
-    }));
-    for reply in join_all((0..8).map(|_| validator.get("/v1/status"))).await {
-        assert_eq!(reply.parse::<Status>(200).preliminary_height, 1);
-    }
-    assert!(validator.ledger.has_demand());
-    assert_eq!(validator.protocol.lock().refresh_count, 2);
+}
+
+#[test]
+fn the_status_of_an_older_validator_is_parsed() {
+    let json = json!({"index": 2, "version": "0.1.0", "state": "ready", "voting": true,
+        "preliminary_height": 3, "full_height": 2, "saved_height": 2});
+    let status: Status = serde_json::from_value(json).unwrap();
+    assert_eq!((status.chain_id, status.quorum_margin, status.down_validators), (None, None, vec![]));
 }
 
 #[tokio::test]

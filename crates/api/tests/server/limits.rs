@@ -215,7 +215,8 @@ async fn a_stalled_protocol_thread_leads_to_refusals_while_reads_continue() {
     let mut validator = Validator::start();
     validator.save_empty_blocks(1);
     let (_resume_sender, resume) = mpsc::channel::<()>();
-    validator.protocol.lock().on_refresh = Some(Box::new(move || assert!(resume.recv().is_err())));
+    validator.protocol.lock().on_command = Some(Box::new(move || assert!(resume.recv().is_err())));
+    assert_eq!(validator.get_metric("tiercert_protocol_responsive").await, Some(0.0));
     assert_eq!(validator.get("/v1/finality/1?level=preliminary").await.status, 200);
     let mut sender = connect_http2(validator.address, 65_535).await;
     let submissions =

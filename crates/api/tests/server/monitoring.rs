@@ -24,17 +24,16 @@ async fn metrics_report_the_ledger_the_protocol_and_refusals() {
     let mut validator = Validator::start();
     validator.save_empty_blocks(1);
     validator.get("/v1/blocks/9").await.assert_error(404, "not_found");
-    // Only the second of these blocks has its slot after the first request.
     validator.save_empty_blocks(1);
     validator.save_block(Some(get_time_ms() + 1000), &[]);
     let block = validator.seal_block(None, &[]);
     validator.publish_level(&block, Level::Preliminary);
-    validator.ledger.set_state(State::NoQuorum, true);
+    validator.set_state(State::NoQuorum);
     for (series, expected) in [
         (r#"tiercert_height{level="preliminary"}"#, 4.0),
         (r#"tiercert_height{level="saved"}"#, 3.0),
-        (r#"tiercert_finality_latency_seconds_count{level="preliminary"}"#, 2.0),
-        (r#"tiercert_finality_latency_seconds_count{level="saved"}"#, 1.0),
+        (r#"tiercert_finality_latency_seconds_count{level="preliminary"}"#, 4.0),
+        (r#"tiercert_finality_latency_seconds_count{level="saved"}"#, 3.0),
         (r#"tiercert_state{state="no_quorum"}"#, 1.0),
         (r#"tiercert_state{state="ready"}"#, 0.0),
         (r#"tiercert_http_errors_total{code="not_found"}"#, 1.0),

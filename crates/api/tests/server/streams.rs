@@ -1,12 +1,12 @@
 //! Finality streams.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tiercert_types::{Height, Level, Record, State};
 
 use crate::{
     client::{EventStream, TestRequest, build_get, connect_http2},
-    validator::Validator,
+    validator::{Validator, build_health},
 };
 
 fn build_stream_request(query: &str, last_event_id: Option<&str>) -> TestRequest {
@@ -91,9 +91,9 @@ async fn a_validator_that_is_not_ready_ends_streams_after_the_heights_that_it_ha
     let mut validator = Validator::start();
     validator.save_empty_blocks(2);
     for (state, code) in [(State::NoQuorum, "no_quorum"), (State::Syncing, "syncing")] {
-        validator.ledger.set_state(State::Ready, true);
+        validator.set_state(State::Ready);
         let live = validator.open_stream(build_stream_request("from_height=3", None)).await;
-        validator.ledger.set_state(state, true);
+        validator.set_state(state);
         live.expect_error(code).await;
         let mut replay = validator.open_stream(build_stream_request("from_height=2", None)).await;
         replay.expect_height(2).await;
@@ -110,12 +110,12 @@ async fn readiness_expires_without_the_protocol_thread() {
     let mut validator = Validator::start();
     validator.save_empty_blocks(2);
     let live = validator.open_stream(build_stream_request("from_height=3", None)).await;
-    validator.ledger.set_ready_until(Instant::now());
+    validator.ledger.set_health(&build_health(None), Instant::now());
     live.expect_error("no_quorum").await;
     for path in ["/v1/finality/latest", "/health/ready"] {
         validator.get(path).await.assert_error(503, "no_quorum");
     }
-    validator.ledger.set_ready_until(Instant::now() + Duration::from_secs(3600));
+    validator.set_state(State::Ready);
     assert_eq!(validator.get("/v1/finality/latest").await.status, 200);
 }
 

@@ -138,7 +138,7 @@ async fn a_retry_of_a_final_transaction_succeeds_after_its_expiry_and_without_a_
     validator.save_block(Some(transaction.expires_at_ms), std::slice::from_ref(&transaction));
     validator.save_block(Some(transaction.expires_at_ms + 60_000), &[]);
     for state in [State::Ready, State::NoQuorum] {
-        validator.ledger.set_state(state, true);
+        validator.set_state(state);
         assert_eq!(validator.send(build_submission("", &transaction)).await.status, 202);
         let reply = validator.send(build_submission("?wait=saved&timeout_ms=0", &transaction)).await;
         validator.verifier.verify_transaction(&reply.parse(200), Level::Saved).unwrap();
@@ -187,7 +187,7 @@ async fn a_wait_ends_with_expired_once_no_later_slot_can_include_the_transaction
 async fn waits_end_and_submissions_are_refused_when_the_state_leaves_ready() {
     let mut validator = Validator::start();
     for (state, code) in [(State::NoQuorum, "no_quorum"), (State::Syncing, "syncing")] {
-        validator.ledger.set_state(State::Ready, true);
+        validator.set_state(State::Ready);
         let transactions = build_transactions(2, code.len());
         let block = validator.seal_block(None, &transactions[..1]);
         validator.publish_level(&block, Level::Preliminary);
@@ -195,7 +195,7 @@ async fn waits_end_and_submissions_are_refused_when_the_state_leaves_ready() {
             validator.spawn_request(build_submission("?wait=full&timeout_ms=60000", &transactions[index]))
         });
         validator.wait_for_metric(WAITS, 2.0).await;
-        validator.ledger.set_state(state, true);
+        validator.set_state(state);
         for request in requests {
             request.await.unwrap().assert_error(503, code);
         }

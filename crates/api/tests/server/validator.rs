@@ -4,7 +4,7 @@ use std::{
     net::{SocketAddr, TcpListener},
     sync::Arc,
     thread::{self, JoinHandle},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -13,35 +13,32 @@ use tiercert_api::{Command, Ledger, Limits, serve};
 use tiercert_crypto::{Verifier, testing::TestChain};
 use tiercert_storage::Writer;
 use tiercert_types::{
-    FinalBlock, Hash, Height, Level, Record, Refusal, Slot, State, Transaction, TransactionIndex,
-    ValidatorIndex,
+    FinalBlock, Hash, Health, Height, Level, NotReadyReason, Record, Refusal, Slot, State, Transaction,
+    TransactionIndex, ValidatorIndex,
     development::{BlockTrace, Diagnostics, Faults, Statistics},
 };
 use tokio::sync::{mpsc, oneshot};
+
+pub const READY_DURATION: Duration = Duration::from_secs(3600);
 
 /// What the stand-in for the protocol thread has received, and how it answers.
 #[derive(Default)]
 pub struct Protocol {
     pub submitted_ids: Vec<Hash>,
-    pub refresh_count: usize,
     pub faults: Option<Faults>,
     pub refusal: Option<Refusal>,
-    /// Runs at the next refresh, before its reply.
-    pub on_refresh: Option<Box<dyn FnOnce() + Send>>,
+    /// Runs before the next command is handled.
+    pub on_command: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Protocol {
     fn handle_command(&mut self, command: Command) {
+        self.on_command.take().into_iter().for_each(|callback| callback());
         match command {
             Command::Submit { id, transaction, reply } => {
                 assert_eq!(id, transaction.compute_id());
                 self.submitted_ids.push(id);
                 let _ = reply.send(self.refusal.map_or(Ok(()), Err));
-            }
-            Command::Refresh { reply } => {
-                self.refresh_count += 1;
-                self.on_refresh.take().into_iter().for_each(|callback| callback());
-                let _ = reply.send(());
             }
             Command::SetFaults(faults) => self.faults = Some(faults),
             Command::ResetMaxima => {}
@@ -66,6 +63,10 @@ pub struct Validator {
     pub directory: TempDir,
     index: Arc<RwLock<TransactionIndex>>,
     server: Option<(oneshot::Sender<()>, [JoinHandle<()>; 2])>,
+}
+
+pub fn build_health(not_ready_reason: Option<NotReadyReason>) -> Health {
+    Health { not_ready_reason, is_voting: true, quorum_margin: 1, ..Health::default() }
 }
 
 pub fn get_time_ms() -> u64 {
@@ -97,7 +98,7 @@ impl Validator {
             tiercert_storage::open(directory.path(), chain.genesis.chain_id, ValidatorIndex(2)).unwrap();
         let index = Arc::<RwLock<TransactionIndex>>::default();
         let ledger = Ledger::new(chain.genesis.clone(), ValidatorIndex(2), reader, index.clone(), None);
-        ledger.set_state(State::Ready, true);
+        ledger.set_health(&build_health(None), Instant::now() + READY_DURATION);
 
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
@@ -118,6 +119,18 @@ impl Validator {
         let server = Some((shutdown_sender, [server_thread, protocol_thread]));
         let verifier = Verifier::new(&chain.genesis).unwrap();
         Self { chain, verifier, ledger, address, protocol, writer, tip: None, directory, index, server }
+    }
+
+    pub fn set_health(&self, health: &Health) {
+        self.ledger.set_health(health, Instant::now() + READY_DURATION);
+    }
+
+    pub fn set_state(&self, state: State) {
+        self.set_health(&build_health(match state {
+            State::Ready => None,
+            State::Syncing => Some(NotReadyReason::CatchingUp),
+            State::NoQuorum => Some(NotReadyReason::NoQuorum),
+        }));
     }
 
     /// Seals and indexes the next block, in the slot of `time_ms` or else in the next slot.
