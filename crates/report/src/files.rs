@@ -8,13 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tiercert_types::{Level, development::CombineMode};
+use serde::de::DeserializeOwned;
+use tiercert_types::Level;
 use walkdir::WalkDir;
 
 use crate::{
     page,
-    results::{PerLevel, Round, Summary},
+    results::{Failure, PerLevel, Round, Summary},
 };
 
 const SUMMARY_FILE: &str = "summary.json";
@@ -24,15 +24,6 @@ const FAILURE_FILE: &str = "failure.json";
 /// The files that [`write_run`] writes.
 pub const RUN_FILES: [&str; 3] = [ROUNDS_FILE, PAGE_FILE, SUMMARY_FILE];
 const ROUND_COLUMNS: [&str; 6] = ["slot", "height", "preliminary_ms", "full_ms", "saved_ms", "late_full_ms"];
-
-/// A run that was attempted and has no results.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Failure {
-    pub name: String,
-    pub validators: usize,
-    pub mode: CombineMode,
-    pub message: String,
-}
 
 impl Failure {
     pub fn write(&self, directory: &Path) -> anyhow::Result<()> {

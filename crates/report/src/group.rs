@@ -137,7 +137,8 @@ pub fn describe_machines(run: &Summary) -> String {
 pub fn get_scenario_key(run: &Summary, ignored_keys: &[&str]) -> String {
     let mut scenario = run.scenario.clone();
     for key in VARIABLE_KEYS.iter().chain(ignored_keys) {
-        scenario.pointer_mut(key).map(Value::take);
+        let (parent, name) = key.rsplit_once('/').expect("a JSON pointer starts with a slash");
+        scenario.pointer_mut(parent).and_then(Value::as_object_mut).map(|table| table.remove(name));
     }
     format!("{} {scenario}", run.share_width)
 }
@@ -195,6 +196,21 @@ impl<'a> Group<'a> {
 
     pub fn count_hosts(&self) -> usize {
         self.iter_runs().map(count_hosts).max().unwrap_or(0)
+    }
+
+    /// Returns what is known about the network beyond its delays.
+    pub fn describe_network(&self) -> String {
+        let run = self.get_first_run();
+        replace_control_characters(match run.scenario["network"]["description"].as_str() {
+            Some(description) => description,
+            None if run.layout.is_delay_injected => {
+                "Delays injected above TCP, which hides its congestion window and packet loss. A real \
+                 wide-area network is slower."
+            }
+            None => {
+                "Unknown MTU, congestion control and packet loss: the scenario has no `network.description`."
+            }
+        })
     }
 
     /// Returns a one-line label: the scenario, the number of machines and the network.

@@ -3,6 +3,8 @@
 //! A report depends only on each run's `summary.json` and `rounds.csv`. Outside [`results`], a latency is an
 //! `f64` in which a timeout is infinite, so that it ranks last in every comparison.
 
+#![forbid(unsafe_code)]
+
 mod bad_shares;
 mod chart;
 mod export;
@@ -15,8 +17,9 @@ mod verdict;
 
 use std::path::Path;
 
-pub use files::{Failure, RUN_FILES, RunSet, read_run, write_run};
+pub use files::{RUN_FILES, RunSet, read_run, write_run};
 pub use format::get_mode_name;
+pub use results::Failure;
 pub use verdict::{Answer, Criteria, Verdict};
 
 /// Writes `report.html`, `report.json`, `report.csv`, `runs.csv` and the finality curves into `directory`.

@@ -307,6 +307,15 @@ pub struct HostSummary {
     pub clock_round_trip_ms: Option<f64>,
 }
 
+/// A run that was attempted and has no results.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub name: String,
+    pub validators: usize,
+    pub mode: CombineMode,
+    pub message: String,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

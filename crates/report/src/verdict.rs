@@ -44,6 +44,10 @@ pub enum Answer {
 }
 
 impl Answer {
+    pub(crate) fn get_qualifier(self) -> Option<&'static str> {
+        (self == Self::Yes).then_some("on this network only")
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Yes => "yes",
@@ -60,6 +64,8 @@ pub struct Verdict {
     pub criteria: Criteria,
     /// The label of the group that the answer rests on.
     pub setup: String,
+    /// The network of that group. The answer holds for no other.
+    pub network: String,
     /// Complete sentences.
     pub reasons: Vec<String>,
 }
@@ -74,7 +80,9 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{} {}", self.format_question(), self.answer.as_str())?;
+        let qualifier = self.answer.get_qualifier().map(|text| format!(", {text}")).unwrap_or_default();
+        writeln!(formatter, "{} {}{qualifier}", self.format_question(), self.answer.as_str())?;
+        writeln!(formatter, "- Network: {}", self.network)?;
         self.reasons.iter().try_for_each(|reason| writeln!(formatter, "- {reason}"))?;
         write!(formatter, "The answer rests on: {}", self.setup)
     }
@@ -177,5 +185,5 @@ pub fn decide_verdict(groups: &mut [Group], failures: &[Failure], criteria: Crit
         reasons
             .insert(0, format!("A run broke promise {}, which no latency makes up for.", violation.promise));
     }
-    Verdict { answer, criteria, setup: groups[0].get_label(), reasons }
+    Verdict { answer, criteria, setup: groups[0].get_label(), network: groups[0].describe_network(), reasons }
 }

@@ -330,3 +330,46 @@ fn a_report_with_every_section_is_written_for_the_browser_test() {
     );
     assert_eq!(build_report(directory.as_ref()).answer, Answer::Yes);
 }
+
+#[test]
+fn a_yes_names_its_network_in_the_text_on_the_page_and_in_the_chart() {
+    let changes: [(fn(&mut Summary), _); 3] = [
+        (|_| {}, "Network: Delays injected above TCP"),
+        (|run| run.layout.is_delay_injected = false, "Network: Unknown MTU"),
+        (|run| run.scenario["network"] = json!({ "description": "MTU 9,000." }), "Network: MTU 9,000."),
+    ];
+    for (change_run, expected_text) in changes {
+        let mut runs = [Batch, Individual].map(|mode| create_steady_run(mode, 400.0));
+        runs.iter_mut().for_each(change_run);
+        let report = Report::build(&runs);
+        report.assert_verdict(Answer::Yes, &format!("yes, on this network only\n- {expected_text}"));
+        report.assert_page_contains("on this network only");
+        report.assert_page_contains(expected_text);
+        assert!(report.read_file("finality.svg").contains(expected_text));
+    }
+}
+
+#[test]
+fn stages_that_end_after_the_clients_verified_every_block_are_left_out() {
+    let mut run = create_steady_run(Batch, 400.0);
+    run.latency_ms.saved.max = Some(460.0);
+    Report::build(&[run.clone()]).assert_page_contains("Store quorum");
+    run.stages.last_mut().unwrap().since_slot_ms.p50 = Some(3928.0);
+    let page = Report::build(&[run]).read_file("report.html");
+    assert!(!page.contains("Store quorum") && !page.contains("3,928"));
+}
+
+#[test]
+fn the_shipped_report_is_what_the_shipped_runs_yield() {
+    let (shipped, output) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/results"), tempdir().unwrap());
+    write_report(output.path(), &RunSet::read(&[shipped.join("runs")]).unwrap(), CRITERIA).unwrap();
+    for name in ["report.html", "finality.svg"] {
+        let [expected, actual] =
+            [output.path(), &shipped].map(|directory| fs::read(directory.join(name)).unwrap());
+        assert!(
+            expected == actual,
+            "docs/results/{name} differs from the output of `bench report docs/results/runs`"
+        );
+    }
+}

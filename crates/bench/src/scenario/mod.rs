@@ -55,6 +55,9 @@ pub struct Network {
     pub links: Vec<Link>,
     pub local_delay_ms: Option<f64>,
     pub validator_mbit_s: Option<f64>,
+    /// The MTU, congestion control, packet loss and whatever else a reader of the verdict must know.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub description: Option<String>,
 }
 
 fn is_link_between(link: &Link, first: &str, second: &str) -> bool {
@@ -149,6 +152,7 @@ impl Default for Network {
             links: links.into(),
             local_delay_ms: None,
             validator_mbit_s: None,
+            description: None,
         }
     }
 }
@@ -197,7 +201,7 @@ impl Scenario {
 
     /// Returns what the validators inject.
     pub fn get_network_spec(&self) -> NetworkSpec {
-        let Network { inject, jitter_ms, ref links, local_delay_ms, validator_mbit_s } = self.network;
+        let Network { inject, jitter_ms, ref links, local_delay_ms, validator_mbit_s, .. } = self.network;
         match inject {
             true => NetworkSpec { links: links.clone(), local_delay_ms, jitter_ms, validator_mbit_s },
             false => NetworkSpec { validator_mbit_s, ..NetworkSpec::default() },

@@ -70,6 +70,12 @@ impl Scenario {
             require(size > 0, &format!("regions[{index}].weight"), "leaves the region without a validator")?;
         }
         let network = &self.network;
+        let description_length = network.description.as_ref().map_or(1, |text| text.chars().count());
+        require(
+            (1..=300).contains(&description_length),
+            "network.description",
+            "must have 1 to 300 characters",
+        )?;
         check_range("network.jitter_ms", network.jitter_ms, 0.0..=MAX_DELAY_MS)?;
         check_range("network.local_delay_ms", network.local_delay_ms, 0.0..=MAX_DELAY_MS)?;
         check_range("network.validator_mbit_s", network.validator_mbit_s, 0.01..=1e6)?;

@@ -17,6 +17,8 @@ use crate::{
 
 /// The number of characters that fit on a caption line of the standalone curve.
 const MAX_CAPTION_LENGTH: usize = 115;
+const MAX_NETWORK_LINE_LENGTH: usize = 110;
+const MAX_NETWORK_LINE_COUNT: usize = 4;
 
 pub fn get_level_title(level: Level) -> &'static str {
     match level {
@@ -122,22 +124,30 @@ pub fn render_curve(group: &Group, criteria: Criteria) -> String {
             + if has_saturation { " (saturated in some runs)" } else { "" },
         format!("Rounds that timed out: {}", Vec::from_iter(counts).join(", ")),
     ];
+    let network = format!("Network: {}", group.describe_network());
+    let mut network_lines = textwrap::wrap(&network, MAX_NETWORK_LINE_LENGTH);
+    network_lines.truncate(MAX_NETWORK_LINE_COUNT);
+    let offset = 16 * network_lines.len() + 6;
+    let height = 440 + offset;
     let title = "Time to a verified full certificate, slowest region";
     let document = html! {
-        svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 800 440" width="800" height="440" role="img"
+        svg xmlns="http://www.w3.org/2000/svg" viewBox={ "0 0 800 " (height) } width="800" height=(height) role="img"
             font-family="system-ui, Helvetica, Arial, sans-serif" font-size="12" color="#424a53"
             fill="#424a53" {
             title { (title) }
-            rect x="0.5" y="0.5" width="799" height="439" rx="8" fill="#fff" stroke="#d0d7de" {}
+            rect x="0.5" y="0.5" width="799" height=(height - 1) rx="8" fill="#fff" stroke="#d0d7de" {}
             text x="22" y="32" font-size="17" font-weight="600" fill="#1f2328" { (title) }
-            g transform="translate(20 48)" { (charts[0].render_plot(630.0, 325.0)) }
+            @for (index, line) in network_lines.iter().enumerate() {
+                text x="22" y=(54 + 16 * index) fill="#1f2328" { (line) }
+            }
+            g transform={ "translate(20 " (48 + offset) ")" } { (charts[0].render_plot(630.0, 325.0)) }
             @for (index, series) in list_legend(&charts).into_iter().enumerate() {
-                g transform={ "translate(660 " (72 + 22 * index) ")" } {
+                g transform={ "translate(660 " (72 + offset + 22 * index) ")" } {
                     (series.render_key()) text x="28" y="10" { (series.label) }
                 }
             }
             @for (index, caption) in captions.iter().enumerate() {
-                text x="22" y=(394 + 16 * index) font-size="11.5" {
+                text x="22" y=(394 + offset + 16 * index) font-size="11.5" {
                     (String::from_iter(replace_control_characters(caption).chars().take(MAX_CAPTION_LENGTH)))
                 }
             }

@@ -9,7 +9,7 @@ use crate::{
     chart::{Chart, Series, Stroke},
     format::{format_count, format_latency, get_mode_name},
     group::{Group, Point, compute_median, convert_latency},
-    results::{Percentiles, Round, Stage},
+    results::{Percentiles, Round, Stage, Summary},
 };
 
 /// A timeline with more rounds shows the slowest of each run of consecutive rounds.
@@ -92,9 +92,18 @@ pub fn render_timelines(groups: &[Group], sizes: &[usize]) -> Markup {
     }
 }
 
+/// Whether the run's traces describe what its clients saw. They do not if the traced validators had the median
+/// block saved only after the clients had verified the slowest one.
+fn has_consistent_stages(run: &Summary) -> bool {
+    let saved = run.stages.iter().find(|stage| stage.name == "saved");
+    let saved_ms = saved.and_then(|stage| stage.since_slot_ms.p50);
+    saved_ms.zip(run.latency_ms.saved.max).is_none_or(|(stage_ms, slowest_ms)| stage_ms <= slowest_ms)
+}
+
 /// Returns the median over the repeats of the time at which a stage ended, if any block reached it.
 fn find_stage_end_ms(point: &Point, name: &str, select: fn(&Percentiles) -> Option<f64>) -> Option<f64> {
-    let stages = point.runs.iter().flat_map(|run| &run.stages).filter(|stage| stage.name == name);
+    let runs = point.runs.iter().filter(|run| has_consistent_stages(run));
+    let stages = runs.flat_map(|run| &run.stages).filter(|stage| stage.name == name);
     let median_ms = compute_median(stages.filter_map(|stage: &Stage| select(&stage.since_slot_ms)));
     median_ms.is_finite().then_some(median_ms)
 }
@@ -102,7 +111,9 @@ fn find_stage_end_ms(point: &Point, name: &str, select: fn(&Percentiles) -> Opti
 pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
     let has_only_baselines = group.points.iter().all(|point| point.mode.is_baseline());
     let is_shown = |point: &&Point| {
-        sizes.contains(&point.validators) && (has_only_baselines || !point.mode.is_baseline())
+        sizes.contains(&point.validators)
+            && point.runs.iter().any(|run| has_consistent_stages(run))
+            && (has_only_baselines || !point.mode.is_baseline())
     };
     let points = Vec::from_iter(group.points.iter().filter(is_shown));
     let list_ends = |point: &Point| {

@@ -17,8 +17,8 @@ use crate::{
 /// The prepare vote and the commit vote are each synced before a full certificate can exist.
 const SYNCS_BEFORE_FULL: f64 = 2.0;
 /// The scenario keys that differ between an injected network and a real one with the same delays.
-const INJECTION_KEYS: [&str; 4] =
-    ["/name", "/network/inject", "/network/jitter_ms", "/network/local_delay_ms"];
+const INJECTION_KEYS: [&str; 5] =
+    ["/name", "/network/description", "/network/inject", "/network/jitter_ms", "/network/local_delay_ms"];
 
 pub fn describe_faults(run: &Summary) -> String {
     let describe_target = |(key, value): (&String, &Value)| match (key.as_str(), value) {
@@ -39,7 +39,7 @@ pub fn describe_faults(run: &Summary) -> String {
     if faults.is_empty() { "no faults".into() } else { faults.join("; ") }
 }
 
-fn describe_network(run: &Summary) -> String {
+fn describe_delays(run: &Summary) -> String {
     let layout = &run.layout;
     let links = layout
         .links
@@ -84,7 +84,7 @@ pub fn render_method(group: &Group) -> Markup {
                 (find_maximum(|host| host.cpu_utilization * 100.0)) "% of its CPU time, and above 85% it "
                 "counts as saturated."
             }
-            dt { "Network" } dd { (describe_network(run)) }
+            dt { "Network" } dd { (describe_delays(run)) " " (group.describe_network()) }
             dt { "Load" } dd {
                 "A block every " (format_count(run.layout.block_interval_ms)) " ms, "
                 (get_setting("/load/transactions_per_second")) " transactions a second in an open loop, and "

@@ -28,8 +28,14 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
     let share_costs = group.iter_runs().map(|run| run.serial_share_cost_ms);
     html! {
         div id="verdict" class=(verdict.answer.as_str()) {
-            p.answer { (verdict.answer.as_str()) }
-            ul { @for reason in &verdict.reasons { li { (reason) } } }
+            div {
+                p.answer { (verdict.answer.as_str()) }
+                @if let Some(qualifier) = verdict.answer.get_qualifier() { p.qualifier { (qualifier) } }
+            }
+            ul {
+                li { strong { "Network: " (verdict.network) } }
+                @for reason in &verdict.reasons { li { (reason) } }
+            }
         }
         @if let Some(first) = points.first() {
             div.tiles {
