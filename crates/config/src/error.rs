@@ -6,6 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+/// A parser's error quotes its input, so a longer cause is cut to its start and its end.
+const MAX_CAUSE_BYTES: usize = 1000;
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Debug, thiserror::Error)]
@@ -27,13 +30,22 @@ impl Error {
     /// Whether the cause is in the user's arguments or files, and not a failure of the machine.
     pub fn is_bad_input(&self) -> bool {
         match self {
-            Self::Invalid(_) | Self::Read { .. } | Self::Exists { .. } => true,
+            Self::Invalid(_) | Self::Exists { .. } => true,
+            Self::Read { cause, .. } => !matches!(
+                cause.raw_os_error(),
+                Some(libc::EIO | libc::ENOMEM | libc::EMFILE | libc::ENFILE | libc::ESTALE | libc::ETIMEDOUT)
+            ),
             Self::Write { .. } => false,
             Self::Storage(error) => matches!(error, tiercert_storage::Error::AlreadyInitialized { .. }),
         }
     }
 
     pub(crate) fn reject_file(path: &Path, cause: impl Display) -> Self {
+        let mut cause = cause.to_string();
+        if cause.len() > MAX_CAUSE_BYTES {
+            let [start, end] = [MAX_CAUSE_BYTES / 2, cause.len() - MAX_CAUSE_BYTES / 2];
+            cause.replace_range(cause.floor_char_boundary(start)..cause.floor_char_boundary(end), " [...] ");
+        }
         Self::Invalid(format!("{}: {cause}", path.display()))
     }
 }

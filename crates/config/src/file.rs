@@ -12,24 +12,34 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Error, Result};
 
 /// The largest valid genesis has about 55 MB.
-const MAX_FILE_BYTES: u64 = 64 << 20;
+const MAX_JSON_BYTES: u64 = 64 << 20;
+/// The largest valid roster has about 3 MB.
+const MAX_TOML_BYTES: u64 = 4 << 20;
+/// The parser allocates up to 1 KB for two tokens. The largest valid roster has about 150,000.
+const MAX_TOML_TOKEN_COUNT: usize = 250_000;
+/// The largest share has about 20 KB.
+pub(crate) const MAX_SECRET_BYTES: u64 = 256 << 10;
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const SECRET_MODE: u32 = 0o600;
 
-/// Returns the content of a UTF-8 file, without a leading byte order mark.
-pub(crate) fn read_text(path: &Path) -> Result<String> {
+/// Returns the content of a UTF-8 file of at most `max_bytes`, without a leading byte order mark.
+///
+/// A larger regular file is refused without being read, and a pipe or a device once it exceeds `max_bytes`.
+pub fn read_text(path: &Path, max_bytes: u64) -> Result<String> {
     let read_bytes = || {
         let file = File::open(path)?;
-        let mut bytes = Vec::with_capacity(file.metadata()?.len().min(MAX_FILE_BYTES) as usize + 1);
-        file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes).map(|_| bytes)
+        let length = file.metadata()?.len();
+        if length > max_bytes {
+            return Ok(None);
+        }
+        let mut bytes = Vec::with_capacity(length as usize + 1);
+        let read_length = file.take(max_bytes.saturating_add(1)).read_to_end(&mut bytes)?;
+        Ok((read_length as u64 <= max_bytes).then_some(bytes))
     };
-    let bytes = read_bytes().map_err(|cause| Error::Read { path: path.to_owned(), cause })?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        return Err(Error::reject_file(
-            path,
-            format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes"),
-        ));
-    }
+    let bytes =
+        read_bytes().map_err(|cause| Error::Read { path: path.to_owned(), cause })?.ok_or_else(|| {
+            Error::reject_file(path, format!("the file exceeds the limit of {max_bytes} bytes"))
+        })?;
     let mut text = String::from_utf8(bytes)
         .map_err(|error| Error::reject_file(path, format!("{error}; save the file as UTF-8")))?;
     if text.starts_with('\u{feff}') {
@@ -38,14 +48,26 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-/// Reads a TOML file. An error names the line and the key.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).map_err(|error| Error::reject_file(path, error.to_string().trim_end()))
+/// Returns the content of a TOML file whose parsing takes bounded memory.
+pub fn read_toml_text(path: &Path) -> Result<String> {
+    let text = read_text(path, MAX_TOML_BYTES)?;
+    if toml_parser::Source::new(&text).lex().nth(MAX_TOML_TOKEN_COUNT).is_some() {
+        let cause = format!("the file exceeds the limit of {MAX_TOML_TOKEN_COUNT} TOML tokens");
+        return Err(Error::reject_file(path, cause));
+    }
+    Ok(text)
 }
 
-/// Reads a JSON file. An error names the line and the key.
+/// Reads a TOML file. An error names the line and the key.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_toml_text(path)?;
+    toml::from_str(&text).map_err(|error| Error::reject_file(path, error.to_string().trim_end()))
+}
+
+/// Reads a JSON file. An error names the line and the key. `T` must not hold a `serde_json::Value`, which can
+/// take many times the memory of its text.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_text(path)?;
+    let text = read_text(path, MAX_JSON_BYTES)?;
     serde_json::from_str(&text).map_err(|error| {
         // Tracking the key doubles the parse time, so only a failed parse is repeated with it.
         match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(&text)) {

@@ -4,7 +4,9 @@ use std::{collections::HashMap, fmt::Display, net::SocketAddr, ops::RangeInclusi
 
 use serde::Deserialize;
 use tiercert_crypto::{MAX_SHARE_WIDTH, verify_possession};
-use tiercert_types::{Genesis, GenesisValidator, Hash, MAX_PAYLOAD_BYTES, Parameters, get_threshold};
+use tiercert_types::{
+    Genesis, GenesisValidator, Hash, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Parameters, get_threshold,
+};
 
 use crate::{Error, Result, read_json};
 
@@ -155,13 +157,12 @@ fn check_parameters(parameters: &Parameters, is_development: bool) -> Check {
             "parameters.combine_mode is a baseline mode, which requires `development` to be true".into()
         );
     }
-    let max_block_bytes = 16 << 20;
     check_range(
         "parameters.max_block_bytes",
         parameters.max_block_bytes,
-        2 * MAX_PAYLOAD_BYTES..=max_block_bytes,
+        2 * MAX_PAYLOAD_BYTES..=MAX_BLOCK_BYTES,
     )?;
-    check_range("parameters.stripe_bytes", parameters.stripe_bytes, 1024..=max_block_bytes)?;
+    check_range("parameters.stripe_bytes", parameters.stripe_bytes, 1024..=MAX_BLOCK_BYTES)?;
     check_range("parameters.shard_size", parameters.shard_size, 2..=256)?;
     check_range("parameters.redundancy", parameters.redundancy, 1..=8)?;
     check_range("parameters.max_delay_ms", parameters.max_delay_ms, 1..=10_000)

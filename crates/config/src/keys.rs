@@ -10,7 +10,10 @@ use zeroize::Zeroizing;
 use crate::{
     Error, Result, RosterEntry,
     ceremony::Roster,
-    file::{PUBLIC_MODE, SECRET_MODE, check_absent, create_file, encode_json, read_text, replace_file},
+    file::{
+        MAX_SECRET_BYTES, PUBLIC_MODE, SECRET_MODE, check_absent, create_file, encode_json, read_text,
+        replace_file,
+    },
     genesis::check_location,
 };
 
@@ -116,7 +119,7 @@ fn create_secret(path: &Path, content: &impl Serialize) -> Result<()> {
 }
 
 fn read_secret<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
-    let text = Zeroizing::new(read_text(path)?);
+    let text = Zeroizing::new(read_text(path, MAX_SECRET_BYTES)?);
     if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
         tracing::warn!("other users can access the secret {}: set its mode to 0600", path.display());
     }

@@ -3,6 +3,8 @@
 //! The setup is [`generate_keys`] by each operator, [`create_genesis`] by the dealer, and [`initialize_validator`]
 //! by each operator. A validator then starts from [`load_validator`].
 
+#![forbid(unsafe_code)]
+
 mod ceremony;
 mod error;
 mod file;
@@ -13,7 +15,7 @@ mod setup;
 
 pub use ceremony::{ChainSettings, RosterEntry, create_genesis, read_roster, write_dealing};
 pub use error::{Error, Result};
-pub use file::{read_json, read_toml, replace_json};
+pub use file::{read_json, read_text, read_toml, read_toml_text, replace_json};
 pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, read_genesis};
 pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hash, PublicKey, Signature, Slot, TransportKey, development::CombineMode};
 
+/// The highest allowed `max_block_bytes`. That parameter may be lowered, so a stored block can have this size.
+pub const MAX_BLOCK_BYTES: usize = 16 << 20;
+
 /// Returns f, the number of faulty validators that `validator_count` validators tolerate.
 pub fn get_fault_bound(validator_count: usize) -> usize {
     validator_count.saturating_sub(1) / 3

@@ -25,7 +25,7 @@ pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
     TransactionProof,
 };
-pub use genesis::{Genesis, GenesisValidator, Parameters, get_fault_bound, get_threshold};
+pub use genesis::{Genesis, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound, get_threshold};
 pub use identifiers::{Epoch, Height, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
