@@ -17,7 +17,10 @@
 //! - A peer is dialled only while it is persistent or has queued messages. So [`Event::Reachable`] follows
 //!   [`Event::Unreachable`] only then, or when the peer dials.
 
+mod alpn;
+mod control;
 mod engine;
+mod limits;
 mod resolver;
 mod send_queue;
 mod session;
@@ -54,6 +57,9 @@ pub struct NetworkConfig {
     pub listen_address: SocketAddr,
     /// A longer message is dropped by the sender, and makes the receiver close the connection.
     pub max_message_bytes: usize,
+    /// The size of the largest messages under the present parameters. It sizes the queues, which have
+    /// additional space for a few messages of up to `max_message_bytes`.
+    pub usual_message_bytes: usize,
     pub shaping: Shaping,
 }
 
@@ -76,7 +82,7 @@ pub enum Event {
     Reachable(ValidatorIndex),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NetworkStatistics {
     /// Authenticated connections at present.
     pub connections: u64,
@@ -89,6 +95,12 @@ pub struct NetworkStatistics {
     pub buffered_bytes: u64,
     /// Messages dropped because of their size, a full queue or a failed dial.
     pub dropped_messages: u64,
+    /// Handshakes, in either direction, that failed because the other side runs another genesis.
+    pub foreign_chain_handshakes: u64,
+    /// Handshakes, in either direction, that failed because the other side has another protocol version.
+    pub other_version_handshakes: u64,
+    /// The validators of which two running processes are connected at present, ascending.
+    pub duplicate_key_validators: Vec<ValidatorIndex>,
 }
 
 #[derive(Debug, thiserror::Error)]

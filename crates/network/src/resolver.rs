@@ -1,4 +1,4 @@
-//! Host name resolution on a thread that exists only once a name needs it.
+//! Host name resolution. `getaddrinfo` blocks and cannot be cancelled, so each lookup has a thread of its own.
 
 use std::{
     io,
@@ -12,48 +12,41 @@ use tiercert_types::ValidatorIndex;
 
 /// The most addresses of one name that are dialled.
 const MAX_ADDRESSES: usize = 4;
+const STACK_BYTES: usize = 512 << 10;
 
 pub type Resolution = (ValidatorIndex, io::Result<Vec<SocketAddr>>);
 
-/// The caller keeps at most one request per peer outstanding, which bounds both channels.
+/// The caller keeps at most one request per validator outstanding, which bounds the threads and the channel.
 pub struct Resolver {
     waker: Arc<Waker>,
-    worker: Option<Worker>,
-}
-
-struct Worker {
-    requests: mpsc::Sender<(ValidatorIndex, String)>,
+    sender: mpsc::Sender<Resolution>,
     resolutions: mpsc::Receiver<Resolution>,
 }
 
 impl Resolver {
     pub fn new(waker: Waker) -> Self {
-        Self { waker: Arc::new(waker), worker: None }
+        let (sender, resolutions) = mpsc::channel();
+        Self { waker: Arc::new(waker), sender, resolutions }
     }
 
-    pub fn request_addresses(&mut self, peer: ValidatorIndex, name: &str) -> io::Result<()> {
-        let worker = match &mut self.worker {
-            Some(worker) => worker,
-            empty => empty.insert(spawn_worker(self.waker.clone())?),
+    pub fn request_addresses(&self, validator: ValidatorIndex, name: &str) -> io::Result<()> {
+        let (name, sender, waker) = (name.to_owned(), self.sender.clone(), self.waker.clone());
+        let resolve_name = move || {
+            // These fail only after the network was dropped.
+            let _ = sender.send((validator, name.to_socket_addrs().map(select_addresses)));
+            let _ = waker.wake();
         };
-        worker.requests.send((peer, name.to_owned())).map_err(io::Error::other)
+        thread::Builder::new().name("resolver".into()).stack_size(STACK_BYTES).spawn(resolve_name).map(drop)
     }
 
     pub fn take_resolution(&self) -> Option<Resolution> {
-        self.worker.as_ref()?.resolutions.try_recv().ok()
+        self.resolutions.try_recv().ok()
     }
 }
 
-fn spawn_worker(waker: Arc<Waker>) -> io::Result<Worker> {
-    let (requests, request_receiver) = mpsc::channel::<(ValidatorIndex, String)>();
-    let (resolution_sender, resolutions) = mpsc::channel();
-    thread::Builder::new().name("resolver".into()).spawn(move || {
-        for (peer, name) in request_receiver {
-            let addresses = name.to_socket_addrs().map(|addresses| addresses.take(MAX_ADDRESSES).collect());
-            if resolution_sender.send((peer, addresses)).is_err() || waker.wake().is_err() {
-                break;
-            }
-        }
-    })?;
-    Ok(Worker { requests, resolutions })
+/// Takes addresses from both families in turn, because only one of them may be reachable.
+fn select_addresses(addresses: impl Iterator<Item = SocketAddr>) -> Vec<SocketAddr> {
+    let (ipv6, ipv4): (Vec<_>, Vec<_>) = addresses.partition(SocketAddr::is_ipv6);
+    let alternating = (0..MAX_ADDRESSES).flat_map(|index| [ipv6.get(index), ipv4.get(index)]);
+    alternating.flatten().copied().take(MAX_ADDRESSES).collect()
 }

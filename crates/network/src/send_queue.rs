@@ -17,14 +17,30 @@ use crate::Priority;
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// A payload of at least this size is charged to the total once, however many peers it is queued for.
 const MIN_SHARED_BYTES: usize = 4096;
+/// A message is large if it exceeds this fraction of a lane's limit.
+const LARGE_MESSAGE_DIVISOR: usize = 8;
 /// An empty lane keeps an allocation for this many messages.
 const IDLE_LANE_CAPACITY: usize = 4;
 
-/// The messages of one priority for one peer, each with its due time.
+struct QueuedMessage {
+    due: Instant,
+    bytes: Bytes,
+    is_overflow: bool,
+}
+
+/// The messages of one priority for one peer.
 #[derive(Default)]
 struct Lane {
-    messages: VecDeque<(Instant, Bytes)>,
+    messages: VecDeque<QueuedMessage>,
     byte_count: usize,
+    /// The part of `byte_count` that the limit does not cover: one large message that did not fit, or 0.
+    overflow_bytes: usize,
+}
+
+impl Lane {
+    fn has_space(&self, payload_bytes: usize, max_bytes: usize) -> bool {
+        self.byte_count - self.overflow_bytes + payload_bytes + MESSAGE_OVERHEAD_BYTES <= max_bytes
+    }
 }
 
 #[derive(Default)]
@@ -59,19 +75,19 @@ impl SendQueues {
 
     pub fn has_capacity(&self, peer: ValidatorIndex, priority: Priority, payload_bytes: usize) -> bool {
         let lane = &self.peers[peer].lanes[priority as usize];
-        lane.byte_count + payload_bytes + MESSAGE_OVERHEAD_BYTES <= self.max_lane_bytes
+        lane.has_space(payload_bytes, self.max_lane_bytes)
+            || (lane.overflow_bytes == 0 && payload_bytes > self.max_lane_bytes / LARGE_MESSAGE_DIVISOR)
     }
 
     /// Returns the peer with the most queued bytes.
     pub fn find_longest(&self) -> ValidatorIndex {
         let count_bytes = |queue: &PeerQueue| queue.lanes.iter().map(|lane| lane.byte_count).sum::<usize>();
-        (0..)
-            .map(ValidatorIndex)
-            .zip(&self.peers)
-            .max_by_key(|(_, queue)| count_bytes(queue))
-            .map_or(ValidatorIndex(0), |(peer, _)| peer)
+        let longest =
+            ValidatorIndex::iter_all(self.peers.len()).max_by_key(|&peer| count_bytes(&self.peers[peer]));
+        longest.unwrap_or_default()
     }
 
+    /// Requires `has_capacity`.
     pub fn push_message(&mut self, peer: ValidatorIndex, priority: Priority, due: Instant, bytes: Bytes) {
         let is_first_reference = get_sharing_key(&bytes).is_none_or(|key| {
             let reference_count = self.reference_counts.entry(key).or_default();
@@ -80,16 +96,20 @@ impl SendQueues {
         });
         self.byte_count += MESSAGE_OVERHEAD_BYTES + if is_first_reference { bytes.len() } else { 0 };
         let lane = &mut self.peers[peer].lanes[priority as usize];
+        let is_overflow = !lane.has_space(bytes.len(), self.max_lane_bytes);
+        if is_overflow {
+            lane.overflow_bytes = MESSAGE_OVERHEAD_BYTES + bytes.len();
+        }
         lane.byte_count += MESSAGE_OVERHEAD_BYTES + bytes.len();
-        lane.messages.push_back((due, bytes));
+        lane.messages.push_back(QueuedMessage { due, bytes, is_overflow });
     }
 
     /// Returns the message to write next, and the same one again until `finish_message`.
     pub fn select_message(&mut self, peer: ValidatorIndex, now: Instant) -> Option<&Bytes> {
         let PeerQueue { lanes, current_lane } = &mut self.peers[peer];
-        let is_due = |lane: &Lane| lane.messages.front().is_some_and(|(due, _)| *due <= now);
+        let is_due = |lane: &Lane| lane.messages.front().is_some_and(|message| message.due <= now);
         *current_lane = current_lane.or_else(|| lanes.iter().position(is_due));
-        lanes[(*current_lane)?].messages.front().map(|(_, bytes)| bytes)
+        lanes[(*current_lane)?].messages.front().map(|message| &message.bytes)
     }
 
     pub fn finish_message(&mut self, peer: ValidatorIndex) {
@@ -112,7 +132,10 @@ impl SendQueues {
 
     fn remove_first(&mut self, peer: ValidatorIndex, lane_index: usize) -> bool {
         let lane = &mut self.peers[peer].lanes[lane_index];
-        let Some((_, bytes)) = lane.messages.pop_front() else { return false };
+        let Some(QueuedMessage { bytes, is_overflow, .. }) = lane.messages.pop_front() else { return false };
+        if is_overflow {
+            lane.overflow_bytes = 0;
+        }
         lane.byte_count -= MESSAGE_OVERHEAD_BYTES + bytes.len();
         if lane.messages.is_empty() {
             lane.messages.shrink_to(IDLE_LANE_CAPACITY);

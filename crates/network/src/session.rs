@@ -1,16 +1,18 @@
 //! Framing and encryption of one connection.
 //!
-//! A frame is a big-endian `u32` and that many bytes. The two highest values have no payload: they ask the
-//! other side to keep the connection open while it is idle, or withdraw that request. The receive buffer grows
-//! only with the bytes that arrive, and is freed when it is empty.
+//! A frame is a big-endian `u32` and that many bytes, or a [`Control`] frame. The receive buffer grows only with
+//! the bytes that arrive, and is freed when it is empty.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use bytes::Bytes;
 
+use crate::control::{Control, MIN_CONTROL_HEADER};
+
 const HEADER_BYTES: usize = 4;
-const KEEP_OPEN_HEADER: u32 = u32::MAX;
-const ALLOW_CLOSE_HEADER: u32 = u32::MAX - 1;
+/// A message of at least this size takes the receive buffer with it. A smaller one is copied, so that a caller
+/// who retains it does not retain a much larger buffer.
+const MIN_MOVED_BYTES: usize = 4 * MAX_READ_BYTES;
 /// The plaintext of one write, which is also the most that a blocked connection holds encrypted.
 const BATCH_BYTES: usize = 64 << 10;
 /// The size of a read, unless the current frame needs more.
@@ -20,6 +22,11 @@ pub const MAX_READ_BYTES: usize = 128 << 10;
 const MAX_HANDSHAKE_BYTES: usize = 2048;
 /// rustls enlarges its own buffer for input above this size.
 const TLS_BUFFER_BYTES: usize = 4096;
+
+pub enum Frame {
+    Message(Bytes),
+    Control(Control),
+}
 
 pub struct Session {
     pub tls: rustls::Connection,
@@ -60,7 +67,8 @@ impl Session {
     /// Reads from `socket` once, and returns whether it may hold more bytes.
     pub fn read_socket(&mut self, socket: &mut impl Read, scratch: &mut [u8]) -> io::Result<bool> {
         self.received.drain(..std::mem::take(&mut self.consumed_bytes));
-        let frame_bytes = self.peek_header().map_or(0, |length| length as usize);
+        let frame_bytes =
+            self.peek_header().filter(|&header| header < MIN_CONTROL_HEADER).unwrap_or(0) as usize;
         let read_bytes =
             (frame_bytes.saturating_sub(self.received.len()) + MIN_READ_BYTES).min(scratch.len());
         let byte_count = match socket.read(&mut scratch[..read_bytes]) {
@@ -110,36 +118,41 @@ impl Session {
         self.received[self.consumed_bytes..].first_chunk().copied().map(u32::from_be_bytes)
     }
 
-    /// Returns the next complete message.
-    pub fn take_message(&mut self, max_message_bytes: usize) -> io::Result<Option<Bytes>> {
-        let mut message = None;
-        while let (None, Some(header)) = (&message, self.peek_header()) {
-            let start = self.consumed_bytes + HEADER_BYTES;
-            if header >= ALLOW_CLOSE_HEADER {
-                self.is_kept_by_peer = header == KEEP_OPEN_HEADER;
-                self.consumed_bytes = start;
-                continue;
-            }
-            if header as usize > max_message_bytes {
+    /// Returns the next complete frame.
+    pub fn take_frame(&mut self, max_message_bytes: usize) -> io::Result<Option<Frame>> {
+        let frame = match self.peek_header() {
+            None => None,
+            Some(MIN_CONTROL_HEADER..) => self.take_control().map(Frame::Control),
+            Some(length) if length as usize > max_message_bytes => {
                 return Err(io::Error::other(format!(
-                    "a frame of {header} bytes exceeds max_message_bytes ({max_message_bytes})"
+                    "a frame of {length} bytes exceeds max_message_bytes ({max_message_bytes})"
                 )));
             }
-            let Some(payload) = self.received.get(start..start + header as usize) else { break };
-            // A copy, so that a message that the caller retains does not retain the whole buffer.
-            message = Some(Bytes::copy_from_slice(payload));
-            self.consumed_bytes = start + payload.len();
-        }
+            Some(length) => self.take_message(length as usize).map(Frame::Message),
+        };
         if self.consumed_bytes == self.received.len() {
             (self.received, self.consumed_bytes) = (Vec::new(), 0);
         }
-        Ok(message)
+        Ok(frame)
     }
 
-    /// Appends a keep-open request, or its withdrawal, to `batch`. No frame may be incomplete.
-    pub fn append_keep_open(&self, batch: &mut Vec<u8>, is_kept: bool) {
-        assert!(!self.is_writing_frame());
-        batch.extend(if is_kept { KEEP_OPEN_HEADER } else { ALLOW_CLOSE_HEADER }.to_be_bytes());
+    fn take_control(&mut self) -> Option<Control> {
+        let mut input = &self.received[self.consumed_bytes..];
+        let control = Control::decode(&mut input)?;
+        self.consumed_bytes = self.received.len() - input.len();
+        Some(control)
+    }
+
+    fn take_message(&mut self, length: usize) -> Option<Bytes> {
+        let start = self.consumed_bytes + HEADER_BYTES;
+        let payload = self.received.get(start..start + length)?;
+        if length < MIN_MOVED_BYTES {
+            self.consumed_bytes = start + length;
+            return Some(Bytes::copy_from_slice(payload));
+        }
+        let remainder = self.received.split_off(start + length);
+        self.consumed_bytes = 0;
+        Some(Bytes::from(std::mem::replace(&mut self.received, remainder)).slice(start..))
     }
 
     /// Appends the next part of `message` to `batch`, and returns whether its frame is complete.

@@ -1,13 +1,17 @@
 //! Creation of non-blocking TCP sockets with the transport's options.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, sync::LazyLock, time::Duration};
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    os::fd::AsRawFd,
+    sync::LazyLock,
+};
 
 use mio::net::{TcpListener, TcpStream};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-/// The kernel closes a connection whose data stays unacknowledged for this long. It allows two
-/// retransmissions at a 300 ms round trip, and stops the exponential backoff before its gaps exceed about 1 s.
-const USER_TIMEOUT: Duration = Duration::from_millis(2500);
+use crate::limits::Timeouts;
+
 /// The most unsent bytes in the kernel, where a control message cannot overtake them.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// The kernel holds back a new connection for this many seconds, until its first bytes arrive.
@@ -28,12 +32,15 @@ static IS_RECEIVE_BUFFER_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
 });
 
 /// Accepted sockets inherit these options from the listener.
-fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+fn create_socket(address: SocketAddr, timeouts: &Timeouts) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     // On a dialling socket, this keeps its ephemeral port from blocking another validator's listener.
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    socket.set_tcp_user_timeout(Some(timeouts.acknowledgement))?;
+    // With a user timeout, the kernel closes the connection if one probe gets no answer within the interval.
+    let keepalive = TcpKeepalive::new().with_time(timeouts.keepalive).with_interval(timeouts.acknowledgement);
+    socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     if *IS_RECEIVE_BUFFER_ALLOWED {
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
@@ -41,8 +48,18 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address)?;
+/// `[::]` stands for all addresses of both families, whatever `net.ipv6.bindv6only` is, and also without IPv6.
+pub fn bind_listener(address: SocketAddr, timeouts: &Timeouts) -> io::Result<TcpListener> {
+    let is_dual_stack = address.is_ipv6() && address.ip().is_unspecified();
+    let socket = match create_socket(address, timeouts) {
+        Err(error) if is_dual_stack && error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
+            return bind_listener((Ipv4Addr::UNSPECIFIED, address.port()).into(), timeouts);
+        }
+        result => result?,
+    };
+    if is_dual_stack {
+        socket.set_only_v6(false)?;
+    }
     let seconds = DEFER_ACCEPT_S;
     // SAFETY: the descriptor is open, and the pointer and length describe `seconds`, which outlives the call.
     let status = unsafe {
@@ -64,8 +81,8 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// The source port is left to `connect`, which reuses each port for every distinct destination.
-pub fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = create_socket(address)?;
+pub fn start_connect(address: SocketAddr, timeouts: &Timeouts) -> io::Result<TcpStream> {
+    let socket = create_socket(address, timeouts)?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),

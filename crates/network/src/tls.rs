@@ -1,14 +1,20 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250), pinned to the genesis.
 //!
 //! The ALPN protocol name holds the protocol version and the chain id, so that both are part of the signed
-//! transcript. There is no resumption: every connection proves possession of both keys.
+//! transcript. A server accepts only its own name. A client also offers that of the previous version, so that
+//! such a server shows its version, and then abandons the handshake. There is no resumption: every connection proves possession of both keys.
 
-use std::{collections::HashMap, io, net::Ipv4Addr, sync::Arc};
+use std::{
+    collections::HashMap,
+    io,
+    net::Ipv4Addr,
+    sync::{Arc, Mutex},
+};
 
 use ring::signature::{ED25519, UnparsedPublicKey};
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
-    ServerConfig, ServerConnection, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
+    DistinguishedName, ServerConfig, ServerConnection, SignatureScheme,
     client::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -16,7 +22,7 @@ use rustls::{
     crypto::{CryptoProvider, ring as provider},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
+        ClientHello, NoServerSessionStorage, ResolvesServerCert,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::CertifiedKey,
@@ -25,9 +31,11 @@ use rustls::{
 use tiercert_types::{Hash, TransportKey, ValidatorIndex};
 use zeroize::Zeroizing;
 
-use crate::Error;
+use crate::{
+    Error,
+    alpn::{PROTOCOL_VERSION, ProtocolName},
+};
 
-const PROTOCOL_VERSION: u32 = 1;
 /// The DER that precedes the 32 bytes of an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER that precedes an Ed25519 seed in a PKCS #8 document (RFC 8410).
@@ -37,6 +45,37 @@ pub struct TlsContext {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     roster: Arc<Roster>,
+    name: ProtocolName,
+    server_key: Arc<ServerKey>,
+}
+
+/// Why the two sides of a handshake have no protocol name in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mismatch {
+    /// The other side has this name.
+    Name(ProtocolName),
+    /// The server knows none of the offered names, and TLS does not tell its own.
+    Refused,
+}
+
+/// Provides the server's key. rustls shows a ClientHello nowhere else, so it also records the offered name.
+#[derive(Debug)]
+struct ServerKey {
+    key: Arc<CertifiedKey>,
+    /// From the last ClientHello. rustls refuses a name in the same call in which it resolves the key.
+    offered_name: Mutex<Option<ProtocolName>>,
+}
+
+impl ResolvesServerCert for ServerKey {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        let name = hello.alpn().and_then(|mut names| names.find_map(ProtocolName::parse));
+        *self.offered_name.lock().expect("no holder panics") = name;
+        Some(self.key.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
 }
 
 impl TlsContext {
@@ -59,7 +98,8 @@ impl TlsContext {
         }
         let roster = Arc::new(roster);
         let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-        let protocols = vec![format!("tiercert/{PROTOCOL_VERSION}/{chain_id}").into_bytes()];
+        let [name, previous_name] =
+            [PROTOCOL_VERSION, PROTOCOL_VERSION - 1].map(|version| ProtocolName { version, chain_id });
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and peers exchange no secrets")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -72,18 +112,19 @@ impl TlsContext {
             .dangerous()
             .with_custom_certificate_verifier(roster.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
-        client.alpn_protocols = protocols.clone();
+        client.alpn_protocols = vec![name.to_string().into(), previous_name.to_string().into()];
         client.resumption = Resumption::disabled();
 
+        let server_key = Arc::new(ServerKey { key, offered_name: Mutex::default() });
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(roster.clone())
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = protocols;
+            .with_cert_resolver(server_key.clone());
+        server.alpn_protocols = vec![name.to_string().into()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), roster })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), roster, name, server_key })
     }
 
     pub fn create_client(&self) -> io::Result<Connection> {
@@ -98,13 +139,30 @@ impl TlsContext {
 
     /// Returns the validator at the other end of a completed handshake.
     pub fn identify_peer(&self, connection: &Connection) -> io::Result<ValidatorIndex> {
-        // rustls rejects a different protocol name, but accepts a peer that offers none.
-        if connection.alpn_protocol().is_none() {
-            return Err(io::Error::other("the peer negotiated no ALPN protocol"));
+        // rustls accepts a peer that offers no name, and a server that chose the previous version.
+        if connection.alpn_protocol().and_then(ProtocolName::parse) != Some(self.name) {
+            return Err(io::Error::other(format!(
+                "the peer did not negotiate the ALPN protocol {}",
+                self.name
+            )));
         }
         let key = connection.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
         self.roster.find_index(key).map_err(io::Error::other)
+    }
+
+    /// Examines a handshake that has just failed with `error`, before any other connection is read.
+    pub fn find_mismatch(&self, connection: &Connection, error: &io::Error) -> Option<Mismatch> {
+        let name = match error.get_ref()?.downcast_ref() {
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                return matches!(connection, Connection::Client(_)).then_some(Mismatch::Refused);
+            }
+            Some(rustls::Error::NoApplicationProtocol) => {
+                *self.server_key.offered_name.lock().expect("no holder panics")
+            }
+            _ => connection.alpn_protocol().and_then(ProtocolName::parse),
+        };
+        name.filter(|&name| name != self.name).map(Mismatch::Name)
     }
 }
 
@@ -211,6 +269,7 @@ impl ClientCertVerifier for Roster {
 #[cfg(test)]
 mod tests {
     use ring::signature::{Ed25519KeyPair, KeyPair};
+    use rustls::server::AlwaysResolvesServerRawPublicKeys;
     use tiercert_types::ByteArray;
 
     use super::*;
@@ -235,16 +294,19 @@ mod tests {
         Arc::new(CertifiedKey::new(owner.cert.clone(), signer.key.clone()))
     }
 
+    /// `ends` are the client, which sends the even flights, and the server.
+    fn send_flight(ends: &mut [Connection; 2], flight: usize) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        ends[flight % 2].write_tls(&mut bytes)?;
+        let receiver = &mut ends[1 - flight % 2];
+        receiver.read_tls(&mut &bytes[..])?;
+        receiver.process_new_packets().map(drop).map_err(io::Error::other)
+    }
+
     /// Returns the validator that the server identifies.
     fn run_handshake(client: &TlsContext, server: &TlsContext) -> Result<ValidatorIndex, String> {
         let mut ends = [client.create_client().unwrap(), server.create_server().unwrap()];
-        for flight in 0..3 {
-            let mut bytes = Vec::new();
-            ends[flight % 2].write_tls(&mut bytes).unwrap();
-            let receiver = &mut ends[1 - flight % 2];
-            receiver.read_tls(&mut &bytes[..]).unwrap();
-            receiver.process_new_packets().map_err(|error| error.to_string())?;
-        }
+        (0..3).try_for_each(|flight| send_flight(&mut ends, flight)).map_err(|error| error.to_string())?;
         assert!(ends.iter().all(|end| !end.is_handshaking()));
         assert!(!ends[1].wants_write(), "the server sends no ticket");
         server.identify_peer(&ends[1]).map_err(|error| error.to_string())
@@ -260,6 +322,24 @@ mod tests {
             Arc::new(AlwaysResolvesServerRawPublicKeys::new(create_mismatched_key()));
         assert!(run_handshake(&other, &honest).unwrap_err().contains("BadSignature"));
         assert!(run_handshake(&honest, &other).unwrap_err().contains("BadSignature"));
+    }
+
+    #[test]
+    fn the_previous_version_is_refused_and_identified_in_both_directions() {
+        let (current, mut previous) = (create_context(0), create_context(1));
+        let names = vec![format!("tiercert/1/{}", Hash::default()).into_bytes()];
+        Arc::make_mut(&mut previous.client).alpn_protocols = names.clone();
+        Arc::make_mut(&mut previous.server).alpn_protocols = names;
+        let expected = Some(Mismatch::Name(ProtocolName { version: 1, chain_id: Hash::default() }));
+
+        let mut ends = [previous.create_client().unwrap(), current.create_server().unwrap()];
+        let error = send_flight(&mut ends, 0).unwrap_err();
+        assert_eq!(current.find_mismatch(&ends[1], &error), expected);
+
+        let mut ends = [current.create_client().unwrap(), previous.create_server().unwrap()];
+        (0..2).for_each(|flight| send_flight(&mut ends, flight).unwrap());
+        let error = current.identify_peer(&ends[0]).unwrap_err();
+        assert_eq!(current.find_mismatch(&ends[0], &error), expected);
     }
 
     #[test]

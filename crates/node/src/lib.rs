@@ -86,7 +86,8 @@ pub fn run(config_path: &Path) -> Result<()> {
         index: ValidatorIndex(index),
         transport_seed,
         listen_address: config.listen_address,
-        max_message_bytes: Message::get_max_size(&genesis),
+        max_message_bytes: tiercert_types::MAX_BLOCK_BYTES + (256 << 10),
+        usual_message_bytes: Message::get_max_size(&genesis),
         shaping: config.development.shaping,
     })?;
     tracing::info!(index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");

@@ -11,7 +11,6 @@ use std::{
 use super::{Engine, LISTENER, SocketId, Timer};
 use crate::socket;
 
-const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
 impl Engine {
@@ -21,7 +20,8 @@ impl Engine {
         if evicted == Some(None) {
             return self.pause_accepting();
         }
-        match self.listener.accept().and_then(|(stream, _)| self.add_connection(stream, None)) {
+        match self.listener.accept().and_then(|(stream, address)| self.add_connection(stream, address, None))
+        {
             Ok(id) => {
                 if let Some(evicted) = evicted.flatten() {
                     self.remove_connection(evicted, Some(io::Error::other("too many pending handshakes")));
@@ -54,7 +54,8 @@ impl Engine {
             let connection = &self.connections[id];
             let has_hello =
                 connection.session.as_ref().is_some_and(|session| session.tls.alpn_protocol().is_some());
-            !has_hello || (!connection.is_readable && now - connection.active_at >= HANDSHAKE_GRACE_PERIOD)
+            !has_hello
+                || (!connection.is_readable && now - connection.active_at >= self.timeouts.handshake_grace)
         })
     }
 }

@@ -11,12 +11,8 @@ use std::{
 use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId, Stage, Timer};
+use crate::limits::Timeouts;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Long, because giving up on a peer that is only overloaded would add to its load.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between two sweeps, so that nearby timeouts share a wake-up.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -28,12 +24,14 @@ impl Connection {
             && self.session.as_ref().is_some_and(|session| !session.is_kept_by_peer)
     }
 
-    fn get_deadline(&self) -> Option<Instant> {
+    fn get_deadline(&self, timeouts: &Timeouts) -> Option<Instant> {
+        let is_within_frame = self.session.as_ref().is_some_and(|session| session.get_buffered_bytes() > 0);
         let timeout = match self.stage {
-            Stage::Connecting => CONNECT_TIMEOUT,
-            Stage::Handshaking => HANDSHAKE_TIMEOUT,
-            Stage::Open => self.is_on_demand().then_some(IDLE_TIMEOUT)?,
-            Stage::Closing => CLOSE_TIMEOUT,
+            Stage::Connecting => timeouts.connect,
+            Stage::Handshaking => timeouts.handshake,
+            Stage::Open if !self.is_on_demand() => return None,
+            Stage::Open if !is_within_frame => timeouts.idle,
+            Stage::Open | Stage::Closing => timeouts.stall,
         };
         Some(self.active_at + timeout)
     }
@@ -42,7 +40,7 @@ impl Connection {
 impl Engine {
     /// Ensures that a sweep runs at the connection's deadline.
     pub(super) fn schedule_timeout(&mut self, id: SocketId) {
-        if let Some(deadline) = self.connections[id].get_deadline() {
+        if let Some(deadline) = self.connections[id].get_deadline(&self.timeouts) {
             self.schedule_sweep(deadline);
         }
     }
@@ -60,8 +58,9 @@ impl Engine {
         // After this process was descheduled, what arrived in the meantime must prevent the timeout.
         self.poll_sockets();
         let now = Instant::now();
-        let is_expired =
-            |(_, connection): &(_, &Connection)| connection.get_deadline().is_some_and(|time| time <= now);
+        let is_expired = |(_, connection): &(_, &Connection)| {
+            connection.get_deadline(&self.timeouts).is_some_and(|time| time <= now)
+        };
         let expired: Vec<_> = self.connections.iter().filter(is_expired).map(|(id, _)| id).collect();
         for id in expired {
             match self.connections[id].stage {
@@ -73,8 +72,11 @@ impl Engine {
             }
         }
         self.sweep_at = None;
-        if let Some(deadline) =
-            self.connections.iter().filter_map(|(_, connection)| connection.get_deadline()).min()
+        if let Some(deadline) = self
+            .connections
+            .iter()
+            .filter_map(|(_, connection)| connection.get_deadline(&self.timeouts))
+            .min()
         {
             self.schedule_sweep(deadline.max(now + SWEEP_INTERVAL));
         }
@@ -173,7 +175,11 @@ impl Engine {
             }
         }
         if let Some(error) = &error {
-            tracing::trace!(peer = connection.peer.map(|peer| peer.0), stage = ?connection.stage, %error, "connection failed");
+            let peer = connection.peer.map(|peer| peer.0);
+            tracing::trace!(peer, stage = ?connection.stage, %error, "connection failed");
+            if connection.stage == Stage::Handshaking {
+                self.diagnose_handshake(&connection, error);
+            }
         }
         let Some(peer) = connection.peer else {
             return self.unauthenticated.retain(|&other| other != id);

@@ -1,10 +1,11 @@
 //! When and how peers are dialled, and whether they count as reachable.
 //!
 //! A dial connects to all addresses of the peer, and the first to answer wins. While no address answers, a
-//! further dial overlaps the last one, so that a SYN leaves at least every 500 ms during a partition.
+//! further dial overlaps the last one, after half of the connect timeout, so that SYNs keep leaving in a partition.
 
 use std::{
     io,
+    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -60,8 +61,9 @@ impl Engine {
         }
         if let Some(last_dial_at) = state.last_dial_at {
             let is_in_progress =
-                !state.attempts.is_empty() || (state.is_resolving && state.addresses.is_empty());
-            time = time.max(last_dial_at + if is_in_progress { MAX_BACKOFF } else { state.backoff });
+                !state.attempts.is_empty() || (state.resolving_since.is_some() && state.addresses.is_empty());
+            time = time
+                .max(last_dial_at + if is_in_progress { self.timeouts.connect / 2 } else { state.backoff });
         }
         if state.next_dial_at.is_none_or(|next_dial_at| time < next_dial_at) {
             self.cancel_dial_timer(peer);
@@ -94,18 +96,48 @@ impl Engine {
     }
 
     fn resolve_peer(&mut self, peer: ValidatorIndex) {
-        if !self.peers[peer].is_resolving {
-            match self.resolver.request_addresses(peer, &self.genesis.validators[peer].address) {
-                Ok(()) => self.peers[peer].is_resolving = true,
-                Err(error) => self.handle_dial_failure(peer, &error),
+        let state = &mut self.peers[peer];
+        match state.resolving_since {
+            None => match self.resolver.request_addresses(peer, &self.genesis.validators[peer].address) {
+                Ok(()) => state.resolving_since = Some(Instant::now()),
+                Err(error) if state.addresses.is_empty() => self.handle_dial_failure(peer, &error),
+                Err(error) => tracing::debug!(%peer, %error, "cannot start a lookup of the peer's address"),
+            },
+            Some(time) if state.addresses.is_empty() && time.elapsed() >= self.timeouts.handshake => {
+                self.handle_dial_failure(peer, &io::Error::other("timeout in the lookup of the address"));
             }
+            Some(_) => {}
+        }
+    }
+
+    /// Starts the check that peers can reach an IPv4 listener at this validator's address in the genesis.
+    pub(super) fn check_own_address(&self) {
+        let address = &self.genesis.validators[self.index].address;
+        match address.parse() {
+            Ok(address) => self.warn_if_only_ipv6(&[address]),
+            // Without a thread, only the warning is lost.
+            Err(_) => drop(self.resolver.request_addresses(self.index, address)),
+        }
+    }
+
+    fn warn_if_only_ipv6(&self, addresses: &[SocketAddr]) {
+        if !addresses.is_empty() && addresses.iter().all(SocketAddr::is_ipv6) {
+            tracing::warn!(
+                "this validator's address, {}, has only IPv6 addresses, and listen_address is an IPv4 one: set \
+                 its host to [::], or peers cannot connect",
+                self.genesis.validators[self.index].address
+            );
         }
     }
 
     pub(super) fn handle_resolutions(&mut self) {
         while let Some((peer, result)) = self.resolver.take_resolution() {
+            if peer == self.index {
+                self.warn_if_only_ipv6(&result.unwrap_or_default());
+                continue;
+            }
             let is_awaited = self.peers[peer].addresses.is_empty() && self.needs_dial(peer);
-            self.peers[peer].is_resolving = false;
+            self.peers[peer].resolving_since = None;
             match result {
                 Ok(addresses) => self.peers[peer].addresses = addresses,
                 Err(error) if is_awaited => self.handle_dial_failure(peer, &error),
@@ -121,11 +153,11 @@ impl Engine {
         let mut last_error = None;
         let mut has_started = false;
         for address in self.peers[peer].addresses.clone() {
-            let stream = socket::start_connect(address).or_else(|error| {
+            let stream = socket::start_connect(address, &self.timeouts).or_else(|error| {
                 let can_retry = socket::is_descriptor_exhaustion(&error) && self.release_descriptor();
-                if can_retry { socket::start_connect(address) } else { Err(error) }
+                if can_retry { socket::start_connect(address, &self.timeouts) } else { Err(error) }
             });
-            match stream.and_then(|stream| self.add_connection(stream, Some(peer))) {
+            match stream.and_then(|stream| self.add_connection(stream, address, Some(peer))) {
                 Ok(id) => {
                     self.peers[peer].attempts.push(id);
                     has_started = true;
@@ -169,7 +201,8 @@ impl Engine {
         started_at: Instant,
         error: &io::Error,
     ) {
-        let is_same_dial = |&id: &SocketId| self.connections[id].active_at < started_at + MAX_BACKOFF / 2;
+        let is_same_dial =
+            |&id: &SocketId| self.connections[id].active_at < started_at + self.timeouts.connect / 4;
         if !self.peers[peer].attempts.iter().any(is_same_dial) {
             self.handle_dial_failure(peer, error);
         }

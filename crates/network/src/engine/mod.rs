@@ -6,6 +6,7 @@
 
 mod accepting;
 mod closing;
+mod diagnosis;
 mod dialing;
 mod receiving;
 mod sending;
@@ -24,16 +25,16 @@ use mio::{
     net::{TcpListener, TcpStream},
     unix::SourceFd,
 };
-use rustix::{
-    process::{Resource, getrlimit},
-    time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
-};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use slab::Slab;
 use tiercert_types::{Genesis, ValidatorIndex};
 use zeroize::Zeroizing;
 
+use self::diagnosis::{Instance, WarningLimiter};
 use crate::{
     Error, Event, NetworkConfig, NetworkStatistics,
+    control::{Control, Hello, list_parameters},
+    limits::{Limits, Timeouts},
     resolver::Resolver,
     send_queue::SendQueues,
     session::{MAX_READ_BYTES, Session},
@@ -70,7 +71,13 @@ struct Connection {
     stage: Stage,
     /// `None` until an accepted connection is authenticated.
     peer: Option<ValidatorIndex>,
+    remote_address: SocketAddr,
+    instance: Instance,
     is_dialed: bool,
+    is_hello_sent: bool,
+    /// The control frames to send, of which only the latest of each kind matters.
+    pending_ping: Option<Control>,
+    pending_pong: Option<Control>,
     /// The last keep-open state sent to the peer, or `None` if it must be sent again.
     announced_keep_open: Option<bool>,
     has_carried_message: bool,
@@ -79,7 +86,7 @@ struct Connection {
     is_in_ready_queue: bool,
     /// The last read or write once open; before that, the start of the stage.
     active_at: Instant,
-    /// When the receive buffer was last empty.
+    /// When the receive buffer was last empty, or last yielded a message.
     drained_at: Instant,
 }
 
@@ -97,7 +104,10 @@ struct Peer {
     /// Whether a connection broke, and no dial has since shown if the peer is reachable.
     needs_probe: bool,
     is_unreachable: bool,
-    is_resolving: bool,
+    /// The start of the outstanding lookup of its name.
+    resolving_since: Option<Instant>,
+    /// The number of the last ping, or 0.
+    last_ping: u64,
     is_cross_region: bool,
     needs_write: bool,
 }
@@ -110,18 +120,13 @@ enum Timer {
     Sweep,
 }
 
-struct Limits {
-    message_bytes: usize,
-    /// For all send queues together, and again for all receive buffers.
-    total_bytes: usize,
-    /// For unauthenticated connections, and again for open ones that neither side keeps.
-    connection_count: usize,
-}
-
 pub struct Engine {
     genesis: Arc<Genesis>,
     index: ValidatorIndex,
     limits: Limits,
+    timeouts: Timeouts,
+    hello: Hello,
+    warnings: WarningLimiter,
     tls: TlsContext,
     pub shaper: Shaper,
     resolver: Resolver,
@@ -151,17 +156,23 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(config: NetworkConfig) -> Result<Self, Error> {
-        let NetworkConfig { genesis, index, transport_seed, listen_address, max_message_bytes, shaping } =
-            config;
-        if max_message_bytes > MAX_MESSAGE_BYTES {
-            return Err(Error::InvalidConfig(format!(
-                "max_message_bytes is {max_message_bytes}, expected at most {MAX_MESSAGE_BYTES}"
-            )));
+        let NetworkConfig { genesis, index, transport_seed, listen_address, shaping, .. } = config;
+        let NetworkConfig { max_message_bytes, usual_message_bytes, .. } = config;
+        for (name, value) in
+            [("max_message_bytes", max_message_bytes), ("usual_message_bytes", usual_message_bytes)]
+        {
+            if value > MAX_MESSAGE_BYTES {
+                return Err(Error::InvalidConfig(format!(
+                    "{name} is {value}, expected at most {MAX_MESSAGE_BYTES}"
+                )));
+            }
         }
+        let limits = Limits::new(usual_message_bytes, max_message_bytes);
+        let timeouts = Timeouts::new(genesis.parameters.max_delay_ms);
         let keys: Vec<_> = genesis.validators.iter().map(|validator| validator.transport_key).collect();
         let tls = TlsContext::new(genesis.chain_id, &keys, index, &Zeroizing::new(transport_seed))?;
         let shaper = Shaper::new(&genesis, &shaping)?;
-        let mut listener = socket::bind_listener(listen_address)
+        let mut listener = socket::bind_listener(listen_address, &timeouts)
             .map_err(|source| Error::Listen { address: listen_address, source })?;
         let timer_descriptor = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)
             .map_err(io::Error::from)?;
@@ -178,15 +189,12 @@ impl Engine {
             .validators
             .iter()
             .map(|validator| Peer { is_cross_region: validator.region != *region, ..Peer::default() });
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let lane_bytes = (2 * max_message_bytes).max(4 << 20);
-        Ok(Self {
+        let parameters = list_parameters(&genesis.parameters).map(|(_, value)| value);
+        let engine = Self {
             index,
-            limits: Limits {
-                message_bytes: max_message_bytes,
-                total_bytes: 4 * lane_bytes,
-                connection_count: (descriptor_limit / 4).min(512) as usize,
-            },
+            timeouts,
+            hello: Hello { instance_id: rand::random(), parameters },
+            warnings: WarningLimiter::default(),
             tls,
             shaper,
             resolver: Resolver::new(Waker::new(poll.registry(), Token(RESOLVER))?),
@@ -198,7 +206,8 @@ impl Engine {
             unauthenticated: VecDeque::new(),
             connections: Slab::new(),
             peers: peers.collect(),
-            queues: SendQueues::new(genesis.validators.len(), lane_bytes),
+            queues: SendQueues::new(genesis.validators.len(), limits.lane_bytes),
+            limits,
             peers_to_write: VecDeque::new(),
             ready: VecDeque::new(),
             events: VecDeque::new(),
@@ -211,7 +220,11 @@ impl Engine {
             receive_buffer_bytes: 0,
             statistics: NetworkStatistics::default(),
             genesis,
-        })
+        };
+        if listen_address.is_ipv4() {
+            engine.check_own_address();
+        }
+        Ok(engine)
     }
 
     /// Returns a descriptor that becomes readable when `poll_sockets` has something to collect.
@@ -221,7 +234,11 @@ impl Engine {
 
     pub fn get_statistics(&self) -> NetworkStatistics {
         let buffered_bytes = (self.queues.get_byte_count() + self.receive_buffer_bytes) as u64;
-        NetworkStatistics { buffered_bytes, ..self.statistics }
+        NetworkStatistics {
+            buffered_bytes,
+            duplicate_key_validators: self.find_duplicate_keys(),
+            ..self.statistics
+        }
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -319,6 +336,7 @@ impl Engine {
     fn add_connection(
         &mut self,
         mut stream: TcpStream,
+        remote_address: SocketAddr,
         peer: Option<ValidatorIndex>,
     ) -> io::Result<SocketId> {
         let is_dialed = peer.is_some();
@@ -331,7 +349,12 @@ impl Engine {
             session,
             stage: if is_dialed { Stage::Connecting } else { Stage::Handshaking },
             peer,
+            remote_address: SocketAddr::new(remote_address.ip().to_canonical(), remote_address.port()),
+            instance: Instance::default(),
             is_dialed,
+            is_hello_sent: false,
+            pending_ping: None,
+            pending_pong: None,
             announced_keep_open: Some(false),
             has_carried_message: false,
             is_readable: !is_dialed,

@@ -5,7 +5,7 @@ use std::{io, time::Instant};
 use tiercert_types::ValidatorIndex;
 
 use super::{Engine, SocketId, Stage};
-use crate::Event;
+use crate::{Event, control::Control, session::Frame};
 
 /// The most authenticated connections of one peer. Twins that dial simultaneously with this validator use 3.
 const MAX_PEER_CONNECTIONS: usize = 4;
@@ -117,22 +117,36 @@ impl Engine {
         Ok(())
     }
 
+    /// Handles the buffered control frames up to the next message, and returns whether there was a message.
     fn deliver_message(&mut self, id: SocketId, from: ValidatorIndex) -> io::Result<bool> {
-        let connection = &mut self.connections[id];
-        let session = connection.session.as_mut().expect("an open connection has a session");
-        let previous_bytes = session.get_buffered_bytes();
-        let message = session.take_message(self.limits.message_bytes)?;
-        self.receive_buffer_bytes -= previous_bytes - session.get_buffered_bytes();
-        let Some(bytes) = message else { return Ok(false) };
-        connection.has_carried_message = true;
-        self.events.push_back(Event::Message { from, bytes });
-        Ok(true)
+        loop {
+            let connection = &mut self.connections[id];
+            let session = connection.session.as_mut().expect("an open connection has a session");
+            let previous_bytes = session.get_buffered_bytes();
+            let frame = session.take_frame(self.limits.message_bytes)?;
+            self.receive_buffer_bytes -= previous_bytes - session.get_buffered_bytes();
+            match frame {
+                None => return Ok(false),
+                Some(Frame::Message(bytes)) => {
+                    (connection.has_carried_message, connection.drained_at) = (true, connection.active_at);
+                    self.events.push_back(Event::Message { from, bytes });
+                    return Ok(true);
+                }
+                Some(Frame::Control(Control::KeepOpen(is_kept))) => session.is_kept_by_peer = is_kept,
+                Some(Frame::Control(Control::Hello(hello))) => self.handle_hello(id, from, hello)?,
+                Some(Frame::Control(Control::Ping(number))) => {
+                    connection.pending_pong = Some(Control::Pong(number));
+                    self.schedule_write(from);
+                }
+                Some(Frame::Control(Control::Pong(number))) => self.handle_pong(id, from, number),
+            }
+        }
     }
 
     /// Resets the connections whose buffers have been occupied longest. Pausing reads instead would let peers
     /// that never finish a frame block the large messages of all others.
     fn enforce_receive_limit(&mut self) {
-        while self.receive_buffer_bytes > self.limits.total_bytes {
+        while self.receive_buffer_bytes > self.limits.receive_bytes {
             let holders = self.connections.iter().filter(|(_, connection)| {
                 connection.session.as_ref().is_some_and(|session| session.get_buffered_bytes() > 0)
             });

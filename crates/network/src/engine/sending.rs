@@ -9,15 +9,12 @@ use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
 use super::{Engine, SocketId, Stage, Timer};
-use crate::Priority;
+use crate::{Priority, control::Control};
 
 impl Engine {
     pub fn enqueue(&mut self, peer: ValidatorIndex, bytes: Bytes, priority: Priority) {
         if !self.is_peer(peer) || bytes.len() > self.limits.message_bytes {
-            tracing::warn!(%peer,
-                length = bytes.len(),
-                "dropped a message with an invalid destination or length"
-            );
+            tracing::warn!(%peer, length = bytes.len(), "dropped a message with an invalid destination or length");
             self.statistics.dropped_messages += 1;
             return;
         }
@@ -40,7 +37,7 @@ impl Engine {
         } else {
             self.schedule_write(peer);
         }
-        while self.queues.get_byte_count() > self.limits.total_bytes {
+        while self.queues.get_byte_count() > self.limits.send_bytes {
             self.drop_queue(self.queues.find_longest());
         }
     }
@@ -93,9 +90,16 @@ impl Engine {
             let session = connection.session.as_mut().expect("an open connection has a session");
             let batch = &mut self.write_scratch;
             batch.clear();
-            if !session.is_writing_frame() && connection.announced_keep_open.replace(is_kept) != Some(is_kept)
-            {
-                session.append_keep_open(batch, is_kept);
+            if !session.is_writing_frame() {
+                let needs_hello = !std::mem::replace(&mut connection.is_hello_sent, true);
+                let needs_keep_open = connection.announced_keep_open.replace(is_kept) != Some(is_kept);
+                let controls = [
+                    needs_hello.then_some(Control::Hello(self.hello)),
+                    needs_keep_open.then_some(Control::KeepOpen(is_kept)),
+                    connection.pending_ping.take(),
+                    connection.pending_pong.take(),
+                ];
+                controls.iter().flatten().for_each(|control| control.encode(batch));
             }
             while is_primary
                 && let Some(message) = self.queues.select_message(peer, now)

@@ -108,6 +108,7 @@ impl Cluster {
             transport_seed: derive_seed(index),
             listen_address: self.get_address(index),
             max_message_bytes: MAX_MESSAGE_BYTES,
+            usual_message_bytes: MAX_MESSAGE_BYTES,
             shaping: Default::default(),
         }
     }

@@ -1,8 +1,11 @@
 //! Tests of the transport through its public interface, over loopback sockets.
 
 mod authentication;
+mod catch_up;
 mod connections;
+mod diagnosis;
 mod fixture;
 mod limits;
+mod names;
 mod partition;
 mod shaping;

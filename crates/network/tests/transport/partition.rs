@@ -65,3 +65,36 @@ async fn a_peer_that_is_descheduled_keeps_its_connection() {
     assert_eq!(cluster.get_statistics(0).handshakes, 1);
     assert_eq!(cluster.nodes[0].reachability, []);
 }
+
+#[tokio::test]
+async fn a_silent_partition_of_an_idle_connection_is_noticed_on_both_sides() {
+    let mut cluster = Cluster::start_all(2);
+    cluster.connect_nodes(0, 1).await;
+    cluster.run_for(500).await;
+    set_packet_loss(cluster.get_address(1), true);
+    cluster.run_until(|cluster| cluster.count_connections() == [0, 0]).await;
+    cluster
+        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
+        .await;
+}
+
+/// Each of three peers is silent for less than one allowed round trip: after a SYN, a ClientHello or a message.
+#[tokio::test]
+async fn timeouts_allow_for_the_longest_max_delay_ms() {
+    let mut cluster = Cluster::new(4);
+    cluster.genesis.parameters.max_delay_ms = 10_000;
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.connect_nodes(0, 3).await;
+    cluster.nodes[2].is_paused = true;
+    [1, 3].into_iter().for_each(|index| set_packet_loss(cluster.get_address(index), true));
+    (1..4).for_each(|to| cluster.send_control(0, to, "delayed"));
+    cluster.run_for(4000).await;
+    [1, 3].into_iter().for_each(|index| set_packet_loss(cluster.get_address(index), false));
+    cluster.run_for(7000).await;
+    cluster.nodes[2].is_paused = false;
+    assert_eq!(cluster.nodes[0].reachability, []);
+    for node_index in 1..4 {
+        cluster.wait_for_messages(node_index, 1).await;
+    }
+    assert_eq!(cluster.get_statistics(0).handshakes, 3);
+}

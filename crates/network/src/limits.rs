@@ -1,0 +1,76 @@
+//! The byte limits, which follow the message sizes, and the timeouts, which follow `max_delay_ms`.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+
+const MIN_LANE_BYTES: usize = 4 << 20;
+/// The number of full lanes that all send queues together, or all receive buffers, can hold.
+const TOTAL_LANE_COUNT: usize = 4;
+/// The number of messages of the largest size for which the send queues have additional space.
+const LARGEST_SENT_COUNT: usize = 2;
+/// The same for the receive buffers. A validator that catches up asks this many peers at once.
+const LARGEST_RECEIVED_COUNT: usize = 4;
+/// The one-way delay that the shortest timeouts allow for.
+const BASE_DELAY_MS: u64 = 150;
+
+pub struct Limits {
+    pub message_bytes: usize,
+    /// For the messages of one priority to one peer, besides one large message.
+    pub lane_bytes: usize,
+    pub send_bytes: usize,
+    pub receive_bytes: usize,
+    /// For unauthenticated connections, and again for open ones that neither side keeps.
+    pub connection_count: usize,
+}
+
+impl Limits {
+    pub fn new(usual_message_bytes: usize, max_message_bytes: usize) -> Self {
+        let lane_bytes = (2 * usual_message_bytes).max(MIN_LANE_BYTES);
+        let excess_bytes = max_message_bytes.saturating_sub(lane_bytes / 2);
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self {
+            message_bytes: max_message_bytes,
+            lane_bytes,
+            send_bytes: TOTAL_LANE_COUNT * lane_bytes + LARGEST_SENT_COUNT * excess_bytes,
+            receive_bytes: TOTAL_LANE_COUNT * lane_bytes + LARGEST_RECEIVED_COUNT * excess_bytes,
+            connection_count: (descriptor_limit / 4).min(512) as usize,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Timeouts {
+    pub connect: Duration,
+    /// Long, because giving up on a peer that is only overloaded would add to its load.
+    pub handshake: Duration,
+    /// The age from which an unfinished handshake gives way to a new connection, at the limit of those.
+    pub handshake_grace: Duration,
+    /// For an on-demand connection between two frames.
+    pub idle: Duration,
+    /// For a graceful close, and for an on-demand connection within a frame.
+    pub stall: Duration,
+    /// The kernel closes a connection whose data stays unacknowledged for this long. It allows two
+    /// retransmissions, and at the base delay stops the exponential backoff before its gaps exceed about 1 s.
+    pub acknowledgement: Duration,
+    /// The silence after which the kernel sends a keepalive probe.
+    pub keepalive: Duration,
+}
+
+impl Timeouts {
+    pub fn new(max_delay_ms: u64) -> Self {
+        let extra_round_trip_ms = 2 * max_delay_ms.saturating_sub(BASE_DELAY_MS);
+        let extend_timeout = |base_ms: u64, round_trip_count: u64| {
+            Duration::from_millis(base_ms + round_trip_count * extra_round_trip_ms)
+        };
+        Self {
+            connect: extend_timeout(1500, 2),
+            handshake: extend_timeout(10_000, 4),
+            handshake_grace: extend_timeout(2000, 2),
+            idle: extend_timeout(3000, 8),
+            stall: extend_timeout(10_000, 8),
+            acknowledgement: extend_timeout(2500, 6),
+            keepalive: extend_timeout(10_000, 2),
+        }
+    }
+}
