@@ -8,12 +8,11 @@ use borsh::BorshSerialize;
 use rustix::fs::{OFlags, fcntl_setfl};
 
 use crate::{
+    MAX_PAYLOAD_BYTES,
     buffer::WriteBuffer,
     error::{Error, IoContext, Result},
     file::NamedFile,
-    format::{
-        Entry, Extent, FIRST_FRAME_OFFSET, FRAME_HEADER_BYTES, FrameHeader, MAX_PAYLOAD_BYTES, SegmentHeader,
-    },
+    format::{Entry, Extent, FIRST_FRAME_OFFSET, FRAME_HEADER_BYTES, FrameHeader, SegmentHeader},
     scan::Scan,
 };
 
@@ -66,18 +65,19 @@ impl Appender {
         self.buffer.get_bytes()[..FIRST_FRAME_OFFSET as usize].copy_from_slice(&self.header.encode());
     }
 
-    /// Cuts the torn tail off an existing segment, and makes the rest durable.
-    pub fn resume(file: NamedFile, header: SegmentHeader, scan: &Scan) -> Result<Self> {
+    /// Cuts the torn tail off an existing segment, and makes the rest durable. Returns `None`, and changes
+    /// nothing, if the part to write again is corrupt.
+    pub fn resume(file: NamedFile, header: SegmentHeader, scan: &Scan) -> Result<Option<Self>> {
         // After a failed sync, a cache can hold data that is marked clean but is not on the disk.
         // Writing the suffix again makes the sync below cover it.
         let offset = scan.synced_offset as usize / PAGE_BYTES * PAGE_BYTES;
-        let suffix = file.read_at(offset as u64, scan.end as usize - offset)?;
+        let Some(suffix) = file.read_at(offset as u64, scan.end as usize - offset)? else { return Ok(None) };
         file.set_length(scan.end.into())?;
         let mut appender = Self::new(file, header, offset, &suffix)?;
         appender.frame_count =
             scan.entries.iter().filter(|(_, extent)| extent.offset > header.checkpoint_end).count();
         appender.sync()?;
-        Ok(appender)
+        Ok(Some(appender))
     }
 
     /// The offset of the next frame.

@@ -77,10 +77,7 @@ impl Checkpoint {
             (catalog.recent.clone(), catalog.active.clone())
         };
         if !recent.is_empty() {
-            recent
-                .into_iter()
-                .try_for_each(|(height, extent)| reader.0.index.write_extent(height, extent))?;
-            reader.0.index.sync()?;
+            reader.0.index.store_extents(directory, &recent)?;
         }
         let mut appender = self.write_segment(directory, identity, number)?;
         if let Some((previous_number, _)) = previous {

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Error, IoContext, Result, tolerate_corruption};
 
 /// The segment that receives appends. Its fixed name makes its absence detectable.
 pub const ACTIVE_NAME: &str = "active.log";
@@ -45,9 +45,10 @@ impl Directory {
         }
     }
 
+    /// A name whose inode is corrupt is present.
     pub fn contains(&self, name: &str) -> Result<bool> {
         let path = self.path.join(name);
-        path.try_exists().add_context("inspect", &path)
+        Ok(tolerate_corruption(path.try_exists().add_context("inspect", &path))?.unwrap_or(true))
     }
 
     pub fn sync(&self) -> Result<()> {

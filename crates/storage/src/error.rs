@@ -5,9 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::io::Errno;
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
-use crate::format::{FORMAT_VERSION, MAX_PAYLOAD_BYTES};
+use crate::{FORMAT_VERSION, MAX_PAYLOAD_BYTES};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -33,6 +34,24 @@ pub enum Error {
     RecordTooLarge { length: usize },
     #[error("the log refuses writes after an earlier failure: {cause}")]
     Poisoned { cause: String },
+}
+
+impl Error {
+    /// Whether the disk or the file system reports the accessed bytes as corrupt. Btrfs and ZFS report a wrong
+    /// checksum of data as EIO, and ext4 and XFS one of metadata as EBADMSG or EUCLEAN. Other errors, such as a
+    /// lack of memory or of permission, say nothing about the data.
+    pub(crate) fn is_corruption(&self) -> bool {
+        let Self::Io { cause, .. } = self else { return false };
+        matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    }
+}
+
+/// Turns corruption into `None`.
+pub(crate) fn tolerate_corruption<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_corruption() => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 pub(crate) trait IoContext<T> {

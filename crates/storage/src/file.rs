@@ -9,7 +9,7 @@ use std::{
 
 use rustix::fs::{Advice, fadvise};
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Error, IoContext, Result, tolerate_corruption};
 
 pub struct NamedFile {
     pub file: File,
@@ -26,11 +26,11 @@ impl NamedFile {
         Self::open(path, File::options().read(true).write(true).create(true).truncate(true))
     }
 
-    /// Opens `path` for reading, or returns `None` if it does not exist.
+    /// Opens `path` for reading, or returns `None` if it does not exist or is corrupt.
     pub fn find(path: PathBuf) -> Result<Option<Self>> {
         match Self::open(path, File::options().read(true)) {
             Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
+            result => tolerate_corruption(result),
         }
     }
 
@@ -40,16 +40,21 @@ impl NamedFile {
     }
 
     /// Reads `length` bytes. Bytes past the end of the file are zero, like those that were never written.
-    pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+    ///
+    /// Returns `None` if the disk reports any of them as corrupt.
+    pub fn read_at(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
         let (mut bytes, mut filled) = (vec![0; length], 0);
         while filled < length {
             match self.file.read_at(&mut bytes[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                result => filled += result.add_context("read", &self.path)?,
+                result => match tolerate_corruption(result.add_context("read", &self.path))? {
+                    Some(byte_count) => filled += byte_count,
+                    None => return Ok(None),
+                },
             }
         }
-        Ok(bytes)
+        Ok(Some(bytes))
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

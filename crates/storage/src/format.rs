@@ -8,12 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tiercert_types::{Aggregate, FullCertificate, Hash, Header, Height, ValidatorIndex, View, Vote};
 
 use crate::{
+    FORMAT_VERSION, MAX_PAYLOAD_BYTES,
     error::{Error, Result},
     file::NamedFile,
 };
 
-pub const FORMAT_VERSION: u32 = 1;
-pub const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 pub const FRAME_HEADER_BYTES: usize = 64;
 pub const FIRST_FRAME_OFFSET: u32 = 2 * SEGMENT_HEADER_BYTES as u32;
 
@@ -78,7 +77,7 @@ impl SegmentHeader {
 
     /// Returns `None` if both copies are damaged, and an error if the segment is not for `expected`.
     pub fn read(file: &NamedFile, expected: Identity) -> Result<Option<Self>> {
-        let bytes = file.read_at(0, FIRST_FRAME_OFFSET as usize)?;
+        let Some(bytes) = file.read_at(0, FIRST_FRAME_OFFSET as usize)? else { return Ok(None) };
         let copies: [_; 2] = bytes.split_at(SEGMENT_HEADER_BYTES).into();
         let path = file.path.clone();
         let decoded = copies.iter().find_map(|copy| decode_header::<([u8; 8], u32, Self)>(copy, 0));
@@ -203,6 +202,6 @@ impl Extent {
             return Ok(None);
         }
         let payload = file.read_at(self.offset.into(), self.length as usize)?;
-        Ok((crc32fast::hash(&payload) == self.checksum).then_some(payload))
+        Ok(payload.filter(|payload| crc32fast::hash(payload) == self.checksum))
     }
 }

@@ -1,62 +1,142 @@
 //! The index file: for each height, the extent of its `Final` payload in a sealed segment.
 //!
-//! It is derived data. A wrong entry fails the payload checksum, and a missing file is rebuilt.
+//! It is derived data. A wrong entry fails the payload checksum, and a missing file is rebuilt. A write into a
+//! corrupt page can fail for as long as its file exists, so such a file is replaced.
 
-use std::fs::File;
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
+use parking_lot::Mutex;
 use tiercert_types::Height;
 
 use crate::{
     directory::{Directory, INDEX_NAME, REBUILT_INDEX_NAME, get_sealed_name},
-    error::Result,
+    error::{Result, tolerate_corruption},
     file::NamedFile,
     format::{Entry, Extent, Identity, SegmentHeader},
     scan::scan_segment,
 };
 
 const ENTRY_BYTES: u64 = 16;
+const PAGE_BYTES: usize = 4096;
+/// The end of the file that each start reads. It covers the heights whose transactions can be unexpired.
+const CHECKED_BYTES: u64 = 512 << 10;
 
-pub struct HeightIndex(NamedFile);
+pub struct HeightIndex {
+    file: Mutex<Arc<NamedFile>>,
+    has_read_error: AtomicBool,
+}
 
-impl HeightIndex {
-    /// Opens the index, after rebuilding it if it does not reach `indexed_height`.
-    pub fn open(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Self> {
-        let path = directory.path.join(INDEX_NAME);
-        let length = NamedFile::find(path.clone())?.map_or(Ok(0), |file| file.get_length())?;
-        if length / ENTRY_BYTES < indexed_height.0 {
-            tracing::warn!("{} is missing or truncated: rebuilding it from the log", path.display());
-            Self::rebuild(directory, identity, indexed_height)?;
-        }
-        NamedFile::open(path, File::options().read(true).write(true).create(true)).map(Self)
-    }
+fn get_entry_offset(height: Height) -> u64 {
+    (height.0 - 1) * ENTRY_BYTES
+}
 
-    fn rebuild(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<()> {
-        let index = Self(NamedFile::create(directory.path.join(REBUILT_INDEX_NAME))?);
-        index.0.set_length(indexed_height.0 * ENTRY_BYTES)?;
-        for number in directory.list_sealed_segments()? {
-            let Some(file) = NamedFile::find(directory.path.join(get_sealed_name(number)))? else { continue };
-            let Some(header) = SegmentHeader::read(&file, identity)? else { continue };
-            for (entry, extent) in scan_segment(&file, &header)?.entries {
-                if let Entry::Final { height, .. } = entry {
-                    index.write_extent(height, extent)?;
-                }
+fn write_extent(file: &NamedFile, height: Height, extent: Extent) -> Result<()> {
+    file.write_at(get_entry_offset(height), &borsh::to_vec(&extent).expect("a Vec accepts any write"))
+}
+
+fn open_index_file(directory: &Directory) -> Result<NamedFile> {
+    NamedFile::open(directory.path.join(INDEX_NAME), File::options().read(true).write(true).create(true))
+}
+
+/// Replaces the index file durably with one of `length` bytes, whose content `fill_file` writes.
+fn replace_index_file(
+    directory: &Directory,
+    length: u64,
+    fill_file: impl FnOnce(&NamedFile) -> Result<()>,
+) -> Result<NamedFile> {
+    let file = NamedFile::create(directory.path.join(REBUILT_INDEX_NAME))?;
+    file.set_length(length)?;
+    fill_file(&file)?;
+    file.sync()?;
+    directory.rename(REBUILT_INDEX_NAME, INDEX_NAME)?;
+    open_index_file(directory)
+}
+
+fn index_sealed_segments(directory: &Directory, identity: Identity, index_file: &NamedFile) -> Result<()> {
+    for number in directory.list_sealed_segments()? {
+        let Some(file) = NamedFile::find(directory.path.join(get_sealed_name(number)))? else { continue };
+        let Some(header) = SegmentHeader::read(&file, identity)? else { continue };
+        for (entry, extent) in scan_segment(&file, &header)?.entries {
+            if let Entry::Final { height, .. } = entry {
+                write_extent(index_file, height, extent)?;
             }
         }
-        index.sync()?;
-        directory.rename(REBUILT_INDEX_NAME, INDEX_NAME)
+    }
+    Ok(())
+}
+
+/// Copies `source`, except for its corrupt pages. Their heights then read as damaged.
+fn copy_readable_pages(source: &NamedFile, target: &NamedFile) -> Result<()> {
+    let length = source.get_length()?;
+    for offset in (0..length).step_by(PAGE_BYTES) {
+        if let Some(page) = source.read_at(offset, PAGE_BYTES.min((length - offset) as usize))? {
+            target.write_at(offset, &page)?;
+        }
+    }
+    Ok(())
+}
+
+impl HeightIndex {
+    /// Opens the index, after rebuilding it if it does not reach `indexed_height` or its end is corrupt.
+    pub fn open(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Self> {
+        let length = indexed_height.0 * ENTRY_BYTES;
+        let checked_length = length.min(CHECKED_BYTES);
+        let file = match tolerate_corruption(open_index_file(directory))? {
+            Some(file)
+                if file.get_length()? >= length
+                    && file.read_at(length - checked_length, checked_length as usize)?.is_some() =>
+            {
+                file
+            }
+            _ => {
+                let path = directory.path.join(INDEX_NAME);
+                tracing::warn!(
+                    "{} is missing, truncated or corrupt: rebuilding it from the log",
+                    path.display()
+                );
+                replace_index_file(directory, length, |file| {
+                    index_sealed_segments(directory, identity, file)
+                })?
+            }
+        };
+        Ok(Self { file: Mutex::new(Arc::new(file)), has_read_error: AtomicBool::new(false) })
     }
 
-    pub fn read_extent(&self, height: Height) -> Result<Extent> {
-        let bytes = self.0.read_at((height.0 - 1) * ENTRY_BYTES, ENTRY_BYTES as usize)?;
-        Ok(borsh::from_slice(&bytes).expect("any 16 bytes are an extent"))
+    /// Returns `None` if the entry is on a corrupt page.
+    pub fn read_extent(&self, height: Height) -> Result<Option<Extent>> {
+        let file = self.file.lock().clone();
+        let bytes = file.read_at(get_entry_offset(height), ENTRY_BYTES as usize)?;
+        self.has_read_error.fetch_or(bytes.is_none(), Ordering::Relaxed);
+        Ok(bytes.map(|bytes| borsh::from_slice(&bytes).expect("any 16 bytes are an extent")))
     }
 
-    pub fn write_extent(&self, height: Height, extent: Extent) -> Result<()> {
-        self.0
-            .write_at((height.0 - 1) * ENTRY_BYTES, &borsh::to_vec(&extent).expect("a Vec accepts any write"))
-    }
-
-    pub fn sync(&self) -> Result<()> {
-        self.0.sync()
+    /// Writes `extents` durably. Only one thread may call it.
+    pub fn store_extents(&self, directory: &Directory, extents: &BTreeMap<Height, Extent>) -> Result<()> {
+        let write_extents = |file: &NamedFile| {
+            extents.iter().try_for_each(|(&height, &extent)| write_extent(file, height, extent))
+        };
+        let old_file = self.file.lock().clone();
+        if !self.has_read_error.swap(false, Ordering::Relaxed)
+            && tolerate_corruption(write_extents(&old_file))?.is_some()
+        {
+            return old_file.sync();
+        }
+        tracing::warn!(
+            "{} is corrupt: replacing it with a copy of its readable pages",
+            old_file.path.display()
+        );
+        let new_file = replace_index_file(directory, old_file.get_length()?, |file| {
+            copy_readable_pages(&old_file, file)?;
+            write_extents(file)
+        })?;
+        *self.file.lock() = Arc::new(new_file);
+        Ok(())
     }
 }

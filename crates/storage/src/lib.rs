@@ -3,6 +3,8 @@
 //! [`open`] yields one [`Writer`], a clonable [`Reader`] of final blocks, and the state to restart from.
 //! All calls block. `docs/storage.md` describes the format and the fault model.
 
+#![forbid(unsafe_code)]
+
 mod appender;
 mod buffer;
 mod checkpoint;
@@ -17,7 +19,10 @@ mod scan;
 mod writer;
 
 pub use error::{Error, Result};
-pub use format::FORMAT_VERSION;
 pub use reader::Reader;
 pub use recovery::{initialize, open, open_with_limits};
 pub use writer::{Limits, Writer};
+
+pub const FORMAT_VERSION: u32 = 1;
+/// The size limit of one record.
+const MAX_PAYLOAD_BYTES: usize = 64 << 20;

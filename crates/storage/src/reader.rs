@@ -1,14 +1,10 @@
 //! Reads final blocks by height, concurrently with the writer. No lock is held during I/O.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rustix::io::Errno;
+use rangemap::RangeSet;
 use tiercert_types::{FinalBlock, Finality, Height};
 
 use crate::{
@@ -19,8 +15,6 @@ use crate::{
     index::HeightIndex,
 };
 
-/// Bounds the set of damaged heights. Later reads and scrubs find the others again.
-const MAX_DAMAGED_HEIGHTS: usize = 16_384;
 /// The least that a scrub counts for one height, so that `max_bytes` bounds its number of reads.
 const MIN_SCRUB_BYTES: u64 = 4096;
 
@@ -32,7 +26,8 @@ pub struct Catalog {
     pub active: Option<(u32, Arc<NamedFile>)>,
     /// The `Final` payloads in the active segment. They take precedence over the index file.
     pub recent: BTreeMap<Height, Extent>,
-    pub damaged: BTreeSet<Height>,
+    /// The damaged heights. Damage comes in runs, such as a missing segment, so ranges need no size limit.
+    pub damaged: RangeSet<u64>,
 }
 
 pub struct Shared {
@@ -52,8 +47,24 @@ impl Reader {
     }
 
     /// The heights that reads and scrubs since the start found damaged, ascending, until their repair.
+    /// None is left out. A damaged tip is not among them: the start lowers the tip instead.
     pub fn get_damaged_heights(&self) -> Vec<Height> {
-        self.0.catalog.lock().damaged.iter().copied().collect()
+        self.get_damaged_ranges().iter().flat_map(|range| range.start().iter_through(*range.end())).collect()
+    }
+
+    /// The heights of [`Self::get_damaged_heights`], as maximal ranges.
+    pub fn get_damaged_ranges(&self) -> Vec<RangeInclusive<Height>> {
+        self.0
+            .catalog
+            .lock()
+            .damaged
+            .iter()
+            .map(|range| Height(range.start)..=Height(range.end - 1))
+            .collect()
+    }
+
+    pub fn get_damaged_count(&self) -> u64 {
+        self.0.catalog.lock().damaged.iter().map(|range| range.end - range.start).sum()
     }
 
     /// Reads a block and checks its body against its header.
@@ -100,10 +111,7 @@ impl Reader {
     }
 
     fn mark_damaged(&self, height: Height) -> Error {
-        let damaged = &mut self.0.catalog.lock().damaged;
-        if damaged.len() < MAX_DAMAGED_HEIGHTS {
-            damaged.insert(height);
-        }
+        self.0.catalog.lock().damaged.insert(height.0..height.0 + 1);
         Error::Damaged { height }
     }
 
@@ -112,7 +120,8 @@ impl Reader {
             catalog if height == Height::ZERO || height > catalog.tip_height => return Ok(None),
             catalog => catalog.recent.get(&height).copied(),
         };
-        let extent = recent.map_or_else(|| self.0.index.read_extent(height), Ok)?;
+        let extent = if recent.is_some() { recent } else { self.0.index.read_extent(height)? };
+        let extent = extent.ok_or_else(|| self.mark_damaged(height))?;
         let payload =
             self.read_value::<FinalPayload>(extent)?.filter(|payload| payload.header.get_height() == height);
         payload.map(Some).ok_or_else(|| self.mark_damaged(height))
@@ -125,11 +134,7 @@ impl Reader {
             Some((number, file)) if number == extent.segment => Some(file),
             _ => NamedFile::find(self.0.directory.join(get_sealed_name(extent.segment)))?.map(Arc::new),
         };
-        match file.map_or(Ok(None), |file| extent.read(&file)) {
-            // An unreadable sector is damage. Other errors, such as a lack of memory, are transient.
-            Err(Error::Io { cause, .. }) if Errno::from_io_error(&cause) == Some(Errno::IO) => Ok(None),
-            result => result,
-        }
+        file.map_or(Ok(None), |file| extent.read(&file))
     }
 
     pub(crate) fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> Result<Option<T>> {

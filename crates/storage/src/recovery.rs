@@ -21,8 +21,9 @@ use crate::{
 /// Writes the first log of a new validator. Fails if `data_directory` holds any part of a log.
 pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: ValidatorIndex) -> Result<()> {
     let directory = Directory::lock(data_directory)?;
-    let has_index =
-        NamedFile::find(directory.path.join(INDEX_NAME))?.map_or(Ok(0), |file| file.get_length())? > 0;
+    let index_path = directory.path.join(INDEX_NAME);
+    let has_index = directory.contains(INDEX_NAME)?
+        && NamedFile::open(index_path, File::options().read(true))?.get_length()? > 0;
     if has_index || directory.contains(ACTIVE_NAME)? || !directory.list_sealed_segments()?.is_empty() {
         return Err(Error::AlreadyInitialized { path: directory.path.clone() });
     }
@@ -98,16 +99,18 @@ fn recover_active(
     let path = file.path.clone();
     reader.0.catalog.lock().active = Some((header.number, Arc::new(file)));
     let (mut checkpoint, is_intact) = replay_segment(&reader, &header, &scan)?;
-    let file = NamedFile::open(path.clone(), File::options().read(true).write(true))?;
+    let open_segment = || NamedFile::open(path.clone(), File::options().read(true).write(true));
     if is_intact && !scan.has_lost_frames {
         // The previous process may have ended between a rename and its sync.
         directory.sync()?;
-        return Ok((Appender::resume(file, header, &scan)?, checkpoint, reader));
+        if let Some(appender) = Appender::resume(open_segment()?, header, &scan)? {
+            return Ok((appender, checkpoint, reader));
+        }
     }
     tracing::warn!(votes_may_be_lost = scan.has_lost_frames, "{} is damaged", path.display());
     checkpoint.state.is_lost |= scan.has_lost_frames;
     // The damaged segment is not cut: its damage must stay visible until the next one records it.
-    file.sync()?;
+    open_segment()?.sync()?;
     let appender = checkpoint.start_segment(directory, &reader, header.identity, header.number + 1)?;
     Ok((appender, checkpoint, reader))
 }
@@ -169,6 +172,7 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
     let state = &mut checkpoint.state;
     let readable_height = state.get_tip_height();
     if readable_height < tip_height {
+        tracing::warn!("the stored blocks above height {readable_height}, up to {tip_height}, are damaged");
         // The votes up to `tip_view` were discarded with the damaged tip, so those views stay closed.
         state.floor = state.floor.max(tip_view);
         state.saved.take_if(|saved| saved.get_height() > readable_height);

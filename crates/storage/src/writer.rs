@@ -139,7 +139,7 @@ impl Writer {
         self.appender.flush(block_length.map_or(0, |length| (length + length / 8) as usize))?;
         let mut catalog = self.reader.0.catalog.lock();
         catalog.recent.insert(height, extent);
-        catalog.damaged.remove(&height);
+        catalog.damaged.remove(height.0..height.0 + 1);
         catalog.tip_height = tip_height.max(height);
         Ok(())
     }

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Asserts that `state` holds only what was appended, and forbids every vote that conflicts with `model`.
-fn assert_safe(log: &TestLog, reader: &Reader, state: &DurableState) {
+pub fn assert_safe(log: &TestLog, reader: &Reader, state: &DurableState) {
     let (model, tip_height) = (&log.model, state.get_tip_height());
     let appended: Vec<_> =
         (1..=model.get_tip_height().0 + 1).flat_map(|height| CHAIN.build_batches(height).concat()).collect();
@@ -145,6 +145,23 @@ fn damaged_tip_lowers_the_tip_and_keeps_its_view_closed() {
     (3..=4).for_each(|height| log.commit(&CHAIN.build_batches(height)[2..].concat()));
     log.model.floor = View(8);
     log.assert_intact();
+}
+
+#[test]
+fn a_long_run_of_damaged_heights_hides_no_later_one() {
+    const TIP_HEIGHT: u64 = 18_300;
+    let log = TestLog::create(4096);
+    let (mut writer, ..) = log.open();
+    (1..=TIP_HEIGHT).for_each(|height| writer.append(&[Record::Final(CHAIN.build_final(height))]).unwrap());
+    drop(writer);
+    let index_length = log.read_file(INDEX).len();
+    log.write_file(INDEX, &vec![0; index_length]);
+    let (_, reader, state) = log.open();
+    let expected: Vec<_> = (1..=index_length as u64 / 16).map(Height).collect();
+    assert!(expected.len() > 16_500 && state.get_tip_height() == Height(TIP_HEIGHT));
+    assert!(find_damaged_heights(&reader) == expected);
+    assert_eq!(reader.get_damaged_count(), expected.len() as u64);
+    assert_eq!(reader.get_damaged_ranges(), [Height(1)..=expected[expected.len() - 1]]);
 }
 
 proptest! {

@@ -4,4 +4,5 @@ mod crashes;
 mod damage;
 mod fixtures;
 mod operation;
+mod read_errors;
 mod test_log;

@@ -3,7 +3,9 @@
 use std::{fs, path::Path, thread};
 
 use tiercert_storage::{Error, Limits, initialize, open, open_with_limits};
-use tiercert_types::{ByteArray, Height, Record, ValidatorIndex, View};
+use tiercert_types::{
+    ByteArray, DurableState, Height, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Record, ValidatorIndex, View,
+};
 
 use crate::{
     fixtures::{CHAIN_ID, Chain, VALIDATOR_INDEX},
@@ -43,6 +45,32 @@ fn block_body_is_written_once() {
     writer.append(&batches.concat()).unwrap();
     let body_length = chain.build_final(1).block.body.len() as u64;
     assert!((body_length..body_length + 4096).contains(&writer.get_bytes_written()));
+}
+
+#[test]
+fn blocks_of_the_largest_size_survive_restarts_and_segment_changes() {
+    let payload_bytes = MAX_PAYLOAD_BYTES - 12;
+    let chain = Chain { transaction_count: MAX_BLOCK_BYTES / MAX_PAYLOAD_BYTES, payload_bytes, ..CHAIN };
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    initialize(directory.path(), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+    let open_log = || open(directory.path(), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+    // One record at a time as in consensus, and then final blocks alone as in catch-up.
+    let (mut model, final_blocks) =
+        (DurableState::default(), [1, 2, 3, 4, 5].map(|height| chain.build_final(height)));
+    let caught_up = final_blocks[1..].iter().cloned().map(Record::Final).collect();
+    for batch in chain.build_batches(1).into_iter().chain([caught_up]) {
+        let (mut writer, _, state) = open_log();
+        assert!(state == model);
+        writer.append(&batch).unwrap();
+        writer.sync().unwrap();
+        batch.iter().for_each(|record| model.apply(record));
+    }
+    let (_, reader, state) = open_log();
+    assert!(state == model && directory.path().join(get_sealed_name(1)).exists());
+    for (height, expected) in (1..).map(Height).zip(final_blocks) {
+        assert_eq!(expected.block.body.len(), MAX_BLOCK_BYTES);
+        assert!(reader.read_final(height).unwrap() == Some(expected));
+    }
 }
 
 #[test]

@@ -1,0 +1,141 @@
+//! A read that fails with EIO is damage, as Btrfs and ZFS report a wrong checksum that way.
+//!
+//! The errors come from mocks of the C library's `pread64` and `pwrite64`. As on those file systems, a write
+//! into an unreadable page fails too, and the page stays unreadable until its file is replaced.
+
+use std::{
+    cell::RefCell,
+    ffi::{c_int, c_long, c_void},
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+};
+
+use tiercert_storage::Reader;
+use tiercert_types::{Height, Record};
+
+use crate::{damage::assert_safe, test_log::*};
+
+const PAGE_BYTES: u64 = 4096;
+
+thread_local! {
+    /// A file, held open so that its inode number is not reused, and the offset of its unreadable page.
+    static UNREADABLE_PAGE: RefCell<Option<(File, u64)>> = const { RefCell::new(None) };
+}
+
+fn set_unreadable_page(log: &TestLog, name: &str, offset: u64) {
+    UNREADABLE_PAGE.set(Some((File::open(log.get_path(name)).unwrap(), offset)));
+}
+
+/// # Safety
+///
+/// The arguments must be valid for the system call `number`, which is `pread64` or `pwrite64`.
+unsafe fn transfer_bytes(
+    number: c_long,
+    descriptor: c_int,
+    buffer: usize,
+    length: usize,
+    offset: i64,
+) -> isize {
+    let is_unreadable = UNREADABLE_PAGE.with_borrow(|page| {
+        page.as_ref().is_some_and(|(file, start)| {
+            let (damaged, accessed) =
+                (file.metadata().unwrap(), fs::metadata(format!("/proc/self/fd/{descriptor}")).unwrap());
+            (damaged.dev(), damaged.ino()) == (accessed.dev(), accessed.ino())
+                && (offset as u64) < start + PAGE_BYTES
+                && offset as u64 + length as u64 > *start
+        })
+    });
+    // SAFETY: the caller guarantees the arguments, and `errno` belongs to this thread.
+    unsafe {
+        if is_unreadable {
+            *libc::__errno_location() = libc::EIO;
+            return -1;
+        }
+        libc::syscall(number, descriptor, buffer, length, offset) as isize
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usize, offset: i64) -> isize {
+    // SAFETY: these are the caller's arguments for this system call.
+    unsafe { transfer_bytes(libc::SYS_pread64, descriptor, buffer as usize, length, offset) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: usize, offset: i64) -> isize {
+    // SAFETY: these are the caller's arguments for this system call.
+    unsafe { transfer_bytes(libc::SYS_pwrite64, descriptor, buffer as usize, length, offset) }
+}
+
+/// Appends the damaged heights and those up to `tip_height`, as a validator does with its peers' answers.
+fn repair_heights(writer: &mut tiercert_storage::Writer, reader: &Reader, tip_height: Height) {
+    let missing = (reader.get_tip_height() + 1).iter_through(tip_height);
+    for height in find_damaged_heights(reader).into_iter().chain(missing) {
+        writer.append(&[Record::Final(CHAIN.build_final(height.0))]).unwrap();
+    }
+    writer.sync().unwrap();
+}
+
+#[test]
+fn unreadable_page_in_any_file_drops_no_vote_silently_and_is_repaired() {
+    let log = TestLog::create_with_heights(40, 12);
+    let snapshot = log.take_snapshot();
+    let (mut lost_count, mut damaged_count) = (0, 0);
+    for (name, bytes) in &snapshot {
+        for offset in (0..bytes.len() as u64).step_by(PAGE_BYTES as usize) {
+            log.restore_snapshot(&snapshot);
+            set_unreadable_page(&log, name, offset);
+            let (mut writer, reader, state) = log.open();
+            assert_safe(&log, &reader, &state);
+            assert!(name == ACTIVE || !state.is_lost, "{name} at {offset}");
+            lost_count += usize::from(state.is_lost);
+            damaged_count += find_damaged_heights(&reader).len();
+            repair_heights(&mut writer, &reader, Height(30));
+            drop(writer);
+
+            let (_, reader, later_state) = log.open();
+            assert_eq!(later_state.is_lost, state.is_lost, "{name} at {offset}");
+            assert_eq!((later_state.get_tip_height(), find_damaged_heights(&reader)), (Height(30), vec![]));
+        }
+    }
+    assert!(lost_count > 0 && damaged_count > 0);
+}
+
+#[test]
+fn unreadable_block_before_the_last_vote_keeps_that_vote() {
+    let chain = crate::fixtures::Chain { transaction_count: 100, ..CHAIN };
+    let mut log = TestLog::create(usize::MAX);
+    log.commit(&chain.build_batches(1)[0]);
+    set_unreadable_page(&log, ACTIVE, 2 * PAGE_BYTES);
+    for _ in 0..2 {
+        let (.., state) = log.open();
+        assert_eq!((state.is_lost, &state.votes, state.blocks.len()), (false, &log.model.votes, 0));
+    }
+}
+
+#[test]
+fn unreadable_index_is_rebuilt_at_the_start() {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 6);
+    set_unreadable_page(&log, INDEX, 0);
+    log.assert_intact();
+}
+
+#[test]
+fn index_that_becomes_unreadable_is_damage_and_is_replaced_at_the_next_segment() {
+    for is_read_first in [true, false] {
+        let log = TestLog::create(SMALL_SEGMENT_FRAMES);
+        let (mut writer, reader, _) = log.open();
+        repair_heights(&mut writer, &reader, Height(300));
+        // The second page holds the heights from 257 on, and receives the next entries.
+        set_unreadable_page(&log, INDEX, PAGE_BYTES);
+        if is_read_first {
+            assert_eq!(find_damaged_heights(&reader).first(), Some(&Height(257)));
+        }
+        for height in Height(301).iter_through(Height(320)) {
+            writer.append(&[Record::Final(CHAIN.build_final(height.0))]).unwrap();
+        }
+        assert!(find_damaged_heights(&reader).iter().all(|height| (257..=300).contains(&height.0)));
+        repair_heights(&mut writer, &reader, Height(340));
+        assert_eq!(find_damaged_heights(&reader), []);
+    }
+}
