@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Block, Certificate, FinalBlock, Hash, Height, SavedCertificate, Statement, View};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoteKind {
     Prepare(Hash),
     Commit(Hash),
@@ -17,7 +17,7 @@ pub enum VoteKind {
 }
 
 /// One of this validator's votes that could conflict with another vote in the same view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub view: View,
     pub kind: VoteKind,

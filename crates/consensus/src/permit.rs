@@ -1,0 +1,35 @@
+//! Permissions to sign. Only the voter creates them, and the holder of the keys signs nothing without one.
+
+use std::sync::Arc;
+
+use tiercert_types::{Block, Statement, View};
+
+use crate::block_tree::BlockId;
+
+/// Permits a vote-key signature, which may be sent any number of times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct VotePermit(pub(crate) Statement);
+
+impl VotePermit {
+    pub fn get_statement(self) -> Statement {
+        self.0
+    }
+}
+
+/// Permits the threshold share of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SharePermit(pub(crate) BlockId);
+
+impl SharePermit {
+    pub fn get_block(self) -> BlockId {
+        self.0
+    }
+}
+
+/// Permits one proposal.
+#[derive(Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ProposalPermit {
+    pub view: View,
+    pub parent: Arc<Block>,
+}

@@ -1,0 +1,125 @@
+//! The restart rule. A validator cannot tell an old disk from a current one, so every start is a recovery.
+//!
+//! ```text
+//! Querying --t answers of voting peers--> BelowFloor --floor passed--> RecordingFloor --synced--> Recovered
+//!     |                                       |
+//!     +---- stall, with t-1 answers and a log that is not lost ----> Resumed
+//! ```
+//!
+//! - **First path.** With P the highest view among the answers, the floor is P+3, and no vote of rules 2 to 4
+//!   is cast up to it. `journal/restart-floor.md` has the argument, and the counterexample to P+2.
+//! - **Second path.** The validator trusts its log. If that log is old, the validator counts among the f.
+//!
+//! A floor binds only once it is passed. Otherwise one restart and f silent validators would halt the chain.
+
+use tiercert_types::View;
+
+/// The distance from the highest answered view to the floor.
+pub const FLOOR_DISTANCE: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Phase {
+    /// Without enough answers for either path.
+    Querying,
+    /// On the first path, until the cluster has passed this floor.
+    BelowFloor(View),
+    /// The floor is passed, and its record is being synced.
+    RecordingFloor,
+    /// Voting, after the first path.
+    Recovered,
+    /// Voting above this view, after the second path.
+    Resumed(View),
+}
+
+/// Answers count only if they were given after this start, and the voter's tree proves their views.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryEvent {
+    /// This many peers have answered that they are not recovering.
+    VotersAnswered { peer_count: usize },
+    /// The first path is unavailable. This many peers that were all running at one instant have answered.
+    Stalled { peer_count: usize },
+    /// The tree has changed.
+    TreeChanged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    phase: Phase,
+    threshold: usize,
+    recorded_floor: View,
+    /// Whether the log is missing, damaged or shown to be old.
+    is_log_lost: bool,
+}
+
+impl Recovery {
+    pub(crate) fn new(threshold: usize, recorded_floor: View, is_log_lost: bool) -> Self {
+        Self { phase: Phase::Querying, threshold, recorded_floor, is_log_lost }
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn is_log_lost(&self) -> bool {
+        self.is_log_lost
+    }
+
+    /// The view up to which the log may lack votes without being old.
+    pub fn get_recorded_floor(&self) -> View {
+        self.recorded_floor
+    }
+
+    /// Whether rules 2 to 4 apply in `view`.
+    pub fn allows_vote(&self, view: View) -> bool {
+        view > self.recorded_floor
+            && match self.phase {
+                Phase::Querying | Phase::BelowFloor(_) | Phase::RecordingFloor => false,
+                Phase::Recovered => true,
+                Phase::Resumed(highest_view) => view > highest_view,
+            }
+    }
+
+    pub(crate) fn set_floor(&mut self, peer_count: usize, highest_view: View) {
+        if self.phase == Phase::Querying && peer_count >= self.threshold {
+            self.phase = Phase::BelowFloor(self.recorded_floor.max(highest_view + FLOOR_DISTANCE));
+        }
+    }
+
+    /// Returns the floor to record if `highest_view` has reached it.
+    pub(crate) fn pass_floor(&mut self, highest_view: View) -> Option<View> {
+        let Phase::BelowFloor(floor) = self.phase else { return None };
+        (highest_view >= floor).then(|| {
+            (self.phase, self.recorded_floor, self.is_log_lost) = (Phase::RecordingFloor, floor, false);
+            floor
+        })
+    }
+
+    pub(crate) fn finish_recording(&mut self) {
+        self.phase = Phase::Recovered;
+    }
+
+    /// An old log may lack a skip vote in a view that has ended, so no vote is cast up to `highest_view`.
+    pub(crate) fn resume(&mut self, peer_count: usize, highest_view: View) {
+        let is_recovering = matches!(self.phase, Phase::Querying | Phase::BelowFloor(_));
+        if is_recovering && !self.is_log_lost && peer_count + 1 >= self.threshold {
+            self.phase = Phase::Resumed(highest_view);
+        }
+    }
+
+    /// Whether the validator still relies on its log being current, with the tree's root at `root_view`.
+    pub(crate) fn is_trusting_log(&self, root_view: View) -> bool {
+        !self.is_log_lost
+            && match self.phase {
+                Phase::Querying | Phase::BelowFloor(_) => true,
+                Phase::Resumed(highest_view) => root_view < highest_view + FLOOR_DISTANCE,
+                Phase::RecordingFloor | Phase::Recovered => false,
+            }
+    }
+
+    pub(crate) fn mark_log_lost(&mut self) {
+        self.is_log_lost = true;
+        if let Phase::Resumed(_) = self.phase {
+            self.phase = Phase::Querying;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! One voter with its tree and its log.
+
+use std::sync::Arc;
+
+use tiercert_consensus::*;
+use tiercert_types::*;
+
+pub const SLOTS: SlotSchedule = SlotSchedule { origin_ms: 1_000_000, interval_ms: 500 };
+pub const CURRENT_SLOT: Slot = 100;
+
+struct AcceptAll;
+
+impl Verify<Certificate> for AcceptAll {
+    fn verify(&self, _: &Certificate) -> bool {
+        true
+    }
+}
+
+pub fn certify(statement: Statement) -> Verified<Certificate> {
+    let aggregate = Aggregate { signers: Bitmap::full(4), signature: Default::default() };
+    Verified::new(Certificate { statement, aggregate }, &AcceptAll).unwrap()
+}
+
+pub fn build_genesis() -> Arc<Block> {
+    Arc::new(Block::seal(Header::default(), Default::default(), []))
+}
+
+pub fn build_header(parent: &Block, view: u64) -> Header {
+    let (height, slot) = (parent.header.height + 1, parent.header.slot + 1);
+    Header { height, view, slot, parent_hash: parent.hash, ..Header::default() }
+}
+
+pub fn build_child(parent: &Block, view: u64, transactions: &[Transaction]) -> Arc<Block> {
+    Arc::new(Block::seal(build_header(parent, view), Default::default(), transactions))
+}
+
+pub fn build_transaction(payload: u8) -> Transaction {
+    Transaction { payload: vec![payload].into(), expires_at_ms: SLOTS.origin_ms + 60_000 }
+}
+
+pub fn build_prepare(block: &Block) -> Statement {
+    Statement::Prepare { view: block.header.get_view(), block_hash: block.hash }
+}
+
+pub fn build_commit(block: &Block) -> Statement {
+    BlockId::new(block).to_statement()
+}
+
+pub fn build_skip(view: u64) -> Statement {
+    Statement::Skip { view: View(view) }
+}
+
+pub struct Node {
+    pub voter: Voter,
+    pub tree: BlockTree,
+    pub log: DurableState,
+    pub included: TransactionIndex,
+}
+
+impl Node {
+    pub fn restart(log: DurableState) -> Self {
+        let root = log.tip.as_ref().map_or_else(build_genesis, |tip| tip.block.clone());
+        let tree =
+            BlockTree::restore(root, log.blocks.values().cloned(), log.proofs.keys().copied().map(certify));
+        Self { voter: Voter::restore(3, &log, &tree).0, tree, log, included: TransactionIndex::default() }
+    }
+
+    pub fn start_voting() -> Self {
+        let mut node = Self::restart(DurableState::default());
+        node.recover(RecoveryEvent::Stalled { peer_count: 2 });
+        node
+    }
+
+    pub fn recover(&mut self, event: RecoveryEvent) -> Phase {
+        self.handle(Event::Recovery(event));
+        self.voter.get_recovery().get_phase()
+    }
+
+    /// Completes every sync at once, and returns the statements of the permitted vote-key signatures.
+    pub fn handle(&mut self, event: Event) -> Vec<Statement> {
+        let mut statements = Vec::new();
+        for action in self.voter.handle(event, &mut self.tree) {
+            match action {
+                Action::Persist(records) => {
+                    records.iter().for_each(|record| self.log.apply(record));
+                    statements.extend(self.handle(Event::Synced));
+                }
+                Action::SignVote(permit) => statements.push(permit.get_statement()),
+                Action::SignShare(_) | Action::Propose(_) => {}
+            }
+        }
+        statements
+    }
+
+    pub fn validate(&self, block: &Arc<Block>) -> Result<ValidBlock, ProposalError> {
+        validate_block(block, &self.tree, &self.included, (EPOCH, &SLOTS, CURRENT_SLOT))
+    }
+
+    pub fn receive_proposal(&mut self, block: &Arc<Block>) -> Vec<Statement> {
+        self.handle(Event::Proposal(self.validate(block).unwrap()))
+    }
+
+    pub fn insert_certificate(&mut self, statement: Statement) {
+        self.tree.insert_certificate(certify(statement));
+    }
+
+    pub fn insert_prepared(&mut self, block: &Arc<Block>) {
+        self.insert_certificate(build_prepare(block));
+        self.tree.insert_proven_block(block);
+    }
+}

@@ -1,0 +1,89 @@
+//! The restart rule.
+
+use tiercert_consensus::{RecoveryEvent::*, *};
+use tiercert_types::*;
+
+use crate::fixture::*;
+
+fn build_lost_log() -> DurableState {
+    DurableState { is_lost: true, ..DurableState::default() }
+}
+
+#[test]
+fn first_path_takes_t_answers_and_votes_above_p_plus_3() {
+    for log in [DurableState::default(), build_lost_log()] {
+        let mut node = Node::restart(log);
+        node.insert_certificate(build_skip(1));
+        assert_eq!(node.recover(VotersAnswered { peer_count: 2 }), Phase::Querying);
+        assert_eq!(node.recover(VotersAnswered { peer_count: 3 }), Phase::BelowFloor(View(4)));
+        for view in 2..=4 {
+            assert_eq!(node.recover(TreeChanged), Phase::BelowFloor(View(4)));
+            assert_eq!(node.handle(Event::Timeout(View(view))), []);
+            node.insert_certificate(build_skip(view));
+        }
+        assert_eq!(node.recover(TreeChanged), Phase::Recovered);
+        assert_eq!((node.log.floor, node.log.is_lost, node.log.proofs.len()), (View(4), false, 4));
+        node.insert_prepared(&build_child(&build_genesis(), 4, &[]));
+        assert_eq!(node.handle(Event::Prepared(View(4))), []);
+        assert_eq!(node.handle(Event::Timeout(View(5))), [build_skip(5)]);
+    }
+}
+
+#[test]
+fn floor_is_passed_only_with_the_whole_justification_of_a_view() {
+    let mut node = Node::restart(build_lost_log());
+    node.recover(VotersAnswered { peer_count: 3 });
+    (2..=3).for_each(|view| node.insert_certificate(build_skip(view)));
+    assert_eq!(node.recover(TreeChanged), Phase::BelowFloor(View(3)));
+    node.insert_certificate(build_skip(1));
+    assert_eq!(node.recover(TreeChanged), Phase::Recovered);
+}
+
+#[test]
+fn second_path_takes_t_minus_1_answers_and_a_log() {
+    assert_eq!(Node::restart(build_lost_log()).recover(Stalled { peer_count: 3 }), Phase::Querying);
+    let mut node = Node::restart(DurableState::default());
+    node.insert_prepared(&build_child(&build_genesis(), 1, &[]));
+    assert_eq!(node.recover(Stalled { peer_count: 1 }), Phase::Querying);
+    node.recover(VotersAnswered { peer_count: 3 });
+    assert_eq!(node.recover(Stalled { peer_count: 2 }), Phase::Resumed(View(1)));
+    assert_eq!(node.handle(Event::Prepared(View(1))), []);
+    assert_eq!(node.handle(Event::Timeout(View(2))), [build_skip(2)]);
+}
+
+#[test]
+fn second_path_waits_for_the_final_blocks_that_the_log_lacks() {
+    let (mut node, block) = (Node::restart(DurableState::default()), build_child(&build_genesis(), 1, &[]));
+    node.insert_certificate(build_commit(&block));
+    assert_eq!(node.recover(Stalled { peer_count: 2 }), Phase::Querying);
+    node.tree.insert_proven_block(&block);
+    node.tree.advance_root().unwrap();
+    assert_eq!(node.recover(Stalled { peer_count: 2 }), Phase::Resumed(View(1)));
+}
+
+#[test]
+fn any_unlogged_vote_marks_the_log_as_lost_also_after_the_second_path() {
+    let block = build_child(&build_genesis(), 1, &[]);
+    let store = Statement::Store { height: Height(1) };
+    for statement in [build_prepare(&block), build_skip(1), build_commit(&block), store] {
+        for mut node in [Node::restart(DurableState::default()), Node::start_voting()] {
+            node.handle(Event::OwnVote(statement));
+            assert!(node.log.is_lost, "{statement:?}");
+            assert_eq!(node.recover(Stalled { peer_count: 3 }), Phase::Querying);
+        }
+    }
+}
+
+#[test]
+fn logged_votes_and_votes_below_the_floor_are_no_evidence() {
+    let (mut node, block) = (Node::start_voting(), build_child(&build_genesis(), 1, &[]));
+    let mut statements = node.receive_proposal(&block);
+    statements.extend(node.handle(Event::Timeout(View(1))));
+    node.insert_certificate(build_commit(&block));
+    statements.extend(node.handle(Event::Final(Height(1))));
+    assert_eq!(statements.len(), 3);
+    for log in [node.log, DurableState { floor: View(1), ..DurableState::default() }] {
+        let node = Node::restart(log);
+        assert!(statements.iter().all(|statement| !node.voter.lacks_vote(statement, &node.tree)));
+    }
+}
