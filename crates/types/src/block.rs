@@ -11,9 +11,6 @@ use crate::{
     merkle,
 };
 
-/// Each transaction in a body is `expires_at_ms:u64 | payload_length:u32 | payload`.
-pub(crate) const ENTRY_HEADER_BYTES: usize = 12;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Header {

@@ -2,6 +2,8 @@
 //!
 //! This crate performs no I/O and verifies no signature.
 
+#![forbid(unsafe_code)]
+
 mod bitmap;
 mod block;
 mod byte_array;
@@ -26,7 +28,7 @@ pub use certificate::{
     TransactionProof,
 };
 pub use genesis::{Genesis, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound, get_threshold};
-pub use identifiers::{Epoch, Height, ValidatorIndex, View};
+pub use identifiers::{EPOCH, Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use status::{Health, NotReadyReason, Refusal, State, Status};
@@ -34,9 +36,3 @@ pub use transaction::{
     MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction, compute_transaction_id,
 };
 pub use transaction_index::TransactionIndex;
-
-/// A scheduled block time: slot `s` is at `genesis_time_ms + s * block_interval_ms`.
-pub type Slot = u64;
-
-/// The epoch of every block, as long as the validator set is fixed by the genesis.
-pub const EPOCH: Epoch = Epoch(0);
