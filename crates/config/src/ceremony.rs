@@ -1,39 +1,19 @@
 //! The dealer's step: from a roster to a genesis and one share for each validator.
 //!
-//! The dealer is trusted. The group secret exists only inside `tiercert_crypto::deal`.
+//! The dealer is trusted. The group secret exists only inside `tiercert_crypto::deal`. Any t shares determine it, so
+//! they too are erased once they are written.
 
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
-use tiercert_crypto::{ShareSecret, deal, deal_from_seed};
-use tiercert_types::{
-    Genesis, GenesisValidator, Hash, Parameters, PublicKey, Signature, TransportKey, get_threshold,
-};
+use tiercert_crypto::{ShareSecret, deal, deal_from_seed, run_and_erase_stack};
+use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get_threshold};
 
 use crate::{
-    Error, GENESIS_FILE, Result,
+    Error, GENESIS_FILE, Result, RosterEntry,
     file::{PUBLIC_MODE, check_absent, create_file, encode_json},
     genesis::{check_genesis, check_possession, compute_chain_id},
-    keys::ShareFile,
-    read_toml,
+    keys::{ShareFile, disable_core_dumps},
 };
-
-/// The public description of one validator. The concatenation of entry files is a roster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RosterEntry {
-    pub region: String,
-    pub address: String,
-    pub vote_key: PublicKey,
-    pub proof_of_possession: Signature,
-    pub transport_key: TransportKey,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Roster {
-    pub validators: Vec<RosterEntry>,
-}
 
 /// What the dealer chooses.
 #[derive(Clone, Debug)]
@@ -45,14 +25,9 @@ pub struct ChainSettings {
     pub parameters: Parameters,
 }
 
-/// Returns the entries of the roster files at `paths`, in order.
-pub fn read_roster(paths: &[PathBuf]) -> Result<Vec<RosterEntry>> {
-    let rosters = paths.iter().map(|path| read_toml::<Roster>(path)).collect::<Result<Vec<_>>>()?;
-    Ok(rosters.into_iter().flat_map(|roster| roster.validators).collect())
-}
-
 /// Validates `roster` and `settings`, verifies the proofs of possession, and deals the shares. A validator's
 /// index is its position in `roster`. `seed` determines the group secret, so only a development chain may have one.
+/// It disables core dumps for the process.
 pub fn create_genesis(
     roster: Vec<RosterEntry>,
     settings: ChainSettings,
@@ -83,6 +58,7 @@ pub fn create_genesis(
         validators: validators.collect(),
     };
     check_genesis(&genesis).and_then(|()| check_possession(&genesis)).map_err(Error::Invalid)?;
+    disable_core_dumps();
     let dealing = match seed {
         Some(seed) => deal_from_seed(validator_count, share_width, seed),
         None => deal(validator_count, share_width),
@@ -101,10 +77,11 @@ pub fn write_dealing(directory: &Path, genesis: &Genesis, shares: Vec<ShareSecre
     let (genesis_path, share_directory) = (directory.join(GENESIS_FILE), directory.join("shares"));
     check_absent(&genesis_path)?;
     check_absent(&share_directory)?;
-    for (share_secret, index) in shares.into_iter().zip(0..) {
+    let write_share = |(share_secret, index)| {
         let file = ShareFile { chain_id: genesis.chain_id, index, is_initialized: false, share_secret };
-        file.write(&share_directory.join(format!("share-{index}.key")))?;
-    }
+        file.write(&share_directory.join(format!("share-{index}.key")))
+    };
+    run_and_erase_stack(|| shares.into_iter().zip(0..).try_for_each(write_share))?;
     create_file(&genesis_path, &encode_json(genesis), PUBLIC_MODE)?;
     Ok(share_directory)
 }

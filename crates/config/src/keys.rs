@@ -1,26 +1,28 @@
 //! Secret key files. They are JSON, have mode 0600, and no error quotes their content.
+//!
+//! Generating or reading a key disables core dumps for the process.
 
 use std::{os::unix::fs::PermissionsExt, path::Path};
 
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tiercert_crypto::{ShareSecret, TransportSecret, VoteSecret};
+use tiercert_crypto::{MAX_SHARE_WIDTH, ShareSecret, TransportSecret, VoteSecret, run_and_erase_stack};
 use tiercert_types::Hash;
 use zeroize::Zeroizing;
 
 use crate::{
     Error, Result, RosterEntry,
-    ceremony::Roster,
-    file::{
-        MAX_SECRET_BYTES, PUBLIC_MODE, SECRET_MODE, check_absent, create_file, encode_json, read_text,
-        replace_file,
-    },
+    file::{MAX_SECRET_BYTES, PUBLIC_MODE, SECRET_MODE, check_absent, create_file, read_text, replace_file},
     genesis::check_location,
+    roster::Roster,
 };
 
 pub(crate) const VOTE_KEY_FILE: &str = "vote.key";
 pub(crate) const TRANSPORT_KEY_FILE: &str = "transport.key";
 pub(crate) const SHARE_KEY_FILE: &str = "share.key";
 pub const ROSTER_ENTRY_FILE: &str = "roster-entry.toml";
+/// A point of a share takes 72 bytes.
+const MAX_ENCODED_BYTES: usize = 80 * MAX_SHARE_WIDTH + 512;
 
 /// The secrets that an operator generates.
 pub struct Keys {
@@ -48,15 +50,26 @@ pub(crate) struct ShareFile {
     pub share_secret: ShareSecret,
 }
 
+/// Also keeps other processes of the same user from reading this one's memory. Unlike `RLIMIT_CORE`, it binds a
+/// `core_pattern` that pipes to a program.
+pub(crate) fn disable_core_dumps() {
+    if let Err(error) = set_dumpable_behavior(DumpableBehavior::NotDumpable) {
+        tracing::warn!(
+            "cannot disable core dumps, which would hold secret keys: PR_SET_DUMPABLE failed: {error}"
+        );
+    }
+}
+
 /// Writes new keys and their public roster entry to `directory`. Fails if any of the files exists.
 pub fn generate_keys(directory: &Path, region: &str, address: &str) -> Result<RosterEntry> {
     check_location(region, address).map_err(Error::Invalid)?;
     for name in [VOTE_KEY_FILE, TRANSPORT_KEY_FILE, ROSTER_ENTRY_FILE] {
         check_absent(&directory.join(name))?;
     }
-    let keys = Keys::generate();
-    keys.write(directory)?;
-    let entry = keys.create_roster_entry(region, address);
+    let entry = run_and_erase_stack(|| {
+        let keys = Keys::generate();
+        keys.write(directory).map(|()| keys.create_roster_entry(region, address))
+    })?;
     let text =
         toml::to_string(&Roster { validators: vec![entry.clone()] }).expect("an entry holds only strings");
     create_file(&directory.join(ROSTER_ENTRY_FILE), &text, PUBLIC_MODE)?;
@@ -65,6 +78,7 @@ pub fn generate_keys(directory: &Path, region: &str, address: &str) -> Result<Ro
 
 impl Keys {
     pub fn generate() -> Self {
+        disable_core_dumps();
         Self { vote_secret: VoteSecret::generate(), transport_secret: TransportSecret::generate() }
     }
 
@@ -108,17 +122,31 @@ impl ShareFile {
         if path.exists()
             && Self::read(path)?.share_secret.get_public_keys() == self.share_secret.get_public_keys()
         {
-            return replace_file(path, &Zeroizing::new(encode_json(self)), SECRET_MODE);
+            return replace_file(path, &encode_secret(self), SECRET_MODE);
         }
         create_secret(path, self)
     }
 }
 
+/// Encodes into a buffer that never grows, because a reallocation would leave a copy in the freed block.
+fn encode_secret(content: &impl Serialize) -> Zeroizing<String> {
+    let mut bytes = Vec::with_capacity(MAX_ENCODED_BYTES);
+    serde_json::to_writer_pretty(&mut bytes, content).expect("a key file has only string keys");
+    bytes.push(b'\n');
+    assert!(
+        bytes.len() <= MAX_ENCODED_BYTES,
+        "a key file of {} bytes exceeds MAX_ENCODED_BYTES",
+        bytes.len()
+    );
+    Zeroizing::new(String::from_utf8(bytes).expect("JSON is UTF-8"))
+}
+
 fn create_secret(path: &Path, content: &impl Serialize) -> Result<()> {
-    create_file(path, &Zeroizing::new(encode_json(content)), SECRET_MODE)
+    create_file(path, &encode_secret(content), SECRET_MODE)
 }
 
 fn read_secret<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+    disable_core_dumps();
     let text = Zeroizing::new(read_text(path, MAX_SECRET_BYTES)?);
     if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
         tracing::warn!("other users can access the secret {}: set its mode to 0600", path.display());

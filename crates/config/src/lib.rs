@@ -11,14 +11,16 @@ mod file;
 mod genesis;
 mod keys;
 mod node;
+mod roster;
 mod setup;
 
-pub use ceremony::{ChainSettings, RosterEntry, create_genesis, read_roster, write_dealing};
+pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use error::{Error, Result};
 pub use file::{read_json, read_text, read_toml, read_toml_text, replace_json};
 pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, read_genesis};
 pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
+pub use roster::{RosterEntry, read_roster};
 pub use setup::{
     InitOptions, Initialization, ValidatorSetup, initialize_validator, install_validator, load_validator,
 };

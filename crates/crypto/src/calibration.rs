@@ -4,15 +4,15 @@ use std::{hint::black_box, time::Duration};
 
 use blstrs::Scalar;
 use ff::Field;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     MAX_SHARE_WIDTH,
-    bls_scheme::{decode_each_point, multiply_each_point},
     curve::decode_trusted_key,
     message::{Domain, hash_message},
     secret::SecretScalar,
-    share_check::verify_each_point,
+    serial::{decode_each_point, multiply_each_point, verify_each_point},
 };
 
 /// The fraction of `share_cost_ms` that the serial cost must reach.
@@ -37,11 +37,7 @@ impl Calibration {
 
 /// Returns the CPU time that the calling thread has used.
 pub fn get_thread_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is a valid output location.
-    let status = unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
-    assert_eq!(status, 0, "CLOCK_THREAD_CPUTIME_ID is not available");
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 
 /// Returns the thread CPU time, in milliseconds, of the decoding, the subgroup check, the pairing check and the

@@ -1,11 +1,21 @@
 //! Point encodings, sums and multi-scalar multiplication on top of `blst`.
 
-use blst::{MultiPoint, blst_p1_affine, blst_p2_affine};
+use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::PrimeField;
 use group::{CurveAffine, Group};
 use tiercert_types::{ByteArray, PublicKey, Signature};
 use zeroize::Zeroizing;
+
+/// The absolute value of the curve parameter z.
+pub const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
+
+/// In the target group, the conjugate is the inverse.
+pub fn conjugate(mut value: blst_fp12) -> blst_fp12 {
+    // SAFETY: the pointer is valid.
+    unsafe { blst::blst_fp12_conjugate(&mut value) };
+    value
+}
 
 /// Decodes a point of the curve, which may be the identity or outside the subgroup.
 pub fn decompress_point(signature: &Signature) -> Option<G1Affine> {
@@ -45,7 +55,7 @@ pub fn compute_public_key(secret: &Scalar) -> PublicKey {
     ByteArray((G2Projective::generator() * secret).to_compressed())
 }
 
-/// Little-endian scalars of a common bit length.
+/// Little-endian scalars of a common bit length: Lagrange coefficients or the weights of a batch, never keys.
 pub struct Scalars {
     bytes: Zeroizing<Vec<u8>>,
     pub bit_count: usize,
@@ -68,20 +78,15 @@ impl Scalars {
         self.bytes.chunks(self.bit_count.div_ceil(8))
     }
 
-    /// Multiplies `point` by the first scalar in constant time. Unlike a sum of one product, it uses the endomorphism.
-    pub fn multiply_single(&self, point: &G1Affine) -> G1Projective {
-        let (scalar, mut product) =
-            (self.iter().next().expect("there is a scalar"), G1Projective::identity());
-        // SAFETY: the pointers are valid, and `scalar` has at least `bit_count` bits.
-        unsafe {
-            blst::blst_p1_mult(
-                product.as_mut(),
-                G1Projective::from(point).as_ref(),
-                scalar.as_ptr(),
-                self.bit_count,
-            )
+    /// Multiplies each of `points` by its scalar, in constant time.
+    pub fn multiply_each(&self, points: &[G1Affine]) -> Vec<G1Projective> {
+        let multiply = |(point, scalar): (&G1Affine, &[u8])| {
+            let (point, mut product) = (G1Projective::from(point), G1Projective::identity());
+            // SAFETY: the pointers are valid, and `scalar` has at least `bit_count` bits.
+            unsafe { blst::blst_p1_mult(product.as_mut(), point.as_ref(), scalar.as_ptr(), self.bit_count) };
+            product
         };
-        product
+        points.iter().zip(self.iter()).map(multiply).collect()
     }
 
     pub fn split_rows(&self, row_length: usize) -> impl Iterator<Item = Self> {

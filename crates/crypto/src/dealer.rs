@@ -1,7 +1,8 @@
 //! The trusted dealer of the threshold key.
 //!
 //! With width w, validator i holds the values at `w*i + 1 ..= w*i + w` of one random polynomial of degree
-//! `w*t - 1`. The group secret is the value at 0. It is never returned, and is overwritten after the dealing.
+//! `w*t - 1`. The group secret is the value at 0. It is never returned. The polynomial, and the stack of each
+//! thread that used it, are overwritten after the dealing.
 
 use blstrs::Scalar;
 use ff::Field;
@@ -12,9 +13,10 @@ use zeroize::{DefaultIsZeroes, Zeroizing};
 use crate::{
     ShareSecret,
     curve::compute_public_key,
+    erasure::run_and_erase_stack,
     lagrange::get_abscissas,
     parallel::map_ranges,
-    secret::{SecretScalar, derive_generator},
+    secret::{SecretScalar, derive_generator, get_system_generator},
 };
 
 pub const MAX_SHARE_WIDTH: usize = 256;
@@ -34,7 +36,7 @@ impl DefaultIsZeroes for Coefficient {}
 
 /// Deals a new group key. Panics if `validator_count` is 0 or `share_width` is not in `1..=MAX_SHARE_WIDTH`.
 pub fn deal(validator_count: usize, share_width: usize) -> Dealing {
-    deal_with_generator(validator_count, share_width, &mut rand::rng())
+    run_and_erase_stack(|| deal_with_generator(validator_count, share_width, &mut get_system_generator()))
 }
 
 /// As [`deal`], but deterministic, for development networks: `seed` determines the group secret.

@@ -2,7 +2,10 @@
 
 use std::{num::NonZero, ops::Range, thread};
 
-/// Splits `0..count` into one range per core, and returns the results of `compute` in order.
+use crate::erasure::{join_thread, spawn_erasing};
+
+/// Splits `0..count` into one range per core, and returns the results of `compute` in order. Each worker
+/// thread erases its stack.
 pub fn map_ranges<T: Send>(count: usize, compute: impl Fn(Range<usize>) -> T + Sync) -> Vec<T> {
     const MIN_RANGE_LENGTH: usize = 16;
     let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
@@ -11,8 +14,8 @@ pub fn map_ranges<T: Send>(count: usize, compute: impl Fn(Range<usize>) -> T + S
         let compute = &compute;
         let handles: Vec<_> = (0..count)
             .step_by(length)
-            .map(|start| scope.spawn(move || compute(start..count.min(start + length))))
+            .map(|start| spawn_erasing(scope, move || compute(start..count.min(start + length))))
             .collect();
-        handles.into_iter().map(|handle| handle.join().expect("a worker thread panicked")).collect()
+        handles.into_iter().map(join_thread).collect()
     })
 }

@@ -1,14 +1,14 @@
 //! Proofs of possession, which rule out vote keys that are chosen as a function of other validators' keys.
 
-use std::{borrow::Cow, collections::HashMap, ops::Range, slice};
+use std::{collections::HashMap, ops::Range, slice};
 
 use tiercert_types::{PublicKey, Signature};
 
 use crate::{
     Error,
     curve::{decode_key, decode_signature},
+    equation::{Equation, verify_equations},
     message::{Domain, hash_message},
-    pairing::{Equation, KeyLines, verify_equations},
     parallel::map_ranges,
 };
 
@@ -41,7 +41,7 @@ fn verify_batch(roster: &[(PublicKey, Signature)], indices: Range<usize>) -> Res
     let build_equation = |index: usize| {
         let (key, proof) = &roster[index];
         Ok(Equation {
-            key: Cow::Owned(KeyLines::new(&decode_key(key).ok_or(Error::InvalidVoteKey(index))?)),
+            key: decode_key(key).ok_or(Error::InvalidVoteKey(index))?,
             signature: decode_signature(proof).ok_or(Error::InvalidPossession(index))?,
             message: hash_message(Domain::Possession, &key.0),
         })

@@ -1,10 +1,12 @@
 //! Secret keys. They serialize as hex, are zeroized on drop, and never appear in `Debug` output.
+//!
+//! No scalar leaves this module, and every multiplication by one is the constant-time multiplication of `blst`.
 
 use std::fmt;
 
 use blstrs::{G1Affine, Scalar};
 use ff::Field;
-use rand::{CryptoRng, SeedableRng};
+use rand::{CryptoRng, RngExt, SeedableRng, rand_core::UnwrapErr, rngs::SysRng};
 use rand_chacha::ChaCha20Rng;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
@@ -13,19 +15,30 @@ use zeroize::Zeroize;
 
 use crate::{
     Error, Share,
-    bulk::multiply_rows,
-    curve::{Scalars, compute_public_key, encode_signature},
+    curve::{compute_public_key, encode_signature},
     message::{Domain, hash_message},
 };
+
+/// Returns the kernel's generator. That of `rand::rng()` keeps a seed from which its past output follows.
+pub(crate) fn get_system_generator() -> impl CryptoRng {
+    UnwrapErr(SysRng)
+}
 
 /// Returns a generator that depends on `seed` and `purpose`, so that one seed yields independent keys.
 pub(crate) fn derive_generator(purpose: &str, seed: &[u8; 32]) -> ChaCha20Rng {
     ChaCha20Rng::from_seed(Hash::compute(&[b"tiercert/v1/seed/", purpose.as_bytes(), seed]).0)
 }
 
+/// Boxed, so that neither a move nor the growth of a vector leaves a copy.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(transparent)]
-struct SecretBytes(ByteArray<32>);
+struct SecretBytes(Box<ByteArray<32>>);
+
+impl SecretBytes {
+    fn new(bytes: [u8; 32]) -> Self {
+        Self(Box::new(ByteArray(bytes)))
+    }
+}
 
 impl Drop for SecretBytes {
     fn drop(&mut self) {
@@ -55,22 +68,26 @@ impl TryFrom<SecretBytes> for SecretScalar {
 
 impl SecretScalar {
     pub(crate) fn new(scalar: Scalar) -> Self {
-        Self(SecretBytes(ByteArray(scalar.to_bytes_be())))
+        Self(SecretBytes::new(scalar.to_bytes_be()))
     }
 
     pub(crate) fn generate(generator: &mut impl CryptoRng) -> Self {
         Self::new(Scalar::random(generator))
     }
 
-    pub(crate) fn to_scalar(&self) -> Scalar {
+    fn to_scalar(&self) -> Scalar {
         Scalar::from_bytes_be(&self.0.0.0).expect("the constructors accept only canonical scalars")
+    }
+
+    #[cfg(feature = "testing")]
+    pub(crate) fn expose_scalar(&self) -> Scalar {
+        self.to_scalar()
     }
 
     pub(crate) fn get_public_key(&self) -> PublicKey {
         compute_public_key(&self.to_scalar())
     }
 
-    /// The multiplication runs in constant time.
     pub(crate) fn sign_point(&self, message: &G1Affine) -> Signature {
         encode_signature(message * self.to_scalar())
     }
@@ -83,7 +100,7 @@ pub struct VoteSecret(pub(crate) SecretScalar);
 
 impl VoteSecret {
     pub fn generate() -> Self {
-        Self(SecretScalar::generate(&mut rand::rng()))
+        Self(SecretScalar::generate(&mut get_system_generator()))
     }
 
     /// Derives the key from `seed`, for development networks. Each validator needs its own seed.
@@ -92,7 +109,7 @@ impl VoteSecret {
     }
 
     pub fn from_bytes(bytes: [u8; 32]) -> Result<Self, Error> {
-        SecretBytes(ByteArray(bytes)).try_into().map(Self)
+        SecretBytes::new(bytes).try_into().map(Self)
     }
 
     pub fn as_bytes(&self) -> &[u8; 32] {
@@ -115,7 +132,7 @@ pub struct TransportSecret(SecretBytes);
 
 impl TransportSecret {
     pub fn generate() -> Self {
-        Self::from_bytes(rand::random())
+        Self::from_bytes(get_system_generator().random())
     }
 
     /// Derives the key from `seed`, for development networks. Each validator needs its own seed.
@@ -124,7 +141,7 @@ impl TransportSecret {
     }
 
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(SecretBytes(ByteArray(bytes)))
+        Self(SecretBytes::new(bytes))
     }
 
     pub fn as_bytes(&self) -> &[u8; 32] {
@@ -152,8 +169,6 @@ impl ShareSecret {
     }
 
     pub(crate) fn sign_point(&self, message: &G1Affine) -> Share {
-        let secrets = Scalars::from_field(self.0.iter().map(SecretScalar::to_scalar));
-        let points = multiply_rows(&vec![*message; self.0.len()], &secrets, 1);
-        Share(points.into_iter().map(encode_signature).collect())
+        Share(self.0.iter().map(|secret| secret.sign_point(message)).collect())
     }
 }

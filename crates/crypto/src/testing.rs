@@ -64,7 +64,8 @@ impl TestChain {
         let coefficients = Interpolator::new(validator_count, share_width)
             .compute_coefficients(&quorum, quorum.iter_validators());
         let values = dealing.share_secrets.iter().flat_map(|secret| &secret.0);
-        let group_secret = values.zip(coefficients).map(|(value, weight)| value.to_scalar() * weight).sum();
+        let group_secret =
+            values.zip(coefficients).map(|(value, weight)| value.expose_scalar() * weight).sum();
         let share_secrets = dealing.share_secrets;
         Self { genesis: Arc::new(genesis), vote_secrets, transport_secrets, share_secrets, group_secret }
     }
@@ -93,7 +94,7 @@ impl TestChain {
     ) -> Aggregate {
         let signers = Bitmap::from_indices(self.genesis.validators.len(), signers);
         let secret: Scalar =
-            signers.iter_validators().map(|index| self.vote_secrets[index].0.to_scalar()).sum();
+            signers.iter_validators().map(|index| self.vote_secrets[index].0.expose_scalar()).sum();
         Aggregate {
             signers,
             signature: encode_signature(self.hash_statement(Domain::Vote, statement) * secret),

@@ -1,20 +1,21 @@
-//! Offline verification of finality objects and transaction proofs.
+//! Offline verification of finality objects and transaction proofs, on `blst` alone.
 
-use std::{borrow::Cow, slice};
+use std::slice;
 
-use blstrs::G1Affine;
+use blstrs::{G1Affine, G2Affine};
+use group::CurveAffine;
 use tiercert_types::{
-    Aggregate, Bitmap, EPOCH, Finality, Genesis, Hash, Level, PublicKey, Statement, TransactionProof,
-    get_fault_bound, get_threshold, merkle,
+    Aggregate, Bitmap, EPOCH, Finality, Genesis, Hash, Level, PublicKey, Signature, Statement,
+    TransactionProof, get_fault_bound, get_threshold, merkle,
 };
 
 use crate::{
     Claim, Error, VerifyError,
-    bulk::decode_signatures,
     curve::{decode_key, decode_signature},
+    equation::{Equation, verify_equations},
     message::{Domain, StatementHasher},
-    pairing::{Equation, KeyLines, verify_equations},
     possession::check_distinct,
+    serial::decode_each_point,
     vote_keys::VoteKeys,
 };
 
@@ -45,18 +46,18 @@ fn check_audit_path(proof: &TransactionProof) -> Result<(), VerifyError> {
 /// Verifies the threshold signature alone, with no knowledge of the validators.
 pub struct GroupVerifier {
     pub(crate) hasher: StatementHasher,
-    group_key: KeyLines,
+    pub(crate) group_key: G2Affine,
 }
 
 impl GroupVerifier {
     pub fn new(group_key: PublicKey, chain_id: Hash) -> Result<Self, Error> {
-        let group_key = KeyLines::new(&decode_key(&group_key).ok_or(Error::InvalidGroupKey)?);
+        let group_key = decode_key(&group_key).ok_or(Error::InvalidGroupKey)?;
         Ok(Self { hasher: StatementHasher::new(chain_id), group_key })
     }
 
-    fn build_equation(&self, statement: &Statement, signature: G1Affine) -> Equation<'_> {
+    fn build_equation(&self, statement: &Statement, signature: G1Affine) -> Equation {
         let message = self.hasher.hash_statement(Domain::Group, statement);
-        Equation { signature, message, key: Cow::Borrowed(&self.group_key) }
+        Equation { signature, message, key: self.group_key }
     }
 
     /// Verifies the header and `full.signature`, and ignores the other parts. The result is always level full.
@@ -122,30 +123,39 @@ impl Verifier {
         })
     }
 
-    fn build_equation(&self, claim: &Claim<'_>, signature: G1Affine) -> Option<Equation<'_>> {
+    fn build_equation(&self, claim: &Claim<'_>, signature: G1Affine) -> Option<Equation> {
         Some(match claim {
             Claim::Group(statement, _) => self.group.build_equation(statement, signature),
             Claim::Aggregate(statement, aggregate) => Equation {
                 signature,
-                key: Cow::Owned(KeyLines::new(&self.vote_keys.add_keys(&aggregate.signers)?.into())),
+                key: Some(G2Affine::from(self.vote_keys.add_keys(&aggregate.signers)?))
+                    .filter(|key| (!key.is_identity()).into())?,
                 message: self.group.hasher.hash_statement(Domain::Vote, statement),
             },
         })
     }
 
-    /// Whether all `claims` hold, by one Miller loop and one final exponentiation.
-    pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
+    /// Returns `None` if a claim is malformed. `decode` rejects the identity and points outside the subgroup.
+    pub(crate) fn build_equations(
+        &self,
+        claims: &[Claim<'_>],
+        decode: impl FnOnce(&[Signature]) -> Vec<Option<G1Affine>>,
+    ) -> Option<Vec<Equation>> {
         let get_signature = |claim: &Claim<'_>| match claim {
             Claim::Group(_, signature) => **signature,
             Claim::Aggregate(_, aggregate) => aggregate.signature,
         };
-        let signatures = decode_signatures(&claims.iter().map(get_signature).collect::<Vec<_>>());
-        let equations: Option<Vec<_>> = claims
+        let signatures = decode(&claims.iter().map(get_signature).collect::<Vec<_>>());
+        claims
             .iter()
             .zip(signatures)
             .map(|(claim, signature)| self.build_equation(claim, signature?))
-            .collect();
-        equations.is_some_and(|equations| verify_equations(&equations))
+            .collect()
+    }
+
+    /// Whether all `claims` hold, by one Miller loop and one final exponentiation.
+    pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
+        self.build_equations(claims, decode_each_point).is_some_and(|equations| verify_equations(&equations))
     }
 
     fn check_quorum(&self, level: Level, signers: &Bitmap) -> Result<(), VerifyError> {

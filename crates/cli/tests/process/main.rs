@@ -6,6 +6,7 @@ mod disk_faults;
 mod overload;
 mod peer_identity;
 mod recovery;
+mod secrets;
 mod setup;
 mod support;
 mod sweep;

@@ -1,13 +1,17 @@
 //! The behaviour of `BlsScheme` on valid and invalid input. Tests named `required_*` carry a safety promise.
 
 mod keys;
+#[path = "../support/linkage.rs"]
+mod linkage;
+mod malformed;
 mod merge;
 mod shares;
 mod votes;
 
 use blstrs::{G1Affine, G1Projective, Scalar};
 use group::Group;
-use tiercert_types::{ByteArray, Height, Signature, Statement};
+use tiercert_crypto::{Claim, Scheme, Verifier, testing::TestChain};
+use tiercert_types::{ByteArray, Height, Signature, Statement, ValidatorIndex};
 
 const COMMIT: Statement = Statement::Commit { height: Height(5), block_hash: ByteArray([7; 32]) };
 const EARLIER_COMMIT: Statement = Statement::Commit { height: Height(4), block_hash: ByteArray([6; 32]) };
@@ -45,10 +49,23 @@ fn create_malformed_signatures() -> [Signature; 4] {
     [encode_point(G1Projective::identity()), ByteArray([0; 48]), ByteArray([0x9f; 48]), not_on_curve]
 }
 
+/// Returns the verdict on `claims`, after asserting that a validator and a client agree on it.
+fn verify_claims(chain: &TestChain, claims: &[Claim<'_>]) -> bool {
+    let is_valid = chain.get_scheme(ValidatorIndex(0)).verify(claims);
+    assert_eq!(Verifier::new(&chain.genesis).unwrap().verify_claims(claims), is_valid, "{claims:?}");
+    is_valid
+}
+
+/// The control of `tests/blst_only.rs`.
+#[test]
+fn the_checks_of_a_validator_link_the_vector_arithmetic() {
+    assert_eq!(linkage::is_ifma_linked(), cfg!(target_arch = "x86_64"));
+}
+
 #[test]
 fn all_tests_also_pass_without_vector_instructions() {
     let mut command = std::process::Command::new(std::env::current_exe().unwrap());
     let output =
-        command.env("TIERCERT_DISABLE_IFMA", "1").args(["--skip", "without_vector"]).output().unwrap();
+        command.env(linkage::get_ifma_variable(), "1").args(["--skip", "without_vector"]).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }

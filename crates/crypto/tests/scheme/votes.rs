@@ -30,9 +30,9 @@ fn aggregates_verify_for_signer_sets_of_every_density() {
     for percent in (5..=100).step_by(5) {
         let signers = (0..70).filter(|&index| index == percent / 2 || generator.random_ratio(percent, 100));
         let mut aggregate = chain.sign_aggregate(&COMMIT, signers);
-        assert!(scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate)]), "{:?}", aggregate.signers);
+        assert!(verify_claims(&chain, &[Claim::Aggregate(&COMMIT, &aggregate)]), "{:?}", aggregate.signers);
         aggregate.signers.remove(percent / 2);
-        assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate)]));
+        assert!(!verify_claims(&chain, &[Claim::Aggregate(&COMMIT, &aggregate)]));
     }
 }
 
@@ -99,7 +99,7 @@ fn a_duplicate_signer_is_never_counted_twice() {
     let signature = scheme.add_signatures(&[0, 1, 1].map(|index| votes[index].signature)).unwrap();
     for signer_count in [2, 3] {
         let aggregate = Aggregate { signers: chain.get_first_validators(signer_count), signature };
-        assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate)]));
+        assert!(!verify_claims(&chain, &[Claim::Aggregate(&COMMIT, &aggregate)]));
     }
 }
 
@@ -118,9 +118,12 @@ fn identity_points_malformed_points_and_malformed_bitmaps_are_rejected() {
         create_malformed_signatures().map(|signature| Aggregate { signature, ..votes[1].clone() });
     let empty = chain.sign_aggregate(&COMMIT, [0_u32; 0]);
     for part in wrong_bitmaps.into_iter().chain(wrong_points).chain([empty]) {
-        assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &part)]));
-        assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &votes[0]), Claim::Aggregate(&COMMIT, &part)]));
-        assert!(!scheme.verify(&[Claim::Group(&COMMIT, &part.signature)]));
+        assert!(!verify_claims(&chain, &[Claim::Aggregate(&COMMIT, &part)]));
+        assert!(!verify_claims(
+            &chain,
+            &[Claim::Aggregate(&COMMIT, &votes[0]), Claim::Aggregate(&COMMIT, &part)]
+        ));
+        assert!(!verify_claims(&chain, &[Claim::Group(&COMMIT, &part.signature)]));
         assert_eq!(find_invalid_parts(&chain, &scheme, &[votes[0].clone(), part, votes[2].clone()]), [1]);
     }
     assert!(find_invalid_parts(&chain, &scheme, &[]).is_empty());
@@ -133,10 +136,13 @@ fn signatures_outside_the_subgroup_are_rejected() {
     let (scheme, mut parts) = (chain.get_scheme(ValidatorIndex(0)), create_votes(&chain));
     let mut group_signature = chain.sign_as_group(&COMMIT);
     add_error(&mut group_signature, create_small_order_point());
-    assert!(!scheme.verify(&[Claim::Group(&COMMIT, &group_signature)]));
-    assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &parts[0]), Claim::Group(&COMMIT, &group_signature)]));
+    assert!(!verify_claims(&chain, &[Claim::Group(&COMMIT, &group_signature)]));
+    assert!(!verify_claims(
+        &chain,
+        &[Claim::Aggregate(&COMMIT, &parts[0]), Claim::Group(&COMMIT, &group_signature)]
+    ));
     add_error(&mut parts[4].signature, create_small_order_point());
-    assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &parts[4])]));
+    assert!(!verify_claims(&chain, &[Claim::Aggregate(&COMMIT, &parts[4])]));
     assert_eq!(find_invalid_parts(&chain, &scheme, &parts), [4]);
     // The whole sum is in the subgroup again, but not once part 7 is removed.
     add_error(&mut parts[7].signature, create_error(1) - create_small_order_point());
@@ -146,12 +152,17 @@ fn signatures_outside_the_subgroup_are_rejected() {
 #[test]
 fn errors_in_two_claims_do_not_cancel() {
     let chain = TestChain::new(4, 1);
-    let scheme = chain.get_scheme(ValidatorIndex(0));
     let (mut aggregate, mut signature) = (chain.sign_aggregate(&COMMIT, 0..3), chain.sign_as_group(&COMMIT));
-    assert!(scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate), Claim::Group(&COMMIT, &signature)]));
+    assert!(verify_claims(
+        &chain,
+        &[Claim::Aggregate(&COMMIT, &aggregate), Claim::Group(&COMMIT, &signature)]
+    ));
     add_error(&mut aggregate.signature, create_error(1));
     add_error(&mut signature, create_error(-1));
-    assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate), Claim::Group(&COMMIT, &signature)]));
+    assert!(!verify_claims(
+        &chain,
+        &[Claim::Aggregate(&COMMIT, &aggregate), Claim::Group(&COMMIT, &signature)]
+    ));
 }
 
 #[test]
@@ -173,11 +184,10 @@ fn required_the_forgeable_plain_sum_of_shares_is_not_a_certificate() {
         (0..5).map(|index| decode_point(&chain.sign_share(&COMMIT, ValidatorIndex(index)).0[0])).collect();
     assert_eq!(forge_sum(&shares), shares.iter().sum::<G1Projective>());
     let votes: Vec<_> = create_votes(&chain).iter().map(|vote| decode_point(&vote.signature)).collect();
-    let scheme = chain.get_scheme(ValidatorIndex(0));
     for signature in [forge_sum(&shares), forge_sum(&votes)].map(encode_point) {
         let aggregate = Aggregate { signers: Bitmap::full(5), signature };
-        assert!(!scheme.verify(&[Claim::Aggregate(&COMMIT, &aggregate)]));
-        assert!(!scheme.verify(&[Claim::Group(&COMMIT, &signature)]));
+        assert!(!verify_claims(&chain, &[Claim::Aggregate(&COMMIT, &aggregate)]));
+        assert!(!verify_claims(&chain, &[Claim::Group(&COMMIT, &signature)]));
     }
 }
 

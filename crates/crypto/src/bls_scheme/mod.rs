@@ -1,44 +1,50 @@
 //! The [`Scheme`] of a validator, on BLS12-381 and Ed25519.
+//!
+//! Its checks and merges of public points use vector instructions where the processor has them. The submodules are
+//! private, so that nothing else in the crate can reach that code.
+
+mod aggregation;
+mod bulk;
+#[cfg_attr(not(target_arch = "x86_64"), path = "ifma/unsupported.rs")]
+mod ifma;
+mod pairing;
+mod search;
+mod share_check;
 
 use std::sync::{Arc, OnceLock};
 
-use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
+use blstrs::{G1Affine, G2Affine, Scalar};
 use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use tiercert_types::{
     Aggregate, Bitmap, ByteArray, Genesis, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
     development::CombineMode,
 };
 
-use crate::{
-    Aggregation, CheckMethod, CheckedShare, Claim, Error, MAX_SHARE_WIDTH, Scheme, SearchMethod, Share,
-    ShareSecret, TransportSecret, Verifier, VoteSecret,
+pub use self::search::SearchMethod;
+use self::{
     aggregation::aggregate_parts,
     bulk::{decode_signatures, decompress_points, keep_valid_signatures, multiply_points},
-    curve::{BulkPoint, Scalars, decode_signature, decode_uncompressed, decompress_point, encode_signature},
+    pairing::{EquationChecker, Residual},
+    share_check::{DecodedShare, ShareChecker},
+};
+use crate::{
+    Aggregation, CheckMethod, CheckedShare, Claim, Error, MAX_SHARE_WIDTH, Scheme, Share, ShareSecret,
+    TransportSecret, Verifier, VoteSecret,
+    curve::{BulkPoint, Scalars, decode_uncompressed, decompress_point, encode_signature},
     lagrange::Interpolator,
     message::Domain,
-    pairing::Residual,
-    share_check::{DecodedShare, ShareChecker},
+    serial::{decode_each_point, multiply_each_point},
 };
 
 pub struct BlsScheme {
     genesis: Arc<Genesis>,
     verifier: Verifier,
+    equation_checker: EquationChecker,
     checker: ShareChecker,
     interpolator: OnceLock<Interpolator>,
     vote_secret: VoteSecret,
     share_secret: ShareSecret,
     transport_key_pair: Ed25519KeyPair,
-}
-
-/// The decoding of the serial cost: decompression and a subgroup check for each point.
-pub(crate) fn decode_each_point(points: &[Signature]) -> Vec<Option<G1Affine>> {
-    points.iter().map(decode_signature).collect()
-}
-
-/// The merge of the serial cost: one scalar multiplication for each point.
-pub(crate) fn multiply_each_point(points: &[G1Affine], scalars: &[Scalar]) -> G1Projective {
-    points.iter().zip(scalars).map(|(point, scalar)| point * scalar).sum()
 }
 
 fn encode_checked(points: &[G1Affine]) -> CheckedShare {
@@ -86,6 +92,7 @@ impl BlsScheme {
             }
         }
         Ok(Self {
+            equation_checker: EquationChecker::new(verifier.group.group_key),
             checker: ShareChecker::new(genesis.clone()),
             genesis,
             verifier,
@@ -214,7 +221,8 @@ impl Scheme for BlsScheme {
     }
 
     fn verify(&self, claims: &[Claim<'_>]) -> bool {
-        self.verifier.verify_claims(claims)
+        let equations = self.verifier.build_equations(claims, decode_signatures);
+        equations.is_some_and(|equations| self.equation_checker.verify_equations(&equations))
     }
 
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {

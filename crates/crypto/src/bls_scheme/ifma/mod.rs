@@ -46,7 +46,7 @@ impl Ifma {
         points.chunks(LANE_COUNT).flat_map(|chunk| unsafe { point::check_subgroup(chunk) }).collect()
     }
 
-    /// See [`crate::bulk::multiply_rows`].
+    /// See [`super::bulk::multiply_rows`].
     pub fn multiply_rows(
         self,
         points: &[G1Affine],

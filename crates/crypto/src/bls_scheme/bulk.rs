@@ -4,10 +4,8 @@ use blstrs::{G1Affine, G1Projective};
 use group::CurveAffine;
 use tiercert_types::Signature;
 
-use crate::{
-    curve::{BulkPoint, Scalars, decompress_point, is_valid_signature},
-    ifma::{Ifma, LANE_COUNT},
-};
+use super::ifma::{Ifma, LANE_COUNT};
+use crate::curve::{BulkPoint, Scalars, decompress_point, is_valid_signature};
 
 /// All lanes together take about as long as `blst` takes for one or two points.
 fn select_ifma(point_count: usize) -> Option<Ifma> {
@@ -37,15 +35,15 @@ pub fn decode_signatures(signatures: &[Signature]) -> Vec<Option<G1Affine>> {
 }
 
 /// Returns the sum of the products of `points` and `scalars` for each row of `row_length` terms. No point may be the
-/// identity. With a `row_length` of 1, the running time does not depend on the scalars.
+/// identity.
 pub fn multiply_rows(points: &[G1Affine], scalars: &Scalars, row_length: usize) -> Vec<G1Projective> {
     if let Some(ifma) = select_ifma(points.len()) {
         return ifma.multiply_rows(points, scalars, row_length);
     }
-    let multiply_row = |(points, scalars): (&[G1Affine], Scalars)| match points {
-        [point] => scalars.multiply_single(point),
-        _ => G1Affine::multiply_all(points, &scalars),
-    };
+    if row_length == 1 {
+        return scalars.multiply_each(points);
+    }
+    let multiply_row = |(points, scalars): (&[G1Affine], Scalars)| G1Affine::multiply_all(points, &scalars);
     points.chunks(row_length).zip(scalars.split_rows(row_length)).map(multiply_row).collect()
 }
 

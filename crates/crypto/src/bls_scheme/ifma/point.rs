@@ -13,7 +13,7 @@ use tiercert_types::Signature;
 use zeroize::Zeroizing;
 
 use super::field::{Element, MODULUS, add_products};
-use crate::pairing::CURVE_PARAMETER;
+use crate::curve::CURVE_PARAMETER;
 
 const ALL_LANES: u8 = u8::MAX;
 const WINDOW_BITS: usize = 4;

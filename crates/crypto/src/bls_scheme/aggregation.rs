@@ -7,11 +7,13 @@ use blstrs::G1Affine;
 use group::CurveAffine;
 use tiercert_types::{Aggregate, Bitmap};
 
-use crate::{
-    Aggregation, SearchMethod,
+use super::{
     bulk::decompress_points,
+    search::{Batch, SearchMethod, Weights},
+};
+use crate::{
+    Aggregation,
     curve::{encode_signature, is_valid_signature},
-    search::{Batch, Weights},
     vote_keys::VoteKeys,
 };
 

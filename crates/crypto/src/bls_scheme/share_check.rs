@@ -10,12 +10,13 @@ use blstrs::{G1Affine, G2Affine, G2Projective};
 use parking_lot::Mutex;
 use tiercert_types::{Bitmap, Genesis, ValidatorIndex};
 
-use crate::{
-    SearchMethod,
+use super::{
     bulk::multiply_rows,
+    search::{Batch, SearchMethod, Weights},
+};
+use crate::{
     curve::{BulkPoint, Scalars, decode_trusted_key},
-    pairing::verify_with_reference_pairing,
-    search::{Batch, Weights},
+    serial::verify_each_point,
 };
 
 /// The number of recent shares over which the invalid fraction is averaged.
@@ -28,13 +29,6 @@ const MIN_FRACTION_FOR_ONE_BY_ONE: f64 = 0.4;
 pub struct DecodedShare {
     pub validator: ValidatorIndex,
     pub points: Vec<G1Affine>,
-}
-
-/// The pairing checks of the serial cost: one for each point.
-pub fn verify_each_point(points: &[G1Affine], message: &G1Affine, keys: &[G2Affine]) -> bool {
-    let checks =
-        points.iter().zip(keys).filter(|(point, key)| verify_with_reference_pairing(point, message, key));
-    checks.count() == points.len()
 }
 
 struct FoldedKey {

@@ -7,7 +7,7 @@ use blst::{blst_fp, blst_fp6, blst_fp12};
 use blstrs::G1Affine;
 
 use super::field::{Element, LANE_COUNT, Operand, Product, create_vector};
-use crate::pairing::{CURVE_PARAMETER, conjugate};
+use crate::curve::{CURVE_PARAMETER, conjugate};
 
 const DEGREE: usize = 6;
 const EVEN_LANES: u8 = 0b0101_0101;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use blstrs::{G1Affine, G1Projective, G2Projective};
 use group::Group;
 
-use crate::pairing::Residual;
+use super::pairing::Residual;
 
 /// How a failed batch is searched. `journal/share-checking.md` has the measurements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

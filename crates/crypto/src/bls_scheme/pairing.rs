@@ -1,19 +1,22 @@
 //! Products of pairings: one Miller loop for all pairs, over precomputed lines, and one final exponentiation.
 
 use std::{
+    borrow::Cow,
     ops::{Div, Mul},
     sync::LazyLock,
 };
 
 use blst::{blst_fp, blst_fp6, blst_fp12};
-use blstrs::{G1Affine, G1Projective, G2Affine};
+use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
 
-use crate::{bulk::multiply_rows, curve::Scalars, ifma::Ifma};
+use super::{bulk::multiply_rows, ifma::Ifma};
+use crate::{
+    curve::{CURVE_PARAMETER, conjugate},
+    equation::{Equation, fold_equations},
+};
 
 const LINE_COUNT: usize = 68;
-/// The absolute value of the curve parameter z.
-pub const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
 
 static NEGATED_GENERATOR: LazyLock<KeyLines> = LazyLock::new(|| KeyLines::new(&-G2Affine::generator()));
 
@@ -31,13 +34,6 @@ impl KeyLines {
         unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), key.as_ref()) };
         Self(lines)
     }
-}
-
-/// In the target group, the conjugate is the inverse.
-pub fn conjugate(mut value: blst_fp12) -> blst_fp12 {
-    // SAFETY: the pointer is valid.
-    unsafe { blst::blst_fp12_conjugate(&mut value) };
-    value
 }
 
 /// Returns the inverse of the product of the pairings: the conjugation for the negative z is omitted.
@@ -68,12 +64,6 @@ pub fn multiply_pairings_portably(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp1
     product.final_exp()
 }
 
-/// One pairing check as `blst` performs it, with nothing precomputed. It defines the serial cost of a point.
-pub fn verify_with_reference_pairing(signature: &G1Affine, message: &G1Affine, key: &G2Affine) -> bool {
-    let keys = [*(-G2Affine::generator()).as_ref(), *key.as_ref()];
-    Residual(blst_fp12::miller_loop_n(&keys, &[*signature.as_ref(), *message.as_ref()]).final_exp()).is_one()
-}
-
 /// The quotient `e(message, key) / e(signature, generator)`, in the target group. It is one exactly if the
 /// signature equation holds, and the residual of a sum is the product of the residuals of its terms.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -81,7 +71,7 @@ pub struct Residual(blst_fp12);
 
 impl Residual {
     pub fn compute(signature: &G1Affine, message: &G1Affine, key: &G2Affine) -> Self {
-        Self::multiply_pairings(&[(*signature, &NEGATED_GENERATOR), (*message, &KeyLines::new(key))])
+        Self::multiply_pairings(&[(*signature, &*NEGATED_GENERATOR), (*message, &KeyLines::new(key))])
     }
 
     fn multiply_pairings(pairs: &[(G1Affine, &KeyLines)]) -> Self {
@@ -119,25 +109,32 @@ impl Div for Residual {
     }
 }
 
-/// The equation `e(signature, generator) = e(message, key)`. `signature` has passed the subgroup check, and
-/// neither it nor `message` is the identity.
-pub struct Equation<'a> {
-    pub signature: G1Affine,
-    pub message: G1Affine,
-    pub key: std::borrow::Cow<'a, KeyLines>,
+/// Verifies equations with the lines of the generator and of the group key precomputed.
+pub struct EquationChecker {
+    group_key: G2Affine,
+    group_key_lines: KeyLines,
 }
 
-/// Whether all `equations` hold. All but the first get a fresh 128-bit weight, so errors cannot cancel.
-pub fn verify_equations(equations: &[Equation<'_>]) -> bool {
-    let Some((first, others)) = equations.split_first() else { return true };
-    let points: Vec<_> = others.iter().flat_map(|equation| [equation.signature, equation.message]).collect();
-    let weights = Scalars::from_coefficients(others.iter().flat_map(|_| [rand::random(); 2]));
-    let mut signature = G1Projective::from(first.signature);
-    let mut pairs = vec![(first.message, &*first.key)];
-    for (equation, weighted) in others.iter().zip(multiply_rows(&points, &weights, 1).chunks(2)) {
-        signature += weighted[0];
-        pairs.push((weighted[1].into(), &*equation.key));
+impl EquationChecker {
+    pub fn new(group_key: G2Affine) -> Self {
+        Self { group_key, group_key_lines: KeyLines::new(&group_key) }
     }
-    pairs.push((signature.into(), &*NEGATED_GENERATOR));
-    Residual::multiply_pairings(&pairs).is_one()
+
+    fn get_lines(&self, key: &G2Affine) -> Cow<'_, KeyLines> {
+        if *key == self.group_key {
+            Cow::Borrowed(&self.group_key_lines)
+        } else if *key == -G2Affine::generator() {
+            Cow::Borrowed(&NEGATED_GENERATOR)
+        } else {
+            Cow::Owned(KeyLines::new(key))
+        }
+    }
+
+    /// Has the result of [`crate::equation::verify_equations`].
+    pub fn verify_equations(&self, equations: &[Equation]) -> bool {
+        let pairs = fold_equations(equations, |points, weights| multiply_rows(points, weights, 1));
+        let lines: Vec<_> = pairs.iter().map(|(_, key)| self.get_lines(key)).collect();
+        let pairs: Vec<_> = pairs.iter().zip(&lines).map(|((point, _), lines)| (*point, &**lines)).collect();
+        Residual::multiply_pairings(&pairs).is_one()
+    }
 }

@@ -1,0 +1,167 @@
+//! Compares each operation with `blst`, or with double-and-add.
+
+mod inputs;
+
+use std::{io::Write, thread};
+
+use blst::{blst_fp, blst_fp6, blst_fp12};
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
+use group::{CurveAffine, Group};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::inputs::*;
+use super::{
+    Ifma, LANE_COUNT,
+    field::{Element, MODULUS},
+};
+use crate::{
+    bls_scheme::pairing::{KeyLines, multiply_pairings_portably},
+    curve::{BulkPoint, Scalars, conjugate, decompress_point, encode_signature, is_valid_signature},
+};
+
+/// Reports a skip on standard error itself, because the test harness hides what `eprintln!` prints.
+fn detect_or_report_skip() -> Option<Ifma> {
+    Ifma::detect().or_else(|| {
+        let cause = "the processor lacks AVX-512 IFMA, or TIERCERT_DISABLE_IFMA is set";
+        writeln!(std::io::stderr().lock(), "SKIPPED {}: {cause}", thread::current().name().unwrap()).unwrap();
+        None
+    })
+}
+
+#[test]
+fn a_skipped_comparison_is_reported() {
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    let output = command.env("TIERCERT_DISABLE_IFMA", "1").arg("matches_blst").output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    let skip_count = stderr.matches("SKIPPED bls_scheme::ifma::tests::").count();
+    assert!(skip_count > 0 && stdout.contains(&format!("ok. {skip_count} passed")), "{stdout}{stderr}");
+}
+
+#[test]
+fn field_multiplication_matches_blst_at_the_stated_bounds() {
+    let Some(_) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(1);
+    let mut largest = MODULUS;
+    largest[0] -= 1;
+    let all_ones = [u64::MAX, u64::MAX, u64::MAX, u64::MAX, u64::MAX, MODULUS[5] - 1];
+    let bounds =
+        std::array::from_fn(|lane| blst_fp { l: [largest, all_ones, [0; 6], [1, 0, 0, 0, 0, 0]][lane / 2] });
+    let mut create_lanes = || std::array::from_fn(|_| create_edge_element(&mut generator));
+    let random_pairs = (0..20_000).map(|_| [create_lanes(), create_lanes()]);
+    for [left, right] in random_pairs.chain([[bounds; 2]]) {
+        let [left_signs, right_signs] = [0x55, 0x33];
+        // SAFETY: the processor has the target features, and the pointers are valid.
+        unsafe {
+            assert_eq!(Element::load(left).store(), left);
+            // The loading divides by 2^32, so the shifts by 10 and the final 44 leave the plain product.
+            let load = |values: [blst_fp; LANE_COUNT], signs| {
+                Element::load_scaled(values).shift_left::<10>().negate(signs).carry()
+            };
+            let (multiplicand, multiplier) = (load(left, left_signs), load(right, right_signs));
+            for (products, factors, signs) in [
+                (multiplicand.multiply(&multiplier).store(), right, left_signs ^ right_signs),
+                (multiplicand.square().store(), left, 0),
+            ] {
+                for lane in 0..LANE_COUNT {
+                    let [mut actual, mut product, mut expected] = [blst_fp::default(); 3];
+                    blst::blst_fp_lshift(&mut actual, &products[lane], 44);
+                    blst::blst_fp_mul(&mut product, &left[lane], &factors[lane]);
+                    blst::blst_fp_cneg(&mut expected, &product, signs >> lane & 1 == 1);
+                    assert_eq!(actual, expected, "{:?} times {:?}", left[lane], factors[lane]);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn decompression_matches_blst() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    for encodings in create_encodings(&mut ChaCha8Rng::seed_from_u64(2)).chunks(11) {
+        assert_eq!(ifma.decompress_points(encodings), Vec::from_iter(encodings.iter().map(decompress_point)));
+    }
+}
+
+#[test]
+fn the_subgroup_check_matches_blst_for_every_prime_factor_of_the_cofactor() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(3);
+    let mut points = create_edge_points(&mut generator);
+    points.extend(create_encodings(&mut generator).iter().filter_map(decompress_point));
+    for points in points.chunks(11) {
+        assert_eq!(ifma.check_subgroup(points), Vec::from_iter(points.iter().map(is_valid_signature)));
+    }
+}
+
+fn multiply_by_scalars(points: &[G1Affine], scalars: &Scalars) -> Vec<G1Projective> {
+    points.iter().zip(scalars.iter()).map(|(point, scalar)| multiply_by_bytes(point.into(), scalar)).collect()
+}
+
+#[test]
+fn row_multiplication_matches_blst() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(4);
+    let edge_points = create_edge_points(&mut generator);
+    for (iteration, count) in (1..70).chain([150, 150]).enumerate() {
+        let points = draw_colliding_points(&mut generator, &edge_points, count);
+        let scalars = match iteration % 2 {
+            0 => Scalars::from_coefficients((0..count).map(|_| create_edge_weight(&mut generator))),
+            _ => Scalars::from_field((0..count).map(|_| create_edge_scalar(&mut generator))),
+        };
+        let products = multiply_by_scalars(&points, &scalars);
+        for row_length in [1, 2 + iteration % 3, 17, count] {
+            let expected: Vec<G1Projective> =
+                products.chunks(row_length).map(|row| row.iter().sum()).collect();
+            assert_eq!(ifma.multiply_rows(&points, &scalars, row_length), expected);
+        }
+    }
+}
+
+/// It needs no vector instructions: these are the operations that run without them.
+#[test]
+fn the_sums_of_blst_are_right_for_colliding_points() {
+    let mut generator = ChaCha8Rng::seed_from_u64(5);
+    // The batched addition of `blst` is wrong for the two points of order 3, which no encoding yields.
+    let mut edge_points = create_edge_points(&mut generator);
+    edge_points.retain(|point| decompress_point(&encode_signature(*point)).is_some());
+    let valid_points = Vec::from_iter(edge_points.iter().copied().filter(is_valid_signature));
+    for count in [0, 1, 2, 3, 8, 31, 32, 33, 100, 400] {
+        let points = draw_colliding_points(&mut generator, &edge_points, count);
+        assert_eq!(G1Affine::add_all(&points), points.iter().map(G1Projective::from).sum());
+        let points = draw_colliding_points(&mut generator, &valid_points, count);
+        for weight in [0, 1, u128::MAX, generator.random()] {
+            let scalars = Scalars::from_coefficients(vec![weight; count]);
+            let expected: G1Projective = multiply_by_scalars(&points, &scalars).iter().sum();
+            assert_eq!(G1Affine::multiply_all(&points, &scalars), expected);
+        }
+    }
+}
+
+#[test]
+fn the_pairing_product_matches_blst() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(6);
+    let mut edge_points = create_edge_points(&mut generator);
+    edge_points.retain(|point| (!point.is_identity()).into());
+    assert_eq!(ifma.multiply_pairings(&[]), blst_fp12::default());
+    for pair_count in (1..=4).cycle().take(300) {
+        let points = draw_colliding_points(&mut generator, &edge_points, pair_count);
+        let candidates = [G2Affine::generator(), G2Projective::random(&mut generator).into()];
+        let keys = Vec::from_iter(points.iter().map(|_| candidates[generator.random_range(0..2)]));
+        let lines = Vec::from_iter(keys.iter().map(KeyLines::new));
+        let pairs = Vec::from_iter(points.iter().zip(&lines).map(|(point, lines)| (*point, &lines.0[..])));
+        let (raw_keys, raw_points): (Vec<_>, Vec<_>) =
+            keys.iter().zip(&points).map(|(key, point)| (*key.as_ref(), *point.as_ref())).unzip();
+        let expected = conjugate(blst_fp12::miller_loop_n(&raw_keys, &raw_points).final_exp());
+        assert_eq!([ifma.multiply_pairings(&pairs), multiply_pairings_portably(&pairs)], [expected; 2]);
+
+        // No key has these lines, but they take the field operations to their bounds.
+        let mut edge_lines = vec![blst_fp6::default(); lines[0].0.len()];
+        for part in edge_lines.iter_mut().flat_map(|line| &mut line.fp2).flat_map(|term| &mut term.fp) {
+            *part = create_edge_element(&mut generator);
+        }
+        let pairs = [(points[0], &edge_lines[..])];
+        assert_eq!(ifma.multiply_pairings(&pairs), multiply_pairings_portably(&pairs));
+    }
+}
