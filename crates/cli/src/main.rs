@@ -1,5 +1,7 @@
 //! The `tiercert` command. Each module holds one group of commands, and starts the runtime that it needs.
 
+#![forbid(unsafe_code)]
+
 mod bench;
 mod calibrate;
 mod client;
@@ -39,6 +41,8 @@ enum Command {
     Genesis(setup::GenesisArguments),
     /// Write one validator's configuration and its first vote log, once.
     Init(setup::InitArguments),
+    /// Change a validator's address in this validator's genesis.
+    SetAddress(setup::SetAddressArguments),
     /// Measure the serial cost of a threshold share, and choose share_width.
     Calibrate(calibrate::CalibrateArguments),
     /// Measure a cluster under load and faults, and check its promises.
@@ -57,6 +61,7 @@ fn main() -> ExitCode {
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
+        Command::SetAddress(arguments) => setup::run_set_address(arguments),
         Command::Bench(command) => bench::run_bench(command),
         Command::Calibrate(arguments) => calibrate::run_calibrate(arguments),
         Command::Client(command) => client::run_command(command),

@@ -1,8 +1,10 @@
 //! `node`: one validator.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
+use anyhow::Context;
 use clap::Args;
+use signal_hook::consts::SIGHUP;
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -12,6 +14,8 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+    // A closed terminal and log rotation send SIGHUP. There is nothing to reload, so nobody reads the flag.
+    signal_hook::flag::register(SIGHUP, Arc::default()).context("cannot handle SIGHUP")?;
     tiercert_devnet::raise_descriptor_limit();
     tiercert_node::run(&arguments.config)
 }

@@ -1,10 +1,13 @@
-//! `keygen`, `genesis` and `init`: the setup of a network whose operators keep their own keys.
+//! `keygen`, `genesis`, `init` and `set-address`: the setup of a network whose operators keep their own keys.
 
 use std::{net::SocketAddr, path::PathBuf, time::SystemTime};
 
 use clap::Args;
+use serde::Serialize;
 use serde_json::json;
-use tiercert_config::{CONFIG_FILE, ChainSettings, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE};
+use tiercert_config::{
+    AddressChange, CONFIG_FILE, ChainSettings, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE,
+};
 use tiercert_types::Parameters;
 
 use crate::output::{print_json, print_line};
@@ -78,6 +81,35 @@ pub struct InitArguments {
     json: bool,
 }
 
+#[derive(Args)]
+pub struct SetAddressArguments {
+    /// This validator's config.toml.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The validator whose address changes.
+    #[arg(long)]
+    index: u32,
+    /// Its new address.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// On that validator itself, the address that the peer listener binds [default: the port of --address].
+    #[arg(long, value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Who gets one share.
+#[derive(Serialize)]
+struct Operator {
+    index: usize,
+    share: String,
+    roster: String,
+    address: String,
+    region: String,
+}
+
 pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
     let entry = tiercert_config::generate_keys(&arguments.dir, &arguments.region, &arguments.address)?;
     if arguments.json {
@@ -96,10 +128,22 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
         development: arguments.development,
         parameters: Parameters { max_delay_ms: arguments.max_delay_ms, ..Parameters::default() },
     };
-    let roster = tiercert_config::read_roster(&arguments.roster)?;
+    let (mut roster, mut roster_paths) = (Vec::new(), Vec::new());
+    for path in &arguments.roster {
+        roster.extend(tiercert_config::read_roster(std::slice::from_ref(path))?);
+        roster_paths.resize(roster.len(), path);
+    }
     let (genesis, shares) = tiercert_config::create_genesis(roster, settings, None)?;
     let share_directory = tiercert_config::write_dealing(&arguments.out, &genesis, shares)?;
     let (genesis_path, validator_count) = (arguments.out.join(GENESIS_FILE), genesis.validators.len());
+    let entries = genesis.validators.iter().zip(roster_paths).enumerate();
+    let operators = entries.map(|(index, (validator, roster_path))| Operator {
+        index,
+        share: share_directory.join(format!("share-{index}.key")).display().to_string(),
+        roster: roster_path.display().to_string(),
+        address: validator.address.clone(),
+        region: validator.region.clone(),
+    });
     if arguments.json {
         return print_json(&json!({
             "genesis": genesis_path.to_string_lossy(),
@@ -108,15 +152,19 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
             "group_key": genesis.group_key,
             "validators": validator_count,
             "threshold": genesis.threshold,
+            "operators": Vec::from_iter(operators),
         }));
     }
     print_line(format_args!(
         "Chain {}: {validator_count} validators, threshold {}.\nPublish {}.\n\
-         Send each file in {} to its validator's operator alone, then delete that directory.",
+         Send each share to its operator alone, then delete {}:{}",
         genesis.chain_id,
         genesis.threshold,
         genesis_path.display(),
-        share_directory.display()
+        share_directory.display(),
+        String::from_iter(operators.map(|Operator { index, share, roster, address, region }| {
+            format!("\n  {share}: validator {index} at {address} in {region}, from {roster}")
+        }))
     ))
 }
 
@@ -127,8 +175,9 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     let result = tiercert_config::initialize_validator(&options)?;
     if !result.is_first_log_written {
         tracing::warn!(
-            "the share was initialized before, so no first vote log was written: without its data directory \
-             the validator recovers from its peers before it votes"
+            "the share was initialized before, so no first vote log was written: unless {} is its data \
+             directory, the validator recovers from its peers before it votes",
+            result.config.data_dir.display()
         );
     }
     if json {
@@ -146,5 +195,24 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         result.config.chain_id,
         options.directory.display(),
         config_path.display()
+    ))
+}
+
+pub fn run_set_address(arguments: SetAddressArguments) -> anyhow::Result<()> {
+    let SetAddressArguments { config, index, address, listen_address, json } = arguments;
+    let AddressChange { old_address, listen_address } =
+        tiercert_config::change_address(&config, index, &address, listen_address)?;
+    if json {
+        return print_json(&json!({
+            "index": index,
+            "old_address": old_address,
+            "address": address,
+            "listen_address": listen_address,
+        }));
+    }
+    let listener = listen_address.map_or(String::new(), |address| format!(", and listens on {address}"));
+    print_line(format_args!(
+        "Validator {index} has the address {address} in place of {old_address}{listener}.\n\
+         Restart this validator to apply that."
     ))
 }

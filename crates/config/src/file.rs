@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -111,6 +111,10 @@ fn write_file(
         fs::create_dir_all(&directory)?;
         let mut file =
             tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&directory)?;
+        if let Ok(replaced) = path.metadata() {
+            // A file that root replaces must stay readable for the service. Only root may change an owner.
+            let _ = fchown(&file, Some(replaced.uid()), Some(replaced.gid()));
+        }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         persist(file)?;

@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 mod ceremony;
 mod error;
 mod file;
@@ -14,6 +15,7 @@ mod node;
 mod roster;
 mod setup;
 
+pub use address::{AddressChange, change_address};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use error::{Error, Result};
 pub use file::{read_json, read_text, read_toml, read_toml_text, replace_json};

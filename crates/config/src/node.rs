@@ -13,9 +13,9 @@ use tiercert_types::{
 
 use crate::{
     Error, GENESIS_FILE, Result,
-    genesis::{Check, check_range},
+    genesis::{Check, check_chain_id, check_range},
     keys::{SHARE_KEY_FILE, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
-    read_toml,
+    read_genesis, read_toml,
 };
 
 pub const CONFIG_FILE: &str = "config.toml";
@@ -33,7 +33,10 @@ const COMMENTS: &[(&str, &str)] = &[
         "data_dir =",
         "Votes, blocks and certificates. If it is lost, start the validator: it recovers from peers.",
     ),
-    ("listen_address =", "The peer listener. Peers connect to this validator's address in the genesis."),
+    (
+        "listen_address =",
+        "The peer listener, for this validator's address in the genesis. [::] accepts IPv6 and IPv4.",
+    ),
     ("[api]", "The HTTP API, metrics and health checks. It has no authentication and no TLS."),
     ("[api.limits]", "A request past a limit is refused. The values in comments are the defaults."),
     ("[development.shaping]", "The emulated network. Only a development genesis allows it."),
@@ -81,6 +84,21 @@ pub struct DevelopmentConfig {
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
+}
+
+/// Reads a configuration and its genesis, and checks each against the other.
+pub(crate) fn read_config_and_genesis(config_path: &Path) -> Result<(NodeConfig, Genesis)> {
+    let config = NodeConfig::read(config_path)?;
+    let genesis = read_genesis(&config.genesis)?;
+    config.check(&genesis).map_err(|cause| Error::reject_file(config_path, cause))?;
+    check_chain_id(&genesis).map_err(|cause| Error::reject_file(&config.genesis, cause))?;
+    if genesis.chain_id != config.chain_id {
+        let (found, expected) = (genesis.chain_id, config.chain_id);
+        let cause =
+            format!("this is the genesis of another chain: its chain_id is {found}, expected {expected}");
+        return Err(Error::reject_file(&config.genesis, cause));
+    }
+    Ok((config, genesis))
 }
 
 impl NodeConfig {

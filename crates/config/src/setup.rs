@@ -5,7 +5,7 @@
 //! validator that can start has had its first log, and a marked share never gets another.
 
 use std::{
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -15,9 +15,11 @@ use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
     CONFIG_FILE, Error, Keys, NodeConfig, Result,
+    address::derive_listen_address,
     file::{PUBLIC_MODE, create_file, encode_json},
-    genesis::{check_chain_id, check_possession, parse_port},
+    genesis::{check_chain_id, check_possession},
     keys::{SHARE_KEY_FILE, ShareFile},
+    node::read_config_and_genesis,
     read_genesis,
 };
 
@@ -53,18 +55,9 @@ pub struct Initialization {
 /// Reads a validator's configuration, genesis and secrets. The pinned `chain_id` stands in for a repeated check
 /// of the proofs of possession, and no other validator's key is decoded.
 pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
-    let config = NodeConfig::read(config_path)?;
-    let genesis = Arc::new(read_genesis(&config.genesis)?);
-    config.check(&genesis).map_err(|cause| Error::reject_file(config_path, cause))?;
-    check_chain_id(&genesis).map_err(|cause| Error::reject_file(&config.genesis, cause))?;
-    if genesis.chain_id != config.chain_id {
-        let (found, expected) = (genesis.chain_id, config.chain_id);
-        let cause =
-            format!("this is the genesis of another chain: its chain_id is {found}, expected {expected}");
-        return Err(Error::reject_file(&config.genesis, cause));
-    }
+    let (config, genesis) = read_config_and_genesis(config_path)?;
     let share = ShareFile::read(&config.share_key)?;
-    load_secrets(config, genesis, share.share_secret)
+    load_secrets(config, Arc::new(genesis), share.share_secret)
 }
 
 /// Checks the genesis and the secrets, then writes the first vote log, the share, a copy of the genesis and the
@@ -174,14 +167,4 @@ fn load_secrets(
         Error::reject_file(path, error)
     })?;
     Ok(ValidatorSetup { config, genesis, scheme, transport_seed: *transport_secret.as_bytes() })
-}
-
-fn derive_listen_address(address: &str) -> SocketAddr {
-    let ip: IpAddr = match address.parse::<SocketAddr>() {
-        Ok(address) if address.ip().is_loopback() => address.ip(),
-        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if address.starts_with("localhost:") => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    };
-    SocketAddr::new(ip, parse_port(address).expect("read_genesis checks every address"))
 }

@@ -3,6 +3,7 @@
 mod bench;
 mod devnet;
 mod disk_faults;
+mod operations;
 mod overload;
 mod peer_identity;
 mod recovery;

@@ -1,6 +1,8 @@
 //! The setup of a network through files, and the refusal of each wrong file.
 
+mod address;
 mod genesis;
+mod limits;
 mod setup;
 
 use std::{

@@ -7,7 +7,7 @@ use tiercert_types::ValidatorIndex;
 use crate::{Ceremony, assert_refused, edit_json, edit_text};
 
 /// Returns a ceremony in which validator 1 is initialized, and the path of its configuration.
-fn initialize_one() -> (Ceremony, PathBuf) {
+pub fn initialize_one() -> (Ceremony, PathBuf) {
     let ceremony = Ceremony::new();
     assert!(initialize_validator(&ceremony.get_init_options(1)).unwrap().is_first_log_written);
     let config_path = ceremony.get_path("1/config.toml");
@@ -29,7 +29,7 @@ fn an_initialized_directory_is_self_contained_and_has_safe_defaults() {
     fs::rename(ceremony.get_path("1"), ceremony.get_path("moved")).unwrap();
     let config_path = ceremony.get_path("moved/config.toml");
     let config = load_validator(&config_path).unwrap().config;
-    assert_eq!((config.index, config.listen_address.to_string().as_str()), (1, "0.0.0.0:9000"));
+    assert_eq!((config.index, config.listen_address.to_string().as_str()), (1, "[::]:9000"));
     assert!(config.api.address.ip().is_loopback());
     assert!(!is_log_lost(&config_path));
     assert!(fs::read_to_string(config_path).unwrap().contains("\n# max_connections = "));

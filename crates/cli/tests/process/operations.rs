@@ -1,0 +1,215 @@
+//! The procedures of `docs/operations.md`, run from the text of that page, and the systemd unit.
+
+use std::{fs, net::TcpStream, path::Path, process::Command};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tiercert_config::{load_validator, read_genesis};
+use tiercert_devnet::PortRange;
+use tiercert_types::{Genesis, Level, TransactionProof};
+
+use crate::support::{
+    ClusterSlot, EXECUTABLE, Process, Workspace, assert_retained, finalize_transaction, wait_for_status,
+};
+
+const VALIDATOR_COUNT: usize = 4;
+/// The page's commands that would change the host are replaced by functions.
+const SHELL_PRELUDE: &str = r#"set -e
+tiercert() { "$0" "$@"; }
+chown() { :; }
+systemctl() { echo "systemctl $*"; }
+"#;
+
+fn read_repository_file(path: &str) -> String {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)).unwrap()
+}
+
+/// Returns the first shell block after `marker`.
+fn find_commands(marker: &str) -> String {
+    let page = read_repository_file("docs/operations.md");
+    let (_, section) = page.split_once(marker).unwrap_or_else(|| panic!("the page lacks {marker:?}"));
+    section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0.to_owned()
+}
+
+/// Operator i has the directories `etc-i` and `var-i`, the API port i and the peer port 4 + i of `ports`.
+struct Operators {
+    nodes: Vec<Process>,
+    workspace: Workspace,
+    ports: PortRange,
+    _slot: ClusterSlot,
+}
+
+impl Operators {
+    /// Returns the operators, with their validators running, and the output of the dealer.
+    fn set_up() -> (Self, String) {
+        let (slot, ports) =
+            (ClusterSlot::acquire(), PortRange::reserve(2 * VALIDATOR_COUNT + 1, None).unwrap());
+        let mut operators = Self { nodes: Vec::new(), workspace: Workspace::new(), ports, _slot: slot };
+        let workspace = &operators.workspace;
+        fs::create_dir(workspace.get_path("entries")).unwrap();
+        for index in 0..VALIDATOR_COUNT {
+            operators.run_commands(index, &find_commands("**1. Each operator**"));
+            let entry = workspace.get_path(&format!("etc-{index}/roster-entry.toml"));
+            fs::copy(entry, workspace.get_path(&format!("entries/operator-{index}.toml"))).unwrap();
+        }
+        let dealer_output = operators.run_commands(0, &find_commands("**2. The dealer**"));
+        fs::copy(workspace.get_path("ceremony/genesis.json"), workspace.get_path("genesis.json")).unwrap();
+        for index in 0..VALIDATOR_COUNT {
+            let commands =
+                find_commands("**3. Each operator**").trim_end().to_owned() + " --api-address 127.0.0.1:8600";
+            operators.run_commands(index, &commands);
+        }
+        fs::remove_dir_all(workspace.get_path("ceremony")).unwrap();
+        operators.nodes = (0..VALIDATOR_COUNT).map(|index| operators.spawn_node(index)).collect();
+        (operators, dealer_output)
+    }
+
+    /// Runs `commands` with the paths and addresses of operator `index` in place of the page's examples.
+    fn run_commands(&self, index: usize, commands: &str) -> String {
+        let commands = commands
+            .replace("/etc/tiercert", &format!("etc-{index}"))
+            .replace("/var/lib/tiercert", &format!("var-{index}"))
+            .replace("share-7.key", &format!("ceremony/shares/share-{index}.key"))
+            .replace("--index 7", "--index 3")
+            .replace("127.0.0.1:8600", &self.get_address(index))
+            .replace("validator.example.com:9600", &self.get_address(VALIDATOR_COUNT + index))
+            .replace("moved.example.com:9601", &self.get_address(2 * VALIDATOR_COUNT));
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{SHELL_PRELUDE}{commands}"), EXECUTABLE]);
+        let mut process = self.workspace.spawn_command(shell);
+        process.assert_exit(0, "");
+        process.read_stdout()
+    }
+
+    /// Runs the commands under `heading`, and then does the restart that they ask systemd for.
+    fn run_procedure(&mut self, index: usize, heading: &str) {
+        assert!(self.run_commands(index, &find_commands(heading)).ends_with("systemctl restart tiercert\n"));
+        self.stop_node(index);
+        self.nodes[index] = self.spawn_node(index);
+        wait_for_status(&self.get_api_url(index), |status| status.voting);
+    }
+
+    fn spawn_node(&self, index: usize) -> Process {
+        self.workspace.spawn(&format!("node --config etc-{index}/config.toml"))
+    }
+
+    fn stop_node(&mut self, index: usize) {
+        self.nodes[index].send_signal(Signal::TERM);
+        self.nodes[index].assert_exit(0, "");
+    }
+
+    fn get_address(&self, port_index: usize) -> String {
+        format!("127.0.0.1:{}", self.ports.get_port(port_index))
+    }
+
+    fn get_api_url(&self, index: usize) -> String {
+        format!("http://{}", self.get_address(index))
+    }
+
+    /// The genesis that clients got at the setup.
+    fn read_first_genesis(&self) -> Genesis {
+        read_genesis(&self.workspace.get_path("genesis.json")).unwrap()
+    }
+
+    fn save_transaction(&self, index: usize, payload: &str) -> TransactionProof {
+        finalize_transaction(&self.read_first_genesis(), &self.get_api_url(index), payload, Level::Saved)
+    }
+}
+
+#[test]
+fn the_setup_and_the_procedure_for_a_lost_configuration_work_as_written() {
+    let (mut operators, dealer_output) = Operators::set_up();
+    for index in 0..VALIDATOR_COUNT {
+        let address = operators.get_address(VALIDATOR_COUNT + index);
+        let expected = format!(
+            "ceremony/shares/share-{index}.key: validator {index} at {address} in europe, from entries/operator-{index}.toml"
+        );
+        assert!(dealer_output.contains(&expected), "{dealer_output}");
+    }
+    let proof = operators.save_transaction(3, "before");
+    let config_path = operators.workspace.get_path("etc-3/config.toml");
+    let original = fs::read_to_string(&config_path).unwrap();
+    fs::remove_file(&config_path).unwrap();
+    operators.run_procedure(3, "## Replace a lost configuration");
+    assert_eq!(fs::read_to_string(&config_path).unwrap(), original);
+    assert!(!operators.nodes[3].read_stderr().contains("vote log"));
+    assert_retained(&operators.get_api_url(3), &proof);
+    operators.stop_node(0);
+    operators.save_transaction(3, "after");
+}
+
+#[test]
+fn the_procedure_for_a_changed_address_works_as_written() {
+    let (mut operators, _) = Operators::set_up();
+    operators.save_transaction(3, "before");
+    for index in [3, 0, 1, 2] {
+        operators.run_procedure(index, "## Change a validator's address");
+    }
+    let new_address = operators.get_address(2 * VALIDATOR_COUNT);
+    for index in 0..VALIDATOR_COUNT {
+        let setup =
+            load_validator(&operators.workspace.get_path(&format!("etc-{index}/config.toml"))).unwrap();
+        assert_eq!(setup.genesis.validators[3].address, new_address);
+    }
+    TcpStream::connect(new_address).expect("validator 3 listens at its new address");
+    operators.stop_node(0);
+    operators.save_transaction(3, "after");
+}
+
+#[test]
+fn a_validator_survives_sighup() {
+    let (mut operators, _) = Operators::set_up();
+    for index in 0..VALIDATOR_COUNT {
+        wait_for_status(&operators.get_api_url(index), |_| true);
+        operators.nodes[index].send_signal(Signal::HUP);
+    }
+    operators.save_transaction(0, "after");
+    (0..VALIDATOR_COUNT).for_each(|index| operators.stop_node(index));
+}
+
+#[test]
+fn the_unit_restarts_after_everything_but_status_2() {
+    let unit = read_repository_file("deploy/tiercert.service");
+    let settings: Vec<_> =
+        unit.lines().filter(|line| line.starts_with("Restart") && !line.contains("Sec=")).collect();
+    assert_eq!(settings, ["Restart=always", "RestartPreventExitStatus=2"]);
+}
+
+#[test]
+fn genesis_names_the_roster_file_of_each_share_in_json() {
+    let workspace = Workspace::new();
+    let entries = [0, 1, 2, 3].map(|index| {
+        workspace.run(&format!("keygen --dir {index} --region a --address host-{index}:1"));
+        fs::read_to_string(workspace.get_path(&format!("{index}/roster-entry.toml"))).unwrap()
+    });
+    fs::write(workspace.get_path("three.toml"), entries[..3].concat()).unwrap();
+    let output = workspace.run("genesis --roster 3/roster-entry.toml three.toml --out dealer --json");
+    let output: Value = serde_json::from_str(&output).unwrap();
+    for (index, roster, address) in [(0, "3/roster-entry.toml", "host-3:1"), (3, "three.toml", "host-2:1")] {
+        let operator = &output["operators"][index];
+        assert_eq!([&operator["roster"], &operator["address"]], [roster, address]);
+        let share = fs::read(workspace.get_path(operator["share"].as_str().unwrap())).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&share).unwrap()["index"], index);
+    }
+}
+
+#[test]
+fn a_file_that_is_costly_to_parse_exits_with_status_2_under_an_address_space_limit() {
+    let workspace = Workspace::new();
+    let create_lines = |line_count, suffix: &str| {
+        String::from_iter((0..line_count).map(|index| format!("k{index}{suffix}=1\n")))
+    };
+    let (dotted_suffix, path) = (".a".repeat(70), workspace.get_path("input"));
+    for (text, expected) in [
+        (create_lines(400_000, &dotted_suffix), "exceeds the limit of 4194304 bytes"),
+        (create_lines(27_000, &dotted_suffix), "exceeds the limit of 250000 TOML tokens"),
+        (create_lines(1700, &dotted_suffix), "unknown field"),
+    ] {
+        fs::write(&path, text).unwrap();
+        for arguments in ["node --config input", "genesis --roster input --out dealer"] {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", &format!("ulimit -v 1000000 && exec \"$0\" {arguments}"), EXECUTABLE]);
+            workspace.spawn_command(shell).assert_exit(2, expected);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, chown},
+};
+
+use tiercert_config::{change_address, initialize_validator, load_validator};
+
+use crate::{assert_refused, edit_text, setup::initialize_one};
+
+#[test]
+fn the_listener_follows_the_own_address_and_the_rest_of_the_file_stays() {
+    let (_ceremony, config_path) = initialize_one();
+    edit_text(&config_path, |text| text.replace("[::]:9000", "0.0.0.0:9000") + "# A comment.\n");
+    let original = fs::read_to_string(&config_path).unwrap();
+    for (index, address, expected) in [
+        (2, "other.example:9001", "0.0.0.0:9000"),
+        (1, "[2001:db8::1]:9002", "[::]:9002"),
+        (1, "192.0.2.1:9003", "0.0.0.0:9003"),
+        (1, "own.example:9004", "[::]:9004"),
+    ] {
+        change_address(&config_path, index, address, None).unwrap();
+        assert_eq!(load_validator(&config_path).unwrap().genesis.validators[index as usize].address, address);
+        assert_eq!(fs::read_to_string(&config_path).unwrap(), original.replace("0.0.0.0:9000", expected));
+    }
+}
+
+#[test]
+fn a_refused_change_writes_nothing() {
+    let (ceremony, config_path) = initialize_one();
+    edit_text(&config_path, |text| text.replace("[::]:9000", "10.0.0.1:9000"));
+    let read_files =
+        || ["1/config.toml", "1/genesis.json"].map(|name| fs::read(ceremony.get_path(name)).unwrap());
+    let (original, listener) = (read_files(), "10.0.0.2:8600".parse().ok());
+    for (index, address, listen_address, expected) in [
+        (4, "new:1", None, "index is 4, but must be from 0 to 3"),
+        (2, "new", None, "HOST:PORT"),
+        (2, "host-3:9000", None, "2 and 3 have the same address"),
+        (2, "new:1", listener, "this is validator 1"),
+        (1, "new:1", None, "pass --listen-address"),
+        (1, "new:1", "0.0.0.0:8600".parse().ok(), "both use port 8600"),
+    ] {
+        assert_refused(change_address(&config_path, index, address, listen_address), expected);
+    }
+    assert!(read_files() == original);
+    assert_eq!(change_address(&config_path, 1, "new:1", listener).unwrap().listen_address, listener);
+}
+
+#[test]
+fn files_that_root_replaces_keep_their_owner() {
+    const SERVICE_USER: u32 = 54_321;
+    let (ceremony, config_path) = initialize_one();
+    let paths = ["1/genesis.json", "1/share.key"].map(|name| ceremony.get_path(name));
+    if paths.iter().any(|path| chown(path, Some(SERVICE_USER), None).is_err()) {
+        return eprintln!("skipped: only root can change an owner");
+    }
+    fs::remove_file(&config_path).unwrap();
+    initialize_validator(&ceremony.get_init_options(1)).unwrap();
+    change_address(&config_path, 2, "new:1", None).unwrap();
+    assert_eq!(paths.map(|path| path.metadata().unwrap().uid()), [SERVICE_USER; 2]);
+}
