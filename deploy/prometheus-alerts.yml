@@ -1,5 +1,6 @@
 # Alert rules for tiercert validators. Add this file to `rule_files`, and scrape /metrics on each validator's
 # API address under the job name "tiercert". The thresholds suit the default block interval of 500 ms.
+# `promtool test rules prometheus-alerts.test.yml` fires each rule.
 groups:
   - name: tiercert
     rules:
@@ -28,12 +29,37 @@ groups:
           description: "If all validators report this, finality has stopped. Otherwise check this one's network."
 
       - alert: TiercertFinalityStalled
-        expr: changes(tiercert_height{level="saved"}[1m]) == 0
+        expr: >-
+          changes(tiercert_height{level="saved"}[1m]) == 0
+          unless on (job, instance) tiercert_not_ready{reason="before_genesis"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The saved height of {{ $labels.instance }} does not advance"
           description: "Compare the three levels: the lowest one that stalls is the stage at fault."
+
+      - alert: TiercertQuorumAtRisk
+        expr: max by (job) (tiercert_quorum_margin and on (job, instance) tiercert_state{state="ready"} == 1) <= 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Finality stops if one more validator fails"
+          description: "Bring back the validators that tiercert_validator_down names, and restart no other."
+
+      - alert: TiercertDuplicateKey
+        expr: max by (job, validator) (tiercert_duplicate_key) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The key of validator {{ $labels.validator }} runs in two processes"
+          description: "It counts among the faulty validators. Its operator must stop one of the processes."
+
+      - alert: TiercertWrongClock
+        expr: tiercert_not_ready{reason="wrong_clock"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong"
+          description: "It serves no submission until the clock is corrected. tiercert_clock_error_seconds is positive if it is ahead."
 
       - alert: TiercertValidatorBehind
         expr: >-
@@ -46,12 +72,50 @@ groups:
           description: "Check its bandwidth and its disk if the gap does not shrink."
 
       - alert: TiercertNotVoting
-        expr: tiercert_voting == 0
+        expr: tiercert_voting == 0 unless on (job, instance) tiercert_not_ready{reason="before_genesis"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not vote"
           description: "It counts among the faulty validators until it has recovered."
+
+      - alert: TiercertNotReady
+        expr: tiercert_not_ready{reason=~"catching_up|damaged_blocks|finality_stalled"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready: {{ $labels.reason }}"
+          description: "It refuses submissions and waits. Check its log, its bandwidth and its disk."
+
+      - alert: TiercertPeerDown
+        expr: count by (job, validator) (tiercert_validator_down and on (job, instance) tiercert_state{state="ready"} == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Validator {{ $labels.validator }} is down"
+          description: "It lowers the quorum margin. Contact its operator."
+
+      - alert: TiercertQuorumFlapping
+        expr: increase(tiercert_quorum_losses_total[15m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its quorum"
+          description: "Each loss is too short for TiercertNoQuorum. Check its network, and max_delay_ms of the genesis."
+
+      - alert: TiercertForeignChain
+        expr: increase(tiercert_foreign_chain_handshakes_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A peer of {{ $labels.instance }} has another genesis"
+          description: "The log names the peer. Compare chain_id in the status of both."
+
+      - alert: TiercertWaitingForGenesis
+        expr: tiercert_genesis_wait_seconds > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} waits {{ $value | humanizeDuration }} more for the genesis time"
+          description: "If the chain should be running, check the clock of the host and genesis_time_ms."
 
       - alert: TiercertFinalitySlow
         expr: >-
@@ -87,6 +151,29 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the threshold shares are invalid"
           description: "Some validators are faulty. Each invalid share adds to the combiners' CPU time."
+
+      # A series appears with its first invalid input, which `increase` alone would miss.
+      - alert: TiercertInvalidShareSender
+        expr: >-
+          sum by (job, validator) (
+            increase(tiercert_invalid_shares_total[10m]) > 0
+            or (tiercert_invalid_shares_total unless tiercert_invalid_shares_total offset 10m)
+          )
+        labels: {severity: warning}
+        annotations:
+          summary: "Validator {{ $labels.validator }} sends invalid threshold shares"
+          description: "Its share key is damaged, or it is faulty. Contact its operator."
+
+      - alert: TiercertInvalidInputSender
+        expr: >-
+          sum by (job, validator) (
+            increase(tiercert_invalid_inputs_total[10m]) > 0
+            or (tiercert_invalid_inputs_total unless tiercert_invalid_inputs_total offset 10m)
+          )
+        labels: {severity: warning}
+        annotations:
+          summary: "Validator {{ $labels.validator }} sends invalid messages"
+          description: "It is faulty, or its genesis has other parameters. Contact its operator."
 
       - alert: TiercertStorageDamaged
         expr: tiercert_damaged_heights > 0

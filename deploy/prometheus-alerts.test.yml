@@ -1,0 +1,230 @@
+# Run with `promtool test rules prometheus-alerts.test.yml`. In each case a fault begins after 15 minutes, so its
+# alert must be absent at 14 minutes and firing at 29.
+rule_files: [prometheus-alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: 1x59 0x59}
+    alert_rule_test: [{alertname: TiercertValidatorDown, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertValidatorDown", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_protocol_responsive{job="tiercert", instance="a"}', values: 1x59 0x59}
+    alert_rule_test: [{alertname: TiercertProtocolUnresponsive, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertProtocolUnresponsive", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_state{job="tiercert", instance="a", state="no_quorum"}', values: 0x59 1x59}
+    alert_rule_test: [{alertname: TiercertNoQuorum, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertNoQuorum", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_height{job="tiercert", instance="a", level="saved"}', values: 0x119}
+      - {series: 'tiercert_not_ready{job="tiercert", instance="a", reason="before_genesis"}', values: 1x59 0x59}
+    alert_rule_test: [{alertname: TiercertFinalityStalled, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertFinalityStalled", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_quorum_margin{job="tiercert", instance="a"}', values: 1x59 0x59}
+      - {series: 'tiercert_state{job="tiercert", instance="a", state="ready"}', values: 1x119}
+    alert_rule_test: [{alertname: TiercertQuorumAtRisk, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertQuorumAtRisk", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_duplicate_key{job="tiercert", instance="a", validator="3"}', values: _x60 1x59}
+    alert_rule_test: [{alertname: TiercertDuplicateKey, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertDuplicateKey", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_not_ready{job="tiercert", instance="a", reason="wrong_clock"}', values: 0x59 1x59}
+    alert_rule_test: [{alertname: TiercertWrongClock, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertWrongClock", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_height{job="tiercert", instance="a", level="full"}', values: 0+30x59 1800+0x59}
+      - {series: 'tiercert_height{job="tiercert", instance="b", level="full"}', values: 0+30x119}
+    alert_rule_test: [{alertname: TiercertValidatorBehind, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertValidatorBehind", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_voting{job="tiercert", instance="a"}', values: 0x119}
+      - {series: 'tiercert_not_ready{job="tiercert", instance="a", reason="before_genesis"}', values: 1x59 0x59}
+    alert_rule_test: [{alertname: TiercertNotVoting, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertNotVoting", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_not_ready{job="tiercert", instance="a", reason="damaged_blocks"}', values: 0x59 1x59}
+    alert_rule_test: [{alertname: TiercertNotReady, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertNotReady", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_validator_down{job="tiercert", instance="a", validator="3"}', values: _x60 1x59}
+      - {series: 'tiercert_state{job="tiercert", instance="a", state="ready"}', values: 1x119}
+    alert_rule_test: [{alertname: TiercertPeerDown, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertPeerDown", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_quorum_losses_total{job="tiercert", instance="a"}', values: 0x29 1x29 1+1x59}
+    alert_rule_test: [{alertname: TiercertQuorumFlapping, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertQuorumFlapping", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_foreign_chain_handshakes_total{job="tiercert", instance="a"}', values: 0+0x59 0+1x59}
+    alert_rule_test: [{alertname: TiercertForeignChain, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertForeignChain", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_genesis_wait_seconds{job="tiercert", instance="a"}', values: 0x59 3600-15x59}
+    alert_rule_test: [{alertname: TiercertWaitingForGenesis, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertWaitingForGenesis", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_finality_latency_seconds_bucket{job="tiercert", instance="a", level="full", le="1.5"}', values: 0+30x59 1800+20x59}
+      - {series: 'tiercert_finality_latency_seconds_bucket{job="tiercert", instance="a", level="full", le="2.0"}', values: 0+30x59 1800+30x59}
+      - {series: 'tiercert_finality_latency_seconds_bucket{job="tiercert", instance="a", level="full", le="+Inf"}', values: 0+30x59 1800+30x59}
+    alert_rule_test: [{alertname: TiercertFinalitySlow, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertFinalitySlow", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_combine_backlog{job="tiercert", instance="a"}', values: 1x59 4x59}
+    alert_rule_test: [{alertname: TiercertCombineBacklog, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertCombineBacklog", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_view_timeouts_total{job="tiercert", instance="a"}', values: 0+1x59 60+10x59}
+    alert_rule_test: [{alertname: TiercertViewTimeouts, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertViewTimeouts", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_shares_rejected_total{job="tiercert", instance="a"}', values: 0+1x59 60+30x59}
+      - {series: 'tiercert_shares_checked_total{job="tiercert", instance="a"}', values: 0+100x59 6000+100x59}
+    alert_rule_test: [{alertname: TiercertInvalidShares, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertInvalidShares", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: _x100 1x19}
+    alert_rule_test: [{alertname: TiercertInvalidShareSender, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertInvalidShareSender", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_invalid_inputs_total{job="tiercert", instance="a", validator="3"}', values: 0+0x59 0+1x59}
+    alert_rule_test: [{alertname: TiercertInvalidInputSender, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertInvalidInputSender", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_damaged_heights{job="tiercert", instance="a"}', values: 0x59 2x59}
+    alert_rule_test: [{alertname: TiercertStorageDamaged, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertStorageDamaged", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_disk_sync_seconds_total{job="tiercert", instance="a"}', values: 0+1x59 60+18x59}
+      - {series: 'tiercert_disk_syncs_total{job="tiercert", instance="a"}', values: 0+90x59 5400+90x59}
+    alert_rule_test: [{alertname: TiercertSlowDisk, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertSlowDisk", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_http_errors_total{job="tiercert", instance="a", code="overloaded"}', values: 0+1x59 60+150x59}
+    alert_rule_test: [{alertname: TiercertRefusingClients, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertRefusingClients", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_http_connections{job="tiercert", instance="a"}', values: 50x59 95x59}
+      - {series: 'tiercert_http_max_connections{job="tiercert", instance="a"}', values: 100x119}
+    alert_rule_test: [{alertname: TiercertConnectionsNearLimit, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertConnectionsNearLimit", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
