@@ -38,17 +38,13 @@ pub enum Command {
 
 pub(crate) struct CommandSender(pub mpsc::Sender<Command>);
 
-fn build_stopped_error() -> ApiError {
-    ErrorCode::Syncing.with_message("the validator is shutting down")
-}
-
 impl CommandSender {
     pub async fn send(&self, command: Command) -> Result<()> {
         self.0.send_timeout(command, SEND_TIMEOUT).await.map_err(|error| match error {
             SendTimeoutError::Timeout(_) => {
                 ErrorCode::Overloaded.with_message("the command queue of the protocol thread is full")
             }
-            SendTimeoutError::Closed(_) => build_stopped_error(),
+            SendTimeoutError::Closed(_) => ApiError::from_shutdown(),
         })
     }
 
@@ -61,7 +57,7 @@ impl CommandSender {
         let (sender, receiver) = oneshot::channel();
         self.send(build_command(sender)).await?;
         match timeout_at(deadline.max(Instant::now() + MIN_REPLY_TIMEOUT), receiver).await {
-            Ok(reply) => reply.map_err(|_| build_stopped_error()),
+            Ok(reply) => reply.map_err(|_| ApiError::from_shutdown()),
             Err(_) => Err(ErrorCode::Timeout
                 .with_message("the protocol thread did not reply in time; the outcome is unknown")),
         }

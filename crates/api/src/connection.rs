@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
-    body::{Body, HttpBody},
+    body::Body,
     http::{HeaderValue, Request, Version, header},
     response::{IntoResponse, Response},
 };
@@ -16,22 +16,19 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use parking_lot::Mutex;
-use tiercert_types::MAX_PAYLOAD_BYTES;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
 use crate::{
+    browser::RequestKind,
     budget::{Reservation, attach_guard},
-    error::{ErrorCode, Result},
+    error::{ApiError, Result},
     state::ApiState,
 };
 
-/// The largest payload in hex, and room for the JSON around it.
-const MAX_BODY_BYTES: usize = 2 * MAX_PAYLOAD_BYTES + 4096;
-/// A refused body is discarded up to this size. Closing the socket instead could destroy the response.
-const MAX_DISCARDED_BYTES: usize = 16 << 20;
-/// A chunk of a response gets one more `io_timeout_ms` for each multiple of this size.
-const BYTES_PER_IO_TIMEOUT: usize = 1 << 20;
+/// A transfer that has lasted this long is stalled: at a limit, its connection is closed for other clients.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
+const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a connection must be idle before it can be evicted, before and after its first request.
 const MIN_IDLE_DURATIONS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(2)];
 
@@ -42,6 +39,12 @@ pub(crate) struct Idleness {
     since: Instant,
 }
 
+#[derive(Clone, Copy)]
+enum TransferKind {
+    RequestBody,
+    ResponseChunk,
+}
+
 struct Activity {
     /// The connection's part of the connection limit. Without it, every request is refused.
     slot: Option<Reservation>,
@@ -50,9 +53,21 @@ struct Activity {
     exchange_count: usize,
     has_received_header: bool,
     idleness: Idleness,
-    /// The deadline and the sequence number of each chunk that is not yet written.
-    unwritten_chunks: BTreeSet<(Instant, u64)>,
-    chunk_count: u64,
+    /// By [`TransferKind`], the start and the sequence number of each transfer in progress.
+    transfers: [BTreeSet<(Instant, u64)>; 2],
+    transfer_count: u64,
+}
+
+impl Activity {
+    /// Returns the start of the oldest transfer of `kind`, if it has lasted longer than `duration`.
+    fn find_transfer_older_than(
+        &self,
+        kind: TransferKind,
+        duration: Duration,
+        now: Instant,
+    ) -> Option<Instant> {
+        self.transfers[kind as usize].first().map(|(start, _)| *start).filter(|start| now - *start > duration)
+    }
 }
 
 pub(crate) struct Connection {
@@ -68,8 +83,8 @@ impl Connection {
             exchange_count: 0,
             has_received_header: false,
             idleness: Idleness { has_served: false, since: Instant::now() },
-            unwritten_chunks: BTreeSet::new(),
-            chunk_count: 0,
+            transfers: Default::default(),
+            transfer_count: 0,
         };
         Self { api, activity: Mutex::new(activity) }
     }
@@ -90,26 +105,71 @@ impl Connection {
     /// Returns `None` unless the connection may be evicted.
     pub fn get_idleness(&self, now: Instant) -> Option<Idleness> {
         let activity = self.activity.lock();
+        if let Some(since) =
+            activity.find_transfer_older_than(TransferKind::ResponseChunk, MIN_STALL_DURATION, now)
+        {
+            return Some(Idleness { has_served: false, since });
+        }
         let Idleness { has_served, since } = activity.idleness;
         let is_evictable =
             activity.exchange_count == 0 && now - since >= MIN_IDLE_DURATIONS[has_served as usize];
         is_evictable.then_some(activity.idleness)
     }
 
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        let activity = self.activity.lock();
+        [TransferKind::RequestBody, TransferKind::ResponseChunk]
+            .into_iter()
+            .any(|kind| activity.find_transfer_older_than(kind, MIN_STALL_DURATION, now).is_some())
+    }
+
     pub fn has_timed_out(&self, now: Instant) -> bool {
         let (activity, limits) = (self.activity.lock(), &self.api.limits);
         let timeout_ms =
             if activity.has_received_header { limits.idle_timeout_ms } else { limits.io_timeout_ms };
+        let io_timeout = Duration::from_millis(limits.io_timeout_ms);
         let is_idle = activity.exchange_count == 0;
         (is_idle && now - activity.idleness.since > Duration::from_millis(timeout_ms))
-            || activity.unwritten_chunks.first().is_some_and(|(deadline, _)| *deadline < now)
+            || activity.find_transfer_older_than(TransferKind::ResponseChunk, io_timeout, now).is_some()
     }
 
-    fn admit_request(&self) -> Result<Reservation> {
+    async fn admit_request(&self) -> Result<Reservation> {
         self.reserve_slot()?;
+        {
+            let mut activity = self.activity.lock();
+            (activity.has_received_header, activity.idleness.since) = (true, Instant::now());
+        }
+        let deadline = Instant::now() + 2 * MIN_STALL_DURATION;
+        loop {
+            match self.api.requests.reserve(1) {
+                // The requests in progress may prove stalled.
+                Err(_) if Instant::now() < deadline => self.api.requests_exhausted.notify_one(),
+                result => return result,
+            }
+            let _reservation = self.api.refusals.reserve(1)?;
+            sleep(ADMISSION_RETRY_DELAY).await;
+        }
+    }
+
+    fn begin_transfer(self: &Arc<Self>, kind: TransferKind) -> Transfer {
         let mut activity = self.activity.lock();
-        (activity.has_received_header, activity.idleness.since) = (true, Instant::now());
-        self.api.requests.reserve(1)
+        activity.transfer_count += 1;
+        let key = (Instant::now(), activity.transfer_count);
+        activity.transfers[kind as usize].insert(key);
+        Transfer { connection: self.clone(), kind, key }
+    }
+}
+
+/// A transfer is in progress until this is dropped.
+struct Transfer {
+    connection: Arc<Connection>,
+    kind: TransferKind,
+    key: (Instant, u64),
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.connection.activity.lock().transfers[self.kind as usize].remove(&self.key);
     }
 }
 
@@ -126,15 +186,7 @@ impl Exchange {
     }
 
     fn track_chunk(self: &Arc<Self>, chunk: Bytes) -> Bytes {
-        let multiple = 1 + (chunk.len() / BYTES_PER_IO_TIMEOUT) as u64;
-        let timeout =
-            Duration::from_millis(self.connection.api.limits.io_timeout_ms.saturating_mul(multiple));
-        let mut activity = self.connection.activity.lock();
-        activity.chunk_count += 1;
-        let key = (Instant::now() + timeout, activity.chunk_count);
-        activity.unwritten_chunks.insert(key);
-        drop(activity);
-        attach_guard(chunk, UnwrittenChunk { exchange: self.clone(), key })
+        attach_guard(chunk, (self.connection.begin_transfer(TransferKind::ResponseChunk), self.clone()))
     }
 }
 
@@ -148,17 +200,6 @@ impl Drop for Exchange {
     }
 }
 
-struct UnwrittenChunk {
-    exchange: Arc<Exchange>,
-    key: (Instant, u64),
-}
-
-impl Drop for UnwrittenChunk {
-    fn drop(&mut self) {
-        self.exchange.connection.activity.lock().unwritten_chunks.remove(&self.key);
-    }
-}
-
 /// Answers one request. An error closes the HTTP/1 connection or resets the HTTP/2 stream.
 pub(crate) async fn handle_request(
     connection: Arc<Connection>,
@@ -166,75 +207,30 @@ pub(crate) async fn handle_request(
     request: Request<Incoming>,
 ) -> io::Result<Response> {
     let api = connection.api.clone();
-    let (exchange, response) = match connection.admit_request() {
-        Ok(reservation) => {
-            let buffered = buffer_request(&api, request).await;
-            let exchange = Exchange::begin(connection, reservation);
-            match buffered {
-                Ok(request) => (exchange, router.oneshot(request).await.into_response()),
-                Err(error) => (exchange, error.into_response()),
-            }
-        }
-        Err(error) => {
-            let reservation =
-                api.refusals.reserve(1).map_err(|_| io::Error::other("too many unread refusals"))?;
-            let mut response = error.into_response();
-            if request.version() < Version::HTTP_2 {
-                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            // Reading the body keeps its arrival from resetting the connection before the response is read.
-            let _ = buffer_request(&api, request).await;
-            (Exchange::begin(connection, reservation), response)
-        }
+    let (kind, version) = (RequestKind::from_request(&request), request.version());
+    let (reservation, refusal) = match connection.admit_request().await {
+        Ok(reservation) => (reservation, None),
+        Err(error) => (api.refusals.reserve(1).map_err(io::Error::other)?, Some(error)),
     };
-    if let Some(code) = response.extensions().get::<ErrorCode>() {
-        api.error_counts[*code as usize].inc();
+    let must_close = refusal.is_some() && version < Version::HTTP_2;
+    let transfer = connection.begin_transfer(TransferKind::RequestBody);
+    // A refused body is read too, or its arrival could reset the connection before the response is read.
+    let request = api.uploads.buffer_request(request).await;
+    drop(transfer);
+    let exchange = Exchange::begin(connection, reservation);
+    let response = match (kind.build_unrouted_response(), refusal.map_or(request, Err)) {
+        (Some(response), _) => response,
+        (None, Ok(request)) => router.oneshot(request).await.into_response(),
+        (None, Err(error)) => error.into_response(),
+    };
+    if let Some(error) = response.extensions().get::<ApiError>() {
+        api.error_counts[error.get_code() as usize].inc();
+    }
+    let mut response = kind.adapt_response(response);
+    if must_close {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     let track_frame =
         move |frame: hyper::body::Frame<Bytes>| frame.map_data(|chunk| exchange.track_chunk(chunk));
     Ok(response.map(|body| Body::new(body.map_frame(track_frame))))
-}
-
-async fn buffer_request(api: &ApiState, request: Request<Incoming>) -> Result<Request<Body>> {
-    let (parts, body) = request.into_parts();
-    // A client that sent `Expect: 100-continue` has not started to send the body.
-    let max_length =
-        if parts.headers.contains_key(header::EXPECT) { MAX_BODY_BYTES } else { MAX_DISCARDED_BYTES };
-    ensure_length(body.size_hint().lower().try_into().unwrap_or(usize::MAX), max_length)?;
-    let timeout_ms = api.limits.io_timeout_ms;
-    let bytes = timeout(Duration::from_millis(timeout_ms), read_body(api, body)).await.map_err(|_| {
-        ErrorCode::InvalidRequest
-            .with_message(format!("the request body did not arrive within {timeout_ms} ms"))
-    })??;
-    Ok(Request::from_parts(parts, bytes.into()))
-}
-
-fn ensure_length(length: usize, max_length: usize) -> Result<()> {
-    if length <= max_length {
-        return Ok(());
-    }
-    Err(ErrorCode::TooLarge.with_message(format!(
-        "the request body exceeds {MAX_BODY_BYTES} bytes: a payload is at most {MAX_PAYLOAD_BYTES} bytes"
-    )))
-}
-
-/// Reserves memory as bytes arrive, so that a declared length alone costs other clients nothing.
-async fn read_body(api: &ApiState, mut body: Incoming) -> Result<Bytes> {
-    let (mut length, mut buffered) =
-        (0, api.request_bytes.reserve(0).map(|reservation| (Vec::new(), reservation)));
-    while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|error| {
-            ErrorCode::InvalidRequest.with_message(format!("the request body is incomplete: {error}"))
-        })?;
-        let Some(data) = frame.data_ref() else { continue };
-        length += data.len();
-        ensure_length(length, MAX_DISCARDED_BYTES)?;
-        buffered =
-            ensure_length(length, MAX_BODY_BYTES).and(buffered).and_then(|(mut bytes, mut reservation)| {
-                reservation.grow(data.len())?;
-                bytes.extend_from_slice(data);
-                Ok((bytes, reservation))
-            });
-    }
-    buffered.map(|(bytes, reservation)| attach_guard(bytes.into(), reservation))
 }

@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use tiercert_types::Refusal;
+use tiercert_types::{NotReadyReason, Refusal, State};
 use utoipa::ToSchema;
 
 pub(crate) type Result<T> = std::result::Result<T, ApiError>;
@@ -17,6 +17,8 @@ pub(crate) type Result<T> = std::result::Result<T, ApiError>;
 pub(crate) enum ErrorCode {
     InvalidRequest,
     Expired,
+    WrongChain,
+    Forbidden,
     NotFound,
     MethodNotAllowed,
     TooLarge,
@@ -28,9 +30,11 @@ pub(crate) enum ErrorCode {
 
 impl ErrorCode {
     /// Each code with its name and HTTP status, in the order of declaration.
-    pub const TABLE: [(&str, StatusCode); 9] = [
+    pub const TABLE: [(&str, StatusCode); 11] = [
         ("invalid_request", StatusCode::BAD_REQUEST),
         ("expired", StatusCode::BAD_REQUEST),
+        ("wrong_chain", StatusCode::BAD_REQUEST),
+        ("forbidden", StatusCode::FORBIDDEN),
         ("not_found", StatusCode::NOT_FOUND),
         ("method_not_allowed", StatusCode::METHOD_NOT_ALLOWED),
         ("too_large", StatusCode::PAYLOAD_TOO_LARGE),
@@ -40,13 +44,19 @@ impl ErrorCode {
         ("timeout", StatusCode::GATEWAY_TIMEOUT),
     ];
 
+    /// Whether the same request may succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Overloaded | Self::NoQuorum | Self::Syncing)
+    }
+
     pub fn with_message(self, message: impl Into<String>) -> ApiError {
         ApiError { error: ErrorDetail { code: self, message: message.into() } }
     }
 }
 
 /// The body of every error response, and the data of a stream's `error` event.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema, thiserror::Error)]
+#[error("{}", error.message)]
 #[schema(as = Error)]
 pub(crate) struct ApiError {
     error: ErrorDetail,
@@ -58,16 +68,34 @@ pub(crate) struct ErrorDetail {
     message: String,
 }
 
+impl ApiError {
+    pub fn from_shutdown() -> Self {
+        ErrorCode::Syncing.with_message("the validator is shutting down")
+    }
+
+    pub fn get_code(&self) -> ErrorCode {
+        self.error.code
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = self.error.code;
-        let mut response = (ErrorCode::TABLE[code as usize].1, Json(self)).into_response();
-        if matches!(code, ErrorCode::Overloaded | ErrorCode::NoQuorum | ErrorCode::Syncing) {
+        let mut response = (ErrorCode::TABLE[code as usize].1, Json(&self)).into_response();
+        if code.is_transient() {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
-        // The connection layer counts errors by this extension.
-        response.extensions_mut().insert(code);
+        // The connection layer recognizes errors by this extension.
+        response.extensions_mut().insert(self);
         response
+    }
+}
+
+impl From<NotReadyReason> for ApiError {
+    fn from(reason: NotReadyReason) -> Self {
+        let code =
+            if reason.get_state() == State::NoQuorum { ErrorCode::NoQuorum } else { ErrorCode::Syncing };
+        code.with_message(reason.to_string())
     }
 }
 

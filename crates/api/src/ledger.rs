@@ -8,25 +8,24 @@
 
 use std::{
     collections::VecDeque,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicI64, Ordering::Relaxed},
-    },
-    time::{Instant, SystemTime, UNIX_EPOCH},
+    sync::{Arc, OnceLock},
+    time::Instant,
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tiercert_storage::Reader;
 use tiercert_types::{
-    Aggregate, Block, Finality, FullCertificate, Genesis, Hash, Health, Height, Level, NotReadyReason,
-    SavedCertificate, Slot, State, Status, TransactionIndex, ValidatorIndex,
+    Aggregate, Block, Finality, FullCertificate, Genesis, Hash, Header, Health, Height, Level,
+    NotReadyReason, SavedCertificate, State, Status, TransactionIndex, ValidatorIndex,
 };
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout_at};
 
 use crate::{
-    error::{ApiError, ErrorCode, Result},
-    metrics::Latencies,
+    clock::{ChainTime, Clock},
+    error::{ErrorCode, Result},
+    latencies::Latencies,
+    progress::Progress,
 };
 
 /// Stored heights whose body stays in memory.
@@ -49,52 +48,21 @@ impl RecentFinality {
     }
 }
 
-/// A consistent snapshot of the heights and the state.
-#[derive(Clone, Copy)]
-pub(crate) struct Progress {
-    heights: [Height; 3],
-    pub state: State,
-    /// `None` if `state` is ready, and during the shutdown.
-    pub not_ready_reason: Option<NotReadyReason>,
-    /// The time of the slot after the latest block's. No transaction that expires before it can be included.
-    pub next_slot_time_ms: u64,
-}
-
-impl Progress {
-    pub fn get_height(&self, level: Level) -> Height {
-        self.heights[level as usize]
-    }
-
-    pub fn ensure_ready(&self) -> Result<()> {
-        let build_message = || {
-            self.not_ready_reason.map_or("the validator is shutting down".into(), |reason| reason.to_string())
-        };
-        match self.state {
-            State::Ready => Ok(()),
-            State::Syncing => Err(ErrorCode::Syncing.with_message(build_message())),
-            State::NoQuorum => Err(ErrorCode::NoQuorum.with_message(build_message())),
-        }
-    }
-
-    /// Returns `not_found`, or the refusal of a validator that is not ready and so may lack what others have.
-    pub fn build_missing_error(&self, message: String) -> ApiError {
-        self.ensure_ready().err().unwrap_or_else(|| ErrorCode::NotFound.with_message(message))
-    }
-
-    pub fn ensure_reached(&self, height: Height, level: Level) -> Result<()> {
-        let latest = self.get_height(level);
-        if height == Height::ZERO {
-            Err(ErrorCode::NotFound.with_message("there is no block at height 0: heights start at 1"))
-        } else if height > latest {
-            Err(self.build_missing_error(format!("height {height} is above the {level} height {latest}")))
-        } else {
-            Ok(())
-        }
-    }
+/// What the transaction index knows of an id.
+pub(crate) enum Lookup {
+    /// The height may not be published yet.
+    Found(Height),
+    /// No block up to the preliminary height holds it. Without an expiry, this covers only the retained ids.
+    Absent,
+    /// Its expiry is older than the index, so only storage can tell.
+    Evicted,
 }
 
 struct Chain {
-    progress: Progress,
+    /// Indexed by [`Level`].
+    heights: [Height; 3],
+    next_slot_time_ms: u64,
+    chain_time: Option<ChainTime>,
     health: Health,
     ready_until: Instant,
     is_shutting_down: bool,
@@ -112,11 +80,16 @@ impl Chain {
             true => (State::Syncing, None),
             false => (reason.map_or(State::Ready, NotReadyReason::get_state), reason),
         };
-        Progress { state, not_ready_reason, ..self.progress }
+        let Self { heights, next_slot_time_ms, chain_time, .. } = *self;
+        Progress { heights, state, not_ready_reason, next_slot_time_ms, chain_time }
+    }
+
+    fn get_height(&self, level: Level) -> Height {
+        self.heights[level as usize]
     }
 
     fn get_entry<'a, T>(&self, queue: &'a VecDeque<T>, height: Height) -> Option<&'a T> {
-        let depth = self.progress.get_height(Level::Preliminary).0.checked_sub(height.0)?;
+        let depth = self.get_height(Level::Preliminary).0.checked_sub(height.0)?;
         queue.iter().nth_back(depth.try_into().ok()?)
     }
 }
@@ -131,13 +104,13 @@ pub struct Ledger {
     pub(crate) reader: Reader,
     /// Each [`ListenerGuard`] holds one more reference.
     listeners: Arc<()>,
-    /// For each level, signalled when its height or the state changes.
-    pub(crate) published: [Notify; 3],
+    /// For each level, signalled when its height or the state changes, or `ready_until` needs a new timer.
+    published: [Notify; 3],
+    pub(crate) clock: Clock,
     pub(crate) latencies: Latencies,
     validator_index: ValidatorIndex,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     chain: Mutex<Chain>,
-    clock_offset_us: AtomicI64,
 }
 
 impl Ledger {
@@ -153,22 +126,20 @@ impl Ledger {
     ) -> Arc<Self> {
         let tip_height = reader.get_tip_height();
         let saved_height = saved.as_ref().map_or(Height::ZERO, |saved| saved.get_height().min(tip_height));
-        let progress = Progress {
-            heights: [tip_height, tip_height, saved_height],
-            state: State::Syncing,
-            not_ready_reason: None,
-            next_slot_time_ms: 0,
-        };
+        let (clock, next_slot_time_ms) = (Clock::new(&genesis), genesis.genesis_time_ms);
         Arc::new(Self {
             genesis,
             reader,
             listeners: Arc::default(),
             published: Default::default(),
-            latencies: Latencies::new(),
+            latencies: Latencies::new(&clock),
+            clock,
             validator_index,
             transaction_index,
             chain: Mutex::new(Chain {
-                progress,
+                heights: [tip_height, tip_height, saved_height],
+                next_slot_time_ms,
+                chain_time: None,
                 health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
                 ready_until: Instant::now(),
                 is_shutting_down: false,
@@ -176,7 +147,6 @@ impl Ledger {
                 blocks: VecDeque::new(),
                 saved,
             }),
-            clock_offset_us: AtomicI64::new(0),
         })
     }
 
@@ -184,15 +154,19 @@ impl Ledger {
     pub fn publish_preliminary(&self, block: Arc<Block>, preliminary: Aggregate) {
         let (height, header, block_hash) = (block.header.get_height(), block.header.clone(), block.hash);
         let next_slot_time_ms = self.genesis.get_slot_time_ms(header.slot.saturating_add(1));
+        let chain_time = ChainTime {
+            slot_time_ms: self.genesis.get_slot_time_ms(header.slot),
+            published_at: Instant::now(),
+        };
         let finality = Arc::new(RecentFinality {
             preliminary: Finality { header, block_hash, preliminary, full: None, saved: None },
             full: OnceLock::new(),
             events: Default::default(),
         });
         self.advance_level(Level::Preliminary, height, |chain| {
-            let previous = chain.progress.get_height(Level::Preliminary);
+            let previous = chain.get_height(Level::Preliminary);
             assert_eq!(height, previous + 1, "preliminary heights must be consecutive");
-            chain.progress.next_slot_time_ms = next_slot_time_ms;
+            (chain.next_slot_time_ms, chain.chain_time) = (next_slot_time_ms, Some(chain_time));
             chain.finalities.push_back(finality);
             chain.blocks.push_back(block);
         });
@@ -201,11 +175,7 @@ impl Ledger {
     /// Panics unless `height` follows the full height and is preliminary.
     pub fn publish_full(&self, height: Height, full: FullCertificate) {
         self.advance_level(Level::Full, height, |chain| {
-            assert_eq!(
-                height,
-                chain.progress.get_height(Level::Full) + 1,
-                "full heights must be consecutive"
-            );
+            assert_eq!(height, chain.get_height(Level::Full) + 1, "full heights must be consecutive");
             let finality =
                 chain.get_entry(&chain.finalities, height).expect("a full height must be preliminary");
             finality.full.get_or_init(|| full);
@@ -215,7 +185,7 @@ impl Ledger {
     /// Panics if `saved` is below the saved height or above the full height.
     pub fn publish_saved(&self, saved: SavedCertificate) {
         self.advance_level(Level::Saved, saved.get_height(), |chain| {
-            let range = chain.progress.get_height(Level::Saved)..=chain.progress.get_height(Level::Full);
+            let range = chain.get_height(Level::Saved)..=chain.get_height(Level::Full);
             assert!(
                 range.contains(&saved.get_height()),
                 "saved height {} is outside {range:?}",
@@ -230,27 +200,28 @@ impl Ledger {
     /// From `ready_until` on, `ready` is reported as `no_quorum`, also if the protocol thread is paused or blocked.
     pub fn set_health(&self, health: &Health, ready_until: Instant) {
         let mut chain = self.chain.lock();
+        let needs_timer = ready_until < chain.ready_until || chain.ready_until <= Instant::now();
         let must_notify = chain.health.not_ready_reason != health.not_ready_reason
-            || (health.not_ready_reason.is_none() && ready_until < chain.ready_until);
+            || (health.not_ready_reason.is_none() && needs_timer);
         if chain.health != *health {
             chain.health = health.clone();
         }
         chain.ready_until = ready_until;
         drop(chain);
         if must_notify {
-            Level::ALL.into_iter().for_each(|level| self.notify_listeners(level));
+            self.notify_all_levels();
         }
     }
 
     /// From now on the state is `syncing`, whatever the protocol reports.
     pub(crate) fn begin_shutdown(&self) {
         self.chain.lock().is_shutting_down = true;
-        Level::ALL.into_iter().for_each(|level| self.notify_listeners(level));
+        self.notify_all_levels();
     }
 
     /// Shifts the clock against which expiry times are checked, as an injected fault.
     pub fn set_clock_offset_us(&self, offset_us: i64) {
-        self.clock_offset_us.store(offset_us, Relaxed);
+        self.clock.set_offset_us(offset_us);
     }
 
     pub fn get_status(&self) -> Status {
@@ -284,40 +255,57 @@ impl Ledger {
         let tip_height = self.reader.get_tip_height();
         let mut chain = self.chain.lock();
         update(&mut chain);
-        let previous = std::mem::replace(&mut chain.progress.heights[level as usize], height);
-        if chain.health.not_ready_reason.is_none() {
-            let finalities = (previous + 1)
-                .iter_through(height)
-                .filter_map(|height| chain.get_entry(&chain.finalities, height));
-            finalities.for_each(|finality| self.record_latency(level, finality.preliminary.header.slot));
+        let previous = std::mem::replace(&mut chain.heights[level as usize], height);
+        let Health { not_ready_reason, clock_error_ms, .. } = chain.health;
+        if not_ready_reason.is_none() && clock_error_ms == 0 && self.clock.is_plausible(chain.chain_time) {
+            let heights = (previous + 1).iter_through(height);
+            for finality in heights.filter_map(|height| chain.get_entry(&chain.finalities, height)) {
+                let slot_time_ms = self.genesis.get_slot_time_ms(finality.preliminary.header.slot);
+                self.latencies.record_latency(&self.clock, level, slot_time_ms);
+            }
         }
-        let stored_height = tip_height.min(chain.progress.get_height(Level::Full));
-        let unstored_count = chain.progress.get_height(Level::Preliminary).distance_from(stored_height);
+        let stored_height = tip_height.min(chain.get_height(Level::Full));
+        let unstored_count = chain.get_height(Level::Preliminary).distance_from(stored_height);
         keep_newest(&mut chain.finalities, unstored_count + RECENT_FINALITY_COUNT);
         keep_newest(&mut chain.blocks, unstored_count + RECENT_BLOCK_COUNT);
         drop(chain);
         self.notify_listeners(level);
     }
 
-    fn record_latency(&self, level: Level, slot: Slot) {
-        let slot_time_ms = self.genesis.get_slot_time_ms(slot);
-        self.latencies.record_latency(level, self.get_time_ms().saturating_sub(slot_time_ms));
+    fn has_listeners(&self) -> bool {
+        Arc::strong_count(&self.listeners) > 1
     }
 
     fn notify_listeners(&self, level: Level) {
-        if Arc::strong_count(&self.listeners) > 1 {
+        if self.has_listeners() {
             self.published[level as usize].notify_one();
         }
     }
 
-    /// A listener must be added before it reads the progress, whose lock then orders it before any publication.
-    pub(crate) fn add_listener(&self) -> ListenerGuard {
-        ListenerGuard { _reference: self.listeners.clone() }
+    fn notify_all_levels(&self) {
+        Level::ALL.into_iter().for_each(|level| self.notify_listeners(level));
     }
 
-    pub(crate) fn get_time_ms(&self) -> u64 {
-        let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        time_us.saturating_add_signed(self.clock_offset_us.load(Relaxed)) / 1000
+    /// A listener must be added before it reads the progress, whose lock then orders it before any publication.
+    pub(crate) fn add_listener(&self) -> ListenerGuard {
+        let (is_first, guard) = (!self.has_listeners(), ListenerGuard { _reference: self.listeners.clone() });
+        if is_first {
+            // Starts the timers of `wait_for_change`.
+            self.notify_all_levels();
+        }
+        guard
+    }
+
+    /// While there are listeners, returns when the height of `level` or the state may have changed. That includes
+    /// the expiry of readiness, which no thread signals, once for each deadline. Only one task may wait for each level.
+    pub(crate) async fn wait_for_change(&self, level: Level, reported_expiry: &mut Option<Instant>) {
+        let (published, ready_until) =
+            (self.published[level as usize].notified(), self.chain.lock().ready_until);
+        if self.has_listeners() && *reported_expiry != Some(ready_until) {
+            *reported_expiry = timeout_at(ready_until.into(), published).await.err().map(|_| ready_until);
+        } else {
+            published.await;
+        }
     }
 
     pub(crate) fn get_progress(&self) -> Progress {
@@ -334,6 +322,22 @@ impl Ledger {
         chain.get_entry(&chain.blocks, height).cloned()
     }
 
+    /// Returns the block of a published `height`. It may read from storage.
+    pub(crate) fn load_block(&self, height: Height) -> Result<Arc<Block>> {
+        match self.get_recent_block(height) {
+            Some(block) => Ok(block),
+            None => Ok(require_stored(height, self.reader.read_final(height))?.block),
+        }
+    }
+
+    /// Returns the header of a published `height`. It may read from storage.
+    pub(crate) fn load_header(&self, height: Height) -> Result<Header> {
+        match self.get_recent_finality(height) {
+            Some(recent) => Ok(recent.preliminary.header.clone()),
+            None => Ok(require_stored(height, self.reader.read_finality(height))?.header),
+        }
+    }
+
     /// Returns `finality` with exactly the certificates of `level`, which its height has reached.
     pub(crate) fn convert_to_level(&self, mut finality: Finality, level: Level) -> Finality {
         match level {
@@ -344,12 +348,36 @@ impl Ledger {
         finality
     }
 
-    /// Returns the height of a recent transaction, which may not be published yet.
-    pub(crate) fn find_transaction_height(&self, id: &Hash, expires_at_ms: Option<u64>) -> Option<Height> {
+    /// Fails instead of reporting a miss while the index lacks a block up to the preliminary height of `progress`.
+    pub(crate) fn find_transaction(
+        &self,
+        progress: &Progress,
+        id: &Hash,
+        expires_at_ms: Option<u64>,
+    ) -> Result<Lookup> {
         let index = self.transaction_index.read();
-        expires_at_ms
-            .map_or_else(|| index.find_height(id), |expires_at_ms| index.get_height(id, expires_at_ms))
+        let height = expires_at_ms
+            .map_or_else(|| index.find_height(id), |expires_at_ms| index.get_height(id, expires_at_ms));
+        let evicted_expiries = self.genesis.genesis_time_ms..index.get_oldest_expiry_ms();
+        if let Some(height) = height {
+            Ok(Lookup::Found(height))
+        } else if expires_at_ms.is_some_and(|expires_at_ms| evicted_expiries.contains(&expires_at_ms)) {
+            Ok(Lookup::Evicted)
+        } else if index.is_complete_through(progress.get_height(Level::Preliminary)) {
+            Ok(Lookup::Absent)
+        } else {
+            progress.ensure_ready().and(Err(NotReadyReason::DamagedBlocks.into()))
+        }
     }
+}
+
+/// Converts the result of a storage read at a published `height`. A failure is never `not_found`.
+pub(crate) fn require_stored<T>(height: Height, result: tiercert_storage::Result<Option<T>>) -> Result<T> {
+    let value = result.inspect_err(|error| tracing::debug!(%height, %error, "a storage read failed"));
+    value.ok().flatten().ok_or_else(|| {
+        ErrorCode::Syncing
+            .with_message(format!("height {height} is unreadable until it is repaired from peers"))
+    })
 }
 
 fn keep_newest<T>(queue: &mut VecDeque<T>, count: u64) {

@@ -5,17 +5,25 @@
 
 #![forbid(unsafe_code)]
 
+mod browser;
 mod budget;
+mod clock;
 mod command;
 mod connection;
+mod documents;
 mod error;
 mod history;
+mod jobs;
+mod latencies;
 mod ledger;
 mod metrics;
+mod progress;
 mod routes;
+mod search;
 mod server;
 mod state;
 mod stream;
+mod uploads;
 mod waits;
 
 pub use command::Command;

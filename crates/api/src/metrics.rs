@@ -1,4 +1,7 @@
-//! The Prometheus metrics, assembled at each scrape. No label names a peer or a client.
+//! The Prometheus metrics, assembled at each scrape. No label names a client, and only a validator
+//! that is at fault has a series of its own.
+
+use std::collections::BTreeMap;
 
 use prometheus_client::{
     encoding::text::encode,
@@ -6,38 +9,15 @@ use prometheus_client::{
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
-        histogram::Histogram,
     },
     registry::Registry,
 };
-use tiercert_types::{Level, State, development::Statistics};
+use serde::Serialize;
+use tiercert_types::{Level, NotReadyReason, State, Status, development::Statistics};
 
 use crate::{error::ErrorCode, state::ApiState};
 
-const LATENCY_BUCKETS_SECONDS: [f64; 16] =
-    [0.05, 0.1, 0.2, 0.3, 0.35, 0.4, 0.45, 0.5, 0.6, 0.8, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0];
-
-type Label = [(&'static str, &'static str); 1];
-
-fn build_level_label(level: Level) -> Label {
-    [("level", level.as_str())]
-}
-
-/// For each level, the time from a block's slot to its publication.
-pub(crate) struct Latencies(Family<Label, Histogram>);
-
-impl Latencies {
-    pub fn new() -> Self {
-        let family =
-            Family::<Label, Histogram>::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS_SECONDS));
-        Level::ALL.into_iter().for_each(|level| drop(family.get_or_create(&build_level_label(level))));
-        Self(family)
-    }
-
-    pub fn record_latency(&self, level: Level, latency_ms: u64) {
-        self.0.get_or_create(&build_level_label(level)).observe(latency_ms as f64 / 1000.0);
-    }
-}
+type Label = [(&'static str, String); 1];
 
 /// Returns OpenMetrics text. `statistics` is `None` if the protocol thread did not reply.
 pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) -> String {
@@ -46,7 +26,9 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
         registry.register("process_resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
     }
     let own_registry = registry.sub_registry_with_prefix("tiercert");
-    register_ledger(own_registry, api);
+    let status = api.ledger.get_status();
+    register_chain(own_registry, api, &status);
+    register_health(own_registry, api, &status);
     register_http(own_registry, api);
     let is_responsive = ConstGauge::new(u64::from(statistics.is_some()));
     own_registry.register(
@@ -82,49 +64,114 @@ fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str
     }
 }
 
-fn register_ledger(registry: &mut Registry, api: &ApiState) {
-    let (ledger, (progress, status)) = (&api.ledger, api.ledger.get_progress_and_status());
-    let heights = Family::<Label, Gauge>::default();
-    for level in Level::ALL {
-        heights.get_or_create(&build_level_label(level)).set(progress.get_height(level).0 as i64);
+/// Returns the JSON name of a unit variant.
+fn get_variant_name(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().expect("a unit variant is a JSON string").to_owned()
+}
+
+fn build_gauges(
+    label: &'static str,
+    values: impl IntoIterator<Item = (impl ToString, u64)>,
+) -> Family<Label, Gauge> {
+    let family = Family::<Label, Gauge>::default();
+    for (name, value) in values {
+        family.get_or_create(&[(label, name.to_string())]).set(value as i64);
     }
-    registry.register("height", "The latest height at each level", heights);
+    family
+}
+
+fn build_counters(
+    label: &'static str,
+    values: impl IntoIterator<Item = (impl ToString, u64)>,
+) -> Family<Label, Counter> {
+    let family = Family::<Label, Counter>::default();
+    for (name, value) in values {
+        family.get_or_create(&[(label, name.to_string())]).inc_by(value);
+    }
+    family
+}
+
+fn build_validator_flags(indices: &[u32]) -> Family<Label, Gauge> {
+    build_gauges("validator", indices.iter().map(|index| (index, 1)))
+}
+
+fn build_validator_counters(counts: &BTreeMap<u32, u64>) -> Family<Label, Counter> {
+    build_counters("validator", counts.iter().map(|(index, count)| (index, *count)))
+}
+
+fn register_chain(registry: &mut Registry, api: &ApiState, status: &Status) {
+    let heights =
+        Level::ALL.into_iter().zip([status.preliminary_height, status.full_height, status.saved_height]);
+    registry.register("height", "The latest height at each level", build_gauges("level", heights));
     let help = "Time from a block's slot to each level, recorded while the validator is ready";
-    registry.register("finality_latency_seconds", help, ledger.latencies.0.clone());
-    let states = Family::<Label, Gauge>::default();
-    for (state, name) in
-        [(State::Ready, "ready"), (State::Syncing, "syncing"), (State::NoQuorum, "no_quorum")]
-    {
-        states.get_or_create(&[("state", name)]).set((progress.state == state).into());
-    }
-    registry.register("state", "1 for the current state, 0 for the others", states);
-    let backlog = progress.get_height(Level::Preliminary).distance_from(progress.get_height(Level::Full));
-    let damaged_count = ledger.reader.get_damaged_heights().len() as u64;
+    registry.register("finality_latency_seconds", help, api.ledger.latencies.histograms.clone());
+    let backlog = status.preliminary_height - status.full_height;
+    let damaged_count = api.ledger.reader.get_damaged_heights().len() as u64;
     register_gauges(
         registry,
         [
-            ("voting", "Whether the validator votes", status.voting.into()),
             ("combine_backlog", "Heights that are preliminary but not yet full", backlog),
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
         ],
     );
 }
 
-fn register_http(registry: &mut Registry, api: &ApiState) {
-    let errors = Family::<Label, Counter>::default();
-    for ((name, _), counter) in ErrorCode::TABLE.into_iter().zip(&api.error_counts) {
-        errors.get_or_create(&[("code", name)]).inc_by(counter.get());
+fn register_health(registry: &mut Registry, api: &ApiState, status: &Status) {
+    let states = [State::Ready, State::Syncing, State::NoQuorum]
+        .map(|state| (get_variant_name(state), (status.state == state).into()));
+    registry.register("state", "1 for the current state, 0 for the others", build_gauges("state", states));
+    let reasons = NotReadyReason::ALL
+        .map(|reason| (get_variant_name(reason), (status.not_ready_reason == Some(reason)).into()));
+    registry.register(
+        "not_ready",
+        "1 for the reason why the validator is not ready",
+        build_gauges("reason", reasons),
+    );
+    register_gauges(
+        registry,
+        [
+            ("voting", "Whether the validator votes", status.voting.into()),
+            (
+                "down_validators",
+                "The number of validators that are down",
+                status.down_validators.len() as u64,
+            ),
+        ],
+    );
+    registry.register(
+        "validator_down",
+        "1 for each validator that is down",
+        build_validator_flags(&status.down_validators),
+    );
+    let margin = ConstGauge::new(status.quorum_margin.unwrap_or_default());
+    registry.register("quorum_margin", "The number of validators that are up, minus the threshold", margin);
+    let wait_ms = api.ledger.genesis.genesis_time_ms.saturating_sub(api.ledger.clock.get_time_ms());
+    for (name, help, milliseconds) in [
+        (
+            "clock_error_seconds",
+            "How far the clock is ahead, or 0 within the tolerance",
+            status.clock_error_ms as f64,
+        ),
+        ("genesis_wait_seconds", "The time until the genesis time on the local clock", wait_ms as f64),
+    ] {
+        registry.register(name, help, ConstGauge::new(milliseconds / 1000.0));
     }
-    registry.register("http_errors", "Error responses, refusals included", errors);
-    let help = "Client connections closed for a timeout or at the connection limit";
+}
+
+fn register_http(registry: &mut Registry, api: &ApiState) {
+    let errors =
+        ErrorCode::TABLE.into_iter().zip(&api.error_counts).map(|((name, _), count)| (name, count.get()));
+    registry.register("http_errors", "Error responses, refusals included", build_counters("code", errors));
+    let response_bytes = api.documents.get_cached_bytes() + api.replay_bytes.get_used();
+    let help = "Client connections closed for a timeout or at a limit";
     registry.register("http_evicted_connections", help, api.eviction_count.clone());
     let gauges = [
         ("http_connections", "Open client connections", api.connections.get_used()),
         ("http_max_connections", "The effective limit on client connections", api.connections.get_capacity()),
         ("http_streams", "Open finality streams", api.streams.get_used()),
         ("http_waits", "Requests that wait for a transaction", api.open_waits.get_used()),
-        ("http_request_bytes", "Memory held by request bodies", api.request_bytes.get_used()),
-        ("http_response_bytes", "Memory held by large unread responses", api.response_bytes.get_used()),
+        ("http_request_bytes", "Memory held by request bodies", api.uploads.budget.get_used()),
+        ("http_response_bytes", "Memory held by large unread responses", response_bytes),
     ];
     register_gauges(registry, gauges.map(|(name, help, value)| (name, help, value as u64)));
 }
@@ -138,7 +185,22 @@ fn register_protocol(registry: &mut Registry, statistics: &Statistics) {
             ("peer_connections", "Open connections to validators", statistics.connections),
         ],
     );
+    for (name, help, counts) in [
+        ("invalid_shares", "Invalid threshold shares found, by sender", &statistics.invalid_share_counts),
+        ("invalid_inputs", "Invalid inputs found, by sender", &statistics.invalid_input_counts),
+    ] {
+        registry.register(name, help, build_validator_counters(counts));
+    }
+    let duplicates = build_validator_flags(&statistics.duplicate_key_validators);
+    registry.register("duplicate_key", "1 for each validator whose key runs in two processes", duplicates);
     for (name, help, value) in [
+        ("quorum_losses", "Times that the quorum was lost", statistics.quorum_losses),
+        ("quorum_recoveries", "Times that a lost quorum returned", statistics.quorum_recoveries),
+        (
+            "foreign_chain_handshakes",
+            "Handshakes with a peer on another genesis",
+            statistics.foreign_chain_handshakes,
+        ),
         ("view_timeouts", "Views that timed out", statistics.view_timeouts),
         ("hedges", "Votes and shares sent again because a certificate was late", statistics.hedges),
         ("shares_checked", "Threshold shares checked", statistics.shares_checked),

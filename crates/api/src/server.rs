@@ -1,6 +1,6 @@
 //! The accept loop: the connection limit, eviction, timeouts and shutdown.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use hyper::service::service_fn;
@@ -18,8 +18,9 @@ use tokio::{
 };
 
 use crate::{
-    Command, Ledger,
+    command::Command,
     connection::{Connection, handle_request},
+    ledger::Ledger,
     routes::build_router,
     state::ApiState,
 };
@@ -70,6 +71,12 @@ pub async fn serve(
     Ok(())
 }
 
+/// The delay bounds the rate of searches for stalled connections.
+async fn wait_for_exhaustion(api: &ApiState) {
+    api.requests_exhausted.notified().await;
+    sleep(ACCEPT_RETRY_DELAY).await;
+}
+
 struct Server {
     api: Arc<ApiState>,
     router: axum::Router,
@@ -96,11 +103,13 @@ impl Server {
 
     /// Never returns. Sets no timer while there is no connection.
     async fn accept_connections(&mut self, listener: TcpListener) {
-        let limits = &self.api.limits;
+        let api = self.api.clone();
+        let limits = &api.limits;
         let shortest_timeout_ms = limits.io_timeout_ms.min(limits.idle_timeout_ms);
         let sweep_interval = Duration::from_millis((shortest_timeout_ms / 4).clamp(10, 2500));
         let socket_limit = self.api.connections.get_capacity().saturating_add(MAX_OVERFLOW_CONNECTIONS);
         let mut next_sweep = Instant::now();
+        let mut exhaustion = pin!(wait_for_exhaustion(&api));
         loop {
             let can_accept = self.tasks.len() < socket_limit;
             tokio::select! {
@@ -116,8 +125,12 @@ impl Server {
                     self.close_connection(result.map_or_else(|error| error.id(), |(id, ())| id));
                 }
                 () = sleep(ACCEPT_RETRY_DELAY), if !can_accept => self.evict_idle_connections(),
+                () = &mut exhaustion => {
+                    self.evict_matching_connections(Connection::is_stalled);
+                    exhaustion.set(wait_for_exhaustion(&api));
+                }
                 () = sleep_until(next_sweep), if !self.connections.is_empty() => {
-                    self.close_timed_out_connections();
+                    self.evict_matching_connections(Connection::has_timed_out);
                     next_sweep = Instant::now() + sweep_interval;
                 }
             }
@@ -159,7 +172,7 @@ impl Server {
         }
     }
 
-    /// Closes the longest idle connections. Those that have served a request are kept while there are others.
+    /// Closes the longest idle or stalled connections. Those that have served a request are kept while there are others.
     fn evict_idle_connections(&mut self) {
         let now = Instant::now();
         let connections = self.connections.iter();
@@ -174,9 +187,9 @@ impl Server {
         self.evict_connections(batch.take(batch_size).map(|(_, id)| id));
     }
 
-    fn close_timed_out_connections(&mut self) {
+    fn evict_matching_connections(&mut self, predicate: fn(&Connection, Instant) -> bool) {
         let now = Instant::now();
-        let timed_out = self.connections.iter().filter(|(_, (connection, _))| connection.has_timed_out(now));
-        self.evict_connections(timed_out.map(|(id, _)| *id).collect::<Vec<_>>());
+        let matching = self.connections.iter().filter(|(_, (connection, _))| predicate(connection, now));
+        self.evict_connections(matching.map(|(id, _)| *id).collect::<Vec<_>>());
     }
 }

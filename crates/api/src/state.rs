@@ -4,31 +4,43 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
 use tiercert_types::Limits;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use crate::{
-    Command, Ledger, budget::Budget, command::CommandSender, error::ErrorCode, history::History, waits::Waits,
+    budget::Budget,
+    command::{Command, CommandSender},
+    documents::Documents,
+    error::ErrorCode,
+    history::History,
+    ledger::Ledger,
+    uploads::Uploads,
+    waits::Waits,
 };
 
 /// File descriptors that clients leave to peers and storage, unless that is more than half of the limit.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1200;
 /// Requests in progress beyond the limits on streams and waits. An unread response counts as in progress.
 const MAX_SHORT_REQUESTS: usize = 4096;
+/// Replay batches get this part of `max_response_bytes`, and documents the rest.
+const REPLAY_BYTES_DIVISOR: usize = 8;
 
 pub(crate) struct ApiState {
     pub ledger: Arc<Ledger>,
     pub limits: Limits,
     pub commands: CommandSender,
     pub history: History,
+    pub documents: Arc<Documents>,
     pub waits: Waits,
+    pub uploads: Uploads,
     pub connections: Arc<Budget>,
     pub requests: Arc<Budget>,
-    /// Responses to requests that `connections` or `requests` refused.
+    /// Asks the accept loop to close the stalled connections.
+    pub requests_exhausted: Notify,
+    /// Requests that wait for `requests`, and responses to those that `connections` or `requests` refused.
     pub refusals: Arc<Budget>,
     pub streams: Arc<Budget>,
     pub open_waits: Arc<Budget>,
-    pub request_bytes: Arc<Budget>,
-    pub response_bytes: Arc<Budget>,
+    pub replay_bytes: Arc<Budget>,
     /// Indexed by [`ErrorCode`].
     pub error_counts: [Counter; ErrorCode::TABLE.len()],
     pub eviction_count: Counter,
@@ -46,18 +58,20 @@ impl ApiState {
             compute_connection_limit(limits.max_connections, descriptor_limit.unwrap_or(u64::MAX));
         let request_limit =
             limits.max_streams.saturating_add(limits.max_waits).saturating_add(MAX_SHORT_REQUESTS);
-        let response_bytes = Budget::new("bytes of unread responses", limits.max_response_bytes);
+        let max_replay_bytes = limits.max_response_bytes / REPLAY_BYTES_DIVISOR;
         Self {
             commands: CommandSender(commands),
-            history: History::new(ledger.clone(), response_bytes.clone()),
+            history: History::new(ledger.clone()),
+            documents: Documents::new(ledger.clone(), limits.max_response_bytes - max_replay_bytes),
+            uploads: Uploads::new(&limits),
             waits: Waits::new(ledger.clone()),
             connections: Budget::new("connections", connection_limit),
             requests: Budget::new("requests in progress", request_limit),
+            requests_exhausted: Notify::new(),
             refusals: Budget::new("unread refusals", MAX_SHORT_REQUESTS),
             streams: Budget::new("streams", limits.max_streams),
             open_waits: Budget::new("waits", limits.max_waits),
-            request_bytes: Budget::new("bytes of request bodies", limits.max_request_bytes),
-            response_bytes,
+            replay_bytes: Budget::new("bytes of replay batches", max_replay_bytes),
             error_counts: Default::default(),
             eviction_count: Counter::default(),
             ledger,

@@ -5,7 +5,11 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use axum::body::Body;
+use axum::{
+    body::Body,
+    http::header,
+    response::{IntoResponse, Response},
+};
 use bytes::Bytes;
 use tiercert_types::{Finality, Height, Level};
 use tokio::{
@@ -15,8 +19,8 @@ use tokio::{
 
 use crate::{
     budget::{Reservation, attach_guard},
+    documents::append_json,
     error::{ApiError, Result},
-    history::append_json,
     ledger::ListenerGuard,
     state::ApiState,
 };
@@ -48,7 +52,13 @@ fn encode_events(finalities: &[Finality]) -> Bytes {
     events.into()
 }
 
-fn encode_error_event(error: &ApiError) -> Bytes {
+pub(crate) fn build_stream_response(body: Body) -> Response {
+    let headers =
+        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache, no-store")];
+    (headers, [("x-accel-buffering", "no")], body).into_response()
+}
+
+pub(crate) fn encode_error_event(error: &ApiError) -> Bytes {
     let mut event = b"event: error\ndata: ".to_vec();
     append_json(&mut event, error);
     event.extend_from_slice(b"\n\n");
@@ -111,7 +121,7 @@ impl Subscriber {
             return Ok(recent.events[level as usize].get_or_init(encode).clone());
         }
         // Without memory for a batch, the replay continues one height at a time.
-        let reservation = self.api.response_bytes.reserve(REPLAY_BATCH_BYTES).ok();
+        let reservation = self.api.replay_bytes.reserve(REPLAY_BATCH_BYTES).ok();
         let height_count = if reservation.is_some() { REPLAY_BATCH_HEIGHTS } else { 1 };
         let heights = self.next_height..=latest_height.min(self.next_height + height_count - 1);
         let finalities = self.api.history.read_finalities(heights, level).await?;

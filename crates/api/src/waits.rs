@@ -11,8 +11,9 @@ use tiercert_types::{Hash, Height, Level};
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    Ledger,
-    error::{ApiError, ErrorCode, Result},
+    error::Result,
+    ledger::{Ledger, Lookup},
+    search::Search,
 };
 
 /// What all waiters for one id share.
@@ -31,6 +32,7 @@ struct WaiterTable {
 
 pub(crate) struct Waits {
     ledger: Arc<Ledger>,
+    search: Search,
     /// For each level, marked whenever its height or the state changes.
     stream_signals: [watch::Sender<()>; 3],
     wait_signals: [watch::Sender<()>; 3],
@@ -53,15 +55,10 @@ impl Drop for Registration<'_> {
     }
 }
 
-pub(crate) fn build_expired_error(id: &Hash, expires_at_ms: u64) -> ApiError {
-    ErrorCode::Expired.with_message(format!(
-        "transaction {id} is past its expires_at_ms {expires_at_ms}, and is not among the recent final transactions"
-    ))
-}
-
 impl Waits {
     pub fn new(ledger: Arc<Ledger>) -> Self {
         Self {
+            search: Search::new(ledger.clone()),
             ledger,
             stream_signals: Default::default(),
             wait_signals: Default::default(),
@@ -69,10 +66,11 @@ impl Waits {
         }
     }
 
-    /// Passes each publication at `level` on to the streams and waiters. Never returns.
+    /// Passes each publication at `level`, and each change of the state, on to the streams and waiters. Never returns.
     pub async fn relay_publications(&self, level: Level) {
+        let mut reported_expiry = None;
         loop {
-            self.ledger.published[level as usize].notified().await;
+            self.ledger.wait_for_change(level, &mut reported_expiry).await;
             self.stream_signals[level as usize].send_replace(());
             // Streams write their events before the waiters build proofs: see journal/http-delivery.md.
             tokio::task::yield_now().await;
@@ -127,15 +125,20 @@ impl Waits {
         let registration = self.register_waiter(id, expires_at_ms);
         loop {
             let decided = registration.decided.notified();
-            // Read first: the index then covers every block that `progress` reports.
             let progress = self.ledger.get_progress();
-            if let Some(height) = self.ledger.find_transaction_height(&id, expires_at_ms) {
+            let height = match (self.ledger.find_transaction(&progress, &id, expires_at_ms)?, expires_at_ms) {
+                (Lookup::Found(height), _) => Some(height),
+                (Lookup::Evicted, Some(expires_at_ms)) => {
+                    self.search
+                        .find_height(id, expires_at_ms, progress.get_height(Level::Preliminary))
+                        .await?
+                }
+                _ => None,
+            };
+            if let Some(height) = height {
                 return Ok(height);
             }
-            progress.ensure_ready()?;
-            if let Some(expiry) = expires_at_ms.filter(|&expiry| expiry < progress.next_slot_time_ms) {
-                return Err(build_expired_error(&id, expiry));
-            }
+            progress.ensure_includable(&id, expires_at_ms)?;
             decided.await;
         }
     }

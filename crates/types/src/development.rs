@@ -94,8 +94,10 @@ pub struct Statistics {
     /// Every validator to which an invalid input was traced.
     pub blamed: Vec<u32>,
     /// The invalid threshold shares that this process found, by sender.
+    #[cfg_attr(feature = "openapi", schema(value_type = BTreeMap<String, u64>))]
     pub invalid_share_counts: BTreeMap<u32, u64>,
     /// The invalid inputs that this process found, by sender.
+    #[cfg_attr(feature = "openapi", schema(value_type = BTreeMap<String, u64>))]
     pub invalid_input_counts: BTreeMap<u32, u64>,
     pub quorum_losses: u64,
     pub quorum_recoveries: u64,

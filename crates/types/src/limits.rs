@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A request past one of the `max_` counts or sizes is refused with 429 `overloaded`.
+/// At a `max_` count or size, stalled clients are displaced. Otherwise a request is refused with 429 `overloaded`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -14,11 +14,11 @@ pub struct Limits {
     pub max_waits: usize,
     /// Bytes of request bodies in memory, over all connections.
     pub max_request_bytes: usize,
-    /// Bytes of large responses that clients have not yet read, over all connections.
+    /// Bytes of the blocks and replay batches that clients are reading. It refuses no request.
     pub max_response_bytes: usize,
     /// The value to which a larger `timeout_ms` is lowered.
     pub max_wait_timeout_ms: u64,
-    /// The time for a client to send a request's header or body, and to read from a response.
+    /// The time for a client to send a request's header or body, and to read 16 KiB of a response.
     pub io_timeout_ms: u64,
     /// The time after which a connection without a request is closed.
     pub idle_timeout_ms: u64,

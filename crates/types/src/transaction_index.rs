@@ -16,6 +16,8 @@ type IdPrefix = [u64; 2];
 #[derive(Default)]
 pub struct TransactionIndex {
     buckets: BTreeMap<u64, HashMap<IdPrefix, Height>>,
+    /// The slot time of each inserted block after the horizon, and of the last one at or before it.
+    slot_times_ms: BTreeMap<Height, u64>,
 }
 
 fn get_prefix(id: &Hash) -> IdPrefix {
@@ -32,16 +34,48 @@ impl TransactionIndex {
         tip_height.saturating_sub(slot_count).max(Height(1))
     }
 
-    /// Adds the transactions of the final `block`, and evicts those that are past retention at its slot.
+    /// Adds the transactions of the final `block`, and evicts those that are past retention.
+    ///
+    /// Every block must be inserted, also an empty one. A repaired block may be inserted late.
     pub fn insert_block(&mut self, block: &Block, slot_time_ms: u64) {
         for (id, expires_at_ms) in block.iter_expiries() {
             let bucket = self.buckets.entry(expires_at_ms / BUCKET_MS).or_default();
             bucket.insert(get_prefix(id), block.header.get_height());
         }
-        let oldest_bucket = slot_time_ms.saturating_sub(Self::RETENTION_MS) / BUCKET_MS;
+        self.slot_times_ms.insert(block.header.get_height(), slot_time_ms);
+        let horizon_ms = self.get_horizon_ms();
+        while self.slot_times_ms.values().nth(1).is_some_and(|&time_ms| time_ms <= horizon_ms) {
+            self.slot_times_ms.pop_first();
+        }
+        let oldest_bucket = self.get_oldest_expiry_ms() / BUCKET_MS;
         while let Some(entry) = self.buckets.first_entry().filter(|entry| *entry.key() < oldest_bucket) {
             entry.remove();
         }
+    }
+
+    /// The oldest expiry whose transactions are retained.
+    pub fn get_oldest_expiry_ms(&self) -> u64 {
+        self.slot_times_ms
+            .last_key_value()
+            .map_or(0, |(_, time_ms)| time_ms.saturating_sub(Self::RETENTION_MS))
+    }
+
+    /// No block of an earlier slot time holds a retained transaction.
+    fn get_horizon_ms(&self) -> u64 {
+        self.get_oldest_expiry_ms().saturating_sub(MAX_BLOCK_EXPIRY_MS)
+    }
+
+    /// Whether every block up to `height` that can hold a retained transaction was inserted. Only then does a miss
+    /// show that a transaction is in none of them.
+    pub fn is_complete_through(&self, height: Height) -> bool {
+        let Some(((&first_height, &first_time_ms), (&last_height, _))) =
+            self.slot_times_ms.first_key_value().zip(self.slot_times_ms.last_key_value())
+        else {
+            return height == Height::ZERO;
+        };
+        (first_height == Height(1) || first_time_ms <= self.get_horizon_ms())
+            && last_height.distance_from(first_height) + 1 == self.slot_times_ms.len() as u64
+            && last_height >= height
     }
 
     pub fn get_height(&self, id: &Hash, expires_at_ms: u64) -> Option<Height> {

@@ -10,26 +10,13 @@ use serde::Deserialize;
 use tiercert_types::{Finality, Genesis, Height, Level};
 use utoipa::IntoParams;
 
-use super::{Api, PathResult, QueryResult, build_json_response};
+use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching};
 use crate::{
+    documents::{BlockDocument, DocumentKey},
     error::{ErrorCode, Result},
-    history::{BlockDocument, DocumentKey},
-    stream::Subscriber,
+    state::ApiState,
+    stream::{Subscriber, build_stream_response},
 };
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(super) struct LevelQuery {
-    /// `full` by default.
-    level: Option<Level>,
-}
-
-impl LevelQuery {
-    pub fn get_level(&self) -> Level {
-        self.level.unwrap_or_default()
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -42,13 +29,19 @@ pub(super) struct StreamQuery {
     from_height: Option<Height>,
 }
 
+async fn serve_document(api: &ApiState, key: DocumentKey) -> Result<Response> {
+    let (length, body) = api.documents.open_document(key).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], [(header::CONTENT_LENGTH, length)], body)
+        .into_response())
+}
+
 /// Get a final block with its transactions.
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain", params(("height" = u64, Path)),
     responses((status = 200, description = "The block", body = BlockDocument)))]
 pub(super) async fn get_block(State(api): Api, path: PathResult<Height>) -> Result<Response> {
     let height = path?.0;
     api.ledger.get_progress().ensure_reached(height, Level::Preliminary)?;
-    api.history.get_document(DocumentKey::Block(height)).await.map(build_json_response)
+    Ok(allow_caching(&api, Level::Preliminary, serve_document(&api, DocumentKey::Block(height)).await?))
 }
 
 /// Get the finality object of a height.
@@ -58,10 +51,10 @@ pub(super) async fn get_finality(
     State(api): Api,
     path: PathResult<Height>,
     query: QueryResult<LevelQuery>,
-) -> Result<Json<Finality>> {
+) -> Result<Response> {
     let (height, level) = (path?.0, query?.get_level());
     api.ledger.get_progress().ensure_reached(height, level)?;
-    api.history.get_finality(height, level).await.map(Json)
+    Ok(allow_caching(&api, level, Json(api.history.get_finality(height, level).await?)))
 }
 
 /// Get the finality object of the latest height at a level.
@@ -106,13 +99,12 @@ pub(super) async fn stream_finality(
         }
     };
     let subscriber = Subscriber::new(api, query.level.unwrap_or_default(), first_height)?;
-    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
-    Ok((headers, [("x-accel-buffering", "no")], subscriber.into_body()).into_response())
+    Ok(build_stream_response(subscriber.into_body()))
 }
 
 /// Get this validator's genesis. A client verifies against its own copy, never against this one.
 #[utoipa::path(get, path = "/v1/genesis", tag = "chain",
     responses((status = 200, description = "The genesis", body = Genesis)))]
 pub(super) async fn get_genesis(State(api): Api) -> Result<Response> {
-    api.history.get_document(DocumentKey::Genesis).await.map(build_json_response)
+    serve_document(&api, DocumentKey::Genesis).await
 }

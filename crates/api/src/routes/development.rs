@@ -4,7 +4,7 @@ use axum::{Json, extract::State};
 use bytes::Bytes;
 use tiercert_types::development::{Diagnostics, Faults};
 
-use super::{Api, parse_json};
+use super::support::{Api, parse_json};
 use crate::{
     Command,
     error::{ErrorCode, Result},

@@ -3,18 +3,17 @@
 mod chain;
 mod development;
 mod operations;
+mod support;
 mod transactions;
 
 use std::sync::Arc;
 
 use axum::{
     Extension, Router,
-    extract::State,
     http::{Method, Uri, header},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use utoipa::{
     OpenApi,
     openapi::{self, ContentBuilder, Ref, ResponseBuilder},
@@ -22,15 +21,10 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    error::{ApiError, ErrorCode, Result},
-    history::append_json,
+    documents::append_json,
+    error::{ApiError, ErrorCode},
     state::ApiState,
 };
-
-type Api = State<Arc<ApiState>>;
-/// Extractors whose rejection the handler converts to an [`ApiError`].
-type PathResult<T> = std::result::Result<axum::extract::Path<T>, axum::extract::rejection::PathRejection>;
-type QueryResult<T> = std::result::Result<axum::extract::Query<T>, axum::extract::rejection::QueryRejection>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -101,17 +95,5 @@ async fn reject_method(method: Method, uri: Uri) -> ApiError {
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "operations",
     responses((status = 200, description = "The OpenAPI document", body = Object)))]
 async fn get_openapi(Extension(OpenApiJson(json)): Extension<OpenApiJson>) -> Response {
-    build_json_response(json)
-}
-
-fn build_json_response(json: Bytes) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], json).into_response()
-}
-
-/// Parses a request body, whatever its content type, and with or without a byte order mark.
-fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let parsed = axum::Json::from_bytes(json)
-        .map_err(|error| ErrorCode::InvalidRequest.with_message(error.body_text()));
-    Ok(parsed?.0)
 }

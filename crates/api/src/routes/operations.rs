@@ -8,7 +8,7 @@ use axum::{
 };
 use tiercert_types::Status;
 
-use super::Api;
+use super::support::Api;
 use crate::{
     error::Result,
     metrics::{convert_to_prometheus_text, encode_metrics},

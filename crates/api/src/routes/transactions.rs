@@ -10,27 +10,18 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiercert_types::{
-    Hash, Height, Level, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction, TransactionProof,
-};
+use tiercert_types::{Hash, Height, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Api, PathResult, QueryResult, chain::LevelQuery, parse_json};
+use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_json};
 use crate::{
-    Command,
     budget::Reservation,
+    command::Command,
     error::{ErrorCode, Result},
-    ledger::ListenerGuard,
+    ledger::{ListenerGuard, Lookup},
     state::ApiState,
-    waits::build_expired_error,
 };
-
-const DEFAULT_TIMEOUT_MS: u64 = 10_000;
-/// How long the retry of an expired transaction waits for the blocks that were sealed before its expiry.
-const EXPIRY_GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// With a larger lead over the latest block, the clock of a ready validator is presumably wrong.
-const MAX_CLOCK_LEAD_MS: u64 = 10_000;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -38,7 +29,9 @@ const MAX_CLOCK_LEAD_MS: u64 = 10_000;
 pub(super) struct SubmitQuery {
     /// Answer with a proof at this level, instead of 202.
     wait: Option<Level>,
-    /// The timeout of the wait: 10,000 by default, and capped by the validator.
+    /// As in the body. An older validator refuses this parameter, whereas it ignores the field.
+    chain_id: Option<Hash>,
+    /// The timeout of the wait: 10,000 with the default genesis, and capped by the validator.
     timeout_ms: Option<u64>,
 }
 
@@ -50,8 +43,29 @@ pub(super) struct ProofQuery {
     level: Option<Level>,
     /// Wait until the transaction reaches the level, instead of answering 404.
     wait: Option<bool>,
-    /// The timeout of the wait: 10,000 by default, and capped by the validator.
+    /// The timeout of the wait: 10,000 with the default genesis, and capped by the validator.
     timeout_ms: Option<u64>,
+}
+
+/// A transaction, and the chain that it is meant for.
+#[derive(Deserialize, ToSchema)]
+struct Submission {
+    #[serde(with = "const_hex")]
+    #[schema(value_type = String, pattern = "^(0x)?([0-9a-fA-F]{2})*$")]
+    payload: Vec<u8>,
+    expires_at_ms: u64,
+    /// A validator of another chain answers `wrong_chain`.
+    chain_id: Option<Hash>,
+}
+
+/// What is known of a transaction after its submission.
+enum Admission {
+    /// It is final, or in the pool before its expiry.
+    Accepted,
+    /// It is past its expiry on the local clock, but a block in progress may hold it.
+    Late,
+    /// It is older than the transaction index.
+    Evicted,
 }
 
 /// The id of a transaction. It promises nothing durable.
@@ -72,7 +86,8 @@ struct Wait<'a> {
 
 impl<'a> Wait<'a> {
     fn new(api: &'a ApiState, id: Hash, expires_at_ms: Option<u64>, timeout_ms: Option<u64>) -> Self {
-        let timeout_ms = timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(api.limits.max_wait_timeout_ms);
+        let timeout_ms =
+            timeout_ms.unwrap_or(api.ledger.clock.inclusion_timeout_ms).min(api.limits.max_wait_timeout_ms);
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
         Self { api, id, expires_at_ms, timeout_ms, deadline, guards: None }
     }
@@ -113,41 +128,35 @@ impl<'a> Wait<'a> {
         })
     }
 
-    /// Succeeds if the transaction is final or in the pool.
-    async fn submit(&mut self, transaction: Transaction) -> Result<()> {
-        let (api, id, expires_at_ms) = (self.api, self.id, transaction.expires_at_ms);
-        let (progress, now_ms) = (api.ledger.get_progress(), api.ledger.get_time_ms());
-        if api.ledger.find_transaction_height(&id, Some(expires_at_ms)).is_some() {
-            return Ok(());
+    async fn submit_transaction(&self, transaction: Transaction) -> Result<Admission> {
+        let (ledger, id, progress) = (&self.api.ledger, self.id, self.api.ledger.get_progress());
+        match ledger.find_transaction(&progress, &id, self.expires_at_ms)? {
+            Lookup::Found(_) => return Ok(Admission::Accepted),
+            Lookup::Evicted => return Ok(Admission::Evicted),
+            Lookup::Absent => progress.ensure_includable(&id, self.expires_at_ms)?,
         }
-        if expires_at_ms > now_ms.saturating_add(MAX_SUBMISSION_EXPIRY_MS) {
-            return Err(ErrorCode::InvalidRequest.with_message(format!(
-                "expires_at_ms {expires_at_ms} is more than {MAX_SUBMISSION_EXPIRY_MS} ms after the validator's time {now_ms}"
-            )));
-        }
-        progress.ensure_ready()?;
-        if expires_at_ms < progress.next_slot_time_ms.max(api.ledger.genesis.genesis_time_ms) {
-            return Err(build_expired_error(&id, expires_at_ms));
-        }
-        if expires_at_ms < now_ms {
-            let lead_ms = now_ms.saturating_sub(progress.next_slot_time_ms);
-            if progress.next_slot_time_ms > 0 && lead_ms > MAX_CLOCK_LEAD_MS {
-                return Err(ErrorCode::Syncing.with_message(format!(
-                    "the validator's clock is {lead_ms} ms ahead of its latest block, so it cannot judge expires_at_ms"
-                )));
-            }
-            // It may be in a block that another validator has already shown as final.
-            self.reserve_slot()?;
-            let inclusion = api.waits.wait_for_inclusion(id, Some(expires_at_ms));
-            let result = timeout_at(self.deadline.min(Instant::now() + EXPIRY_GRACE_PERIOD), inclusion).await;
-            let message = || {
-                format!(
-                    "transaction {id} is past its expires_at_ms, but a block that is not yet final may hold it; the outcome is unknown"
-                )
-            };
-            return result.map_err(|_| ErrorCode::Timeout.with_message(message()))?.map(drop);
-        }
-        Ok(api.commands.call(self.deadline, |reply| Command::Submit { id, transaction, reply }).await??)
+        // The local clock may be ahead, so a transaction that has expired on it still goes to the pool.
+        let is_late = ledger.clock.check_expiry(transaction.expires_at_ms, progress.chain_time)?;
+        self.api.commands.call(self.deadline, |reply| Command::Submit { id, transaction, reply }).await??;
+        Ok(if is_late { Admission::Late } else { Admission::Accepted })
+    }
+
+    /// Succeeds if the transaction is final, or in the pool before its expiry.
+    async fn wait_for_acceptance(mut self, admission: Admission) -> Result<()> {
+        let deadline = match admission {
+            Admission::Accepted => return Ok(()),
+            Admission::Late => self.deadline.min(Instant::now() + self.api.ledger.clock.expiry_grace_period),
+            Admission::Evicted => self.deadline,
+        };
+        self.reserve_slot()?;
+        let inclusion = self.api.waits.wait_for_inclusion(self.id, self.expires_at_ms);
+        let result = timeout_at(deadline, inclusion).await.map_err(|_| {
+            ErrorCode::Timeout.with_message(format!(
+                "transaction {} is past its expires_at_ms, but a block may hold it; the outcome is unknown",
+                self.id
+            ))
+        })?;
+        result.map(drop)
     }
 }
 
@@ -157,11 +166,28 @@ async fn get_proof(api: &ApiState, height: Height, id: Hash, level: Level) -> Re
     Ok(Json(TransactionProof { id, index, path, finality: api.history.get_finality(height, level).await? }))
 }
 
+fn parse_submission(api: &ApiState, query: &SubmitQuery, body: &[u8]) -> Result<Transaction> {
+    let (Submission { payload, expires_at_ms, chain_id }, own_chain_id) =
+        (parse_json(body)?, api.ledger.genesis.chain_id);
+    if let Some(chain_id) = [chain_id, query.chain_id].into_iter().flatten().find(|id| *id != own_chain_id) {
+        let message = format!(
+            "the transaction is for chain_id {chain_id}, but the validator has chain_id {own_chain_id}"
+        );
+        return Err(ErrorCode::WrongChain.with_message(message));
+    }
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        let message =
+            format!("the payload has {} bytes, and the limit is {MAX_PAYLOAD_BYTES}", payload.len());
+        return Err(ErrorCode::TooLarge.with_message(message));
+    }
+    Ok(Transaction { payload: payload.into(), expires_at_ms })
+}
+
 /// Submit a transaction.
 ///
 /// Resending the same payload with the same expiry is safe through any validator. No error proves that the
 /// transaction was left out.
-#[utoipa::path(post, path = "/v1/transactions", tag = "transactions", params(SubmitQuery), request_body = Transaction,
+#[utoipa::path(post, path = "/v1/transactions", tag = "transactions", params(SubmitQuery), request_body = Submission,
     responses(
         (status = 200, description = "With `wait`: the proof", body = TransactionProof),
         (status = 202, description = "Without `wait`: accepted", body = Accepted)))]
@@ -170,24 +196,23 @@ pub(super) async fn submit_transaction(
     query: QueryResult<SubmitQuery>,
     body: Bytes,
 ) -> Result<Response> {
-    let (query, transaction) = (query?.0, parse_json::<Transaction>(&body)?);
-    let payload_bytes = transaction.payload.len();
-    if payload_bytes > MAX_PAYLOAD_BYTES {
-        let message = format!("the payload has {payload_bytes} bytes, and the limit is {MAX_PAYLOAD_BYTES}");
-        return Err(ErrorCode::TooLarge.with_message(message));
-    }
+    let query = query?.0;
+    let transaction = parse_submission(&api, &query, &body)?;
     let id = transaction.compute_id();
     let mut wait = Wait::new(&api, id, Some(transaction.expires_at_ms), query.timeout_ms);
     if query.wait.is_some() {
         // A request that is refused for too many waits must not add its transaction to the load.
         wait.reserve_slot()?;
     }
-    wait.submit(transaction).await?;
+    let admission = wait.submit_transaction(transaction).await?;
     // Until here, the body's part of `max_request_bytes` also accounts for the payload.
     drop(body);
     Ok(match query.wait {
         Some(level) => Json(wait.wait_for_proof(level).await?).into_response(),
-        None => (StatusCode::ACCEPTED, Json(Accepted { id })).into_response(),
+        None => {
+            wait.wait_for_acceptance(admission).await?;
+            (StatusCode::ACCEPTED, Json(Accepted { id })).into_response()
+        }
     })
 }
 
@@ -204,10 +229,11 @@ pub(super) async fn get_transaction(
     if query.wait == Some(true) {
         return Wait::new(&api, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json);
     }
-    let height = api.ledger.find_transaction_height(&id, None).ok_or_else(|| {
-        let message = format!("transaction {id} is not among the recent final transactions");
-        api.ledger.get_progress().build_missing_error(message)
-    })?;
+    let progress = api.ledger.get_progress();
+    let Lookup::Found(height) = api.ledger.find_transaction(&progress, &id, None)? else {
+        return Err(progress
+            .build_missing_error(format!("transaction {id} is not among the recent final transactions")));
+    };
     get_proof(&api, height, id, level).await
 }
 
@@ -219,9 +245,9 @@ pub(super) async fn get_block_transaction(
     State(api): Api,
     path: PathResult<(Height, String)>,
     query: QueryResult<LevelQuery>,
-) -> Result<Json<TransactionProof>> {
-    let (height, id) = path?.0;
-    get_proof(&api, height, parse_id(&id)?, query?.get_level()).await
+) -> Result<Response> {
+    let ((height, id), level) = (path?.0, query?.get_level());
+    Ok(allow_caching(&api, level, get_proof(&api, height, parse_id(&id)?, level).await?))
 }
 
 fn parse_id(text: &str) -> Result<Hash> {

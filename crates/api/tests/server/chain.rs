@@ -1,6 +1,6 @@
 //! Reading blocks and finality objects, and the error form.
 
-use std::{fs, os::unix::fs::FileExt, sync::Arc};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
@@ -68,27 +68,13 @@ async fn heights_stay_in_memory_until_storage_has_them() {
     assert_eq!(validator.get("/v1/blocks/1").await.parse::<Value>(200)["header"]["height"], 1);
 }
 
-/// Flips a bit in every stored copy of `pattern`.
-fn damage_storage(validator: &Validator, pattern: &[u8]) {
-    let mut flip_count = 0;
-    for path in fs::read_dir(validator.directory.path()).unwrap().map(|entry| entry.unwrap().path()) {
-        let bytes = fs::read(&path).unwrap();
-        for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(pattern)) {
-            let file = fs::File::options().write(true).open(&path).unwrap();
-            file.write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
-            flip_count += 1;
-        }
-    }
-    assert!(flip_count > 0, "the pattern is not in storage");
-}
-
 #[tokio::test]
 async fn a_damaged_height_is_refused_until_its_repair_and_never_skipped() {
     let mut validator = Validator::start();
     validator.save_empty_blocks(2);
     let block = validator.save_block(None, &[]);
     validator.save_empty_blocks(30);
-    damage_storage(&validator, &block.full.signature.0);
+    validator.damage_storage(&block.full.signature.0);
     for path in ["/v1/finality/3", "/v1/blocks/3"] {
         assert!(validator.get(path).await.assert_error(503, "syncing").contains("height 3"));
     }

@@ -13,7 +13,12 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use tiercert_types::Finality;
-use tokio::{net::TcpStream, task::JoinHandle, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    task::JoinHandle,
+    time::timeout,
+};
 
 use crate::validator::Validator;
 
@@ -52,6 +57,22 @@ pub async fn connect_http2(address: SocketAddr, window_bytes: u32) -> http2::Sen
     let (sender, connection) = builder.handshake(TokioIo::new(socket)).await.unwrap();
     tokio::spawn(connection);
     sender
+}
+
+/// Sends `text` on a connection with a small receive buffer.
+pub async fn send_raw(validator: &Validator, text: &str) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut socket = socket.connect(validator.address).await.unwrap();
+    socket.write_all(text.as_bytes()).await.unwrap();
+    socket
+}
+
+pub async fn read_until_closed(mut socket: TcpStream) -> String {
+    let mut bytes = Vec::new();
+    // A reset is also a close.
+    let _ = timeout(TEST_TIMEOUT, socket.read_to_end(&mut bytes)).await.expect("the connection stayed open");
+    String::from_utf8(bytes).unwrap()
 }
 
 #[derive(Debug)]
@@ -117,6 +138,10 @@ impl Validator {
         text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
 
+    pub async fn wait_for_submissions(&self, count: usize) {
+        wait_until("the submissions", async || self.protocol.lock().submitted_ids.len() == count).await;
+    }
+
     pub async fn wait_for_metric(&self, series: &str, expected: f64) {
         wait_until(series, async || self.get_metric(series).await == Some(expected)).await;
     }
@@ -132,6 +157,7 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 }
 
 pub struct EventStream {
+    pub headers: HeaderMap,
     body: Incoming,
     buffer: String,
 }
@@ -140,7 +166,7 @@ impl EventStream {
     pub fn new(response: Response<Incoming>) -> Self {
         assert_eq!(response.status(), 200);
         assert_eq!(response.headers()["content-type"], "text/event-stream");
-        Self { body: response.into_body(), buffer: String::new() }
+        Self { headers: response.headers().clone(), body: response.into_body(), buffer: String::new() }
     }
 
     /// Returns the next event or comment, or `None` at the end of the stream.

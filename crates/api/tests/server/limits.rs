@@ -2,39 +2,18 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use serde_json::Value;
 use tiercert_api::Limits;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpSocket, TcpStream},
-    time::{sleep, timeout},
-};
+use tokio::time::sleep;
 
 use crate::{
     client::{
-        Reply, TEST_TIMEOUT, build_get, build_request, build_submission, connect_http1, connect_http2,
-        wait_until,
+        Reply, build_get, build_request, build_submission, connect_http1, connect_http2, read_until_closed,
+        send_raw, wait_until,
     },
     validator::{Validator, build_transactions},
 };
 
 const STREAM_PATH: &str = "/v1/finality/stream";
-
-/// Sends `text` on a connection with a small receive buffer.
-async fn send_raw(validator: &Validator, text: &str) -> TcpStream {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_recv_buffer_size(4096).unwrap();
-    let mut socket = socket.connect(validator.address).await.unwrap();
-    socket.write_all(text.as_bytes()).await.unwrap();
-    socket
-}
-
-async fn read_until_closed(mut socket: TcpStream) -> String {
-    let mut bytes = Vec::new();
-    // A reset is also a close.
-    let _ = timeout(TEST_TIMEOUT, socket.read_to_end(&mut bytes)).await.expect("the connection stayed open");
-    String::from_utf8(bytes).unwrap()
-}
 
 #[tokio::test]
 async fn streams_and_waits_past_their_limits_are_refused_until_a_client_disconnects() {
@@ -149,47 +128,6 @@ async fn subscribers_that_never_read_are_disconnected_over_both_http_versions() 
     validator.save_empty_blocks(1);
     healthy.expect_height(600).await;
     healthy.expect_height(601).await;
-}
-
-#[tokio::test]
-async fn unread_blocks_are_shared_and_bounded_and_replays_continue() {
-    let limits = Limits { max_response_bytes: 100_000, io_timeout_ms: 120_000, ..Limits::default() };
-    let mut validator = Validator::start_with_limits(limits);
-    validator.save_block(None, &build_transactions(1, 40_000));
-    validator.save_block(None, &build_transactions(1, 60_000));
-    validator.save_empty_blocks(20);
-    let unread =
-        connect_http2(validator.address, 0).await.send_request(build_get("/v1/blocks/1")).await.unwrap();
-    validator.get("/v1/blocks/2").await.assert_error(429, "overloaded");
-    for height in [1, 3] {
-        assert_eq!(
-            validator.get(&format!("/v1/blocks/{height}")).await.parse::<Value>(200)["header"]["height"],
-            height
-        );
-    }
-    let mut replay = validator.open_stream(build_get(&format!("{STREAM_PATH}?from_height=1"))).await;
-    for height in 1..=22 {
-        replay.expect_height(height).await;
-    }
-    drop(unread);
-    wait_until("a block above the whole budget", async || validator.get("/v1/blocks/2").await.status == 200)
-        .await;
-}
-
-#[tokio::test]
-async fn request_bodies_count_as_they_arrive_and_are_refused_past_the_limit() {
-    let limits = Limits { max_request_bytes: 10_000, io_timeout_ms: 120_000, ..Limits::default() };
-    let validator = Validator::start_with_limits(limits);
-    let text =
-        format!("POST /v1/transactions HTTP/1.1\r\ncontent-length: 100000\r\n\r\n{}", " ".repeat(9000));
-    let slow_socket = send_raw(&validator, &text).await;
-    validator.wait_for_metric("tiercert_http_request_bytes", 9000.0).await;
-    assert_eq!(validator.send(build_submission("", &build_transactions(1, 8)[0])).await.status, 202);
-    let large = &build_transactions(1, 1000)[0];
-    validator.send(build_submission("", large)).await.assert_error(429, "overloaded");
-    drop(slow_socket);
-    validator.wait_for_metric("tiercert_http_request_bytes", 0.0).await;
-    assert_eq!(validator.send(build_submission("", large)).await.status, 202);
 }
 
 #[tokio::test]

@@ -1,10 +1,15 @@
 //! Tests of a real server on a free port, with real storage and real certificates.
 
+mod browser;
 mod chain;
 mod client;
+mod clocks;
 mod limits;
 mod monitoring;
 mod openapi;
+mod retries;
+mod settings;
+mod stalled_clients;
 mod streams;
 mod transactions;
 mod validator;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use serde_json::Value;
-use tiercert_types::{Level, State};
+use tiercert_types::{Health, Level, NotReadyReason, State, ValidatorIndex};
 
 use crate::{
     client::build_get,
@@ -22,10 +22,9 @@ fn find_metric_names(text: &str) -> BTreeSet<&str> {
 #[tokio::test]
 async fn metrics_report_the_ledger_the_protocol_and_refusals() {
     let mut validator = Validator::start();
-    validator.save_empty_blocks(1);
     validator.get("/v1/blocks/9").await.assert_error(404, "not_found");
-    validator.save_empty_blocks(1);
-    validator.save_block(Some(get_time_ms() + 1000), &[]);
+    validator.save_block(Some(get_time_ms() - 1000), &[]);
+    validator.save_empty_blocks(2);
     let block = validator.seal_block(None, &[]);
     validator.publish_level(&block, Level::Preliminary);
     validator.set_state(State::NoQuorum);
@@ -46,6 +45,68 @@ async fn metrics_report_the_ledger_the_protocol_and_refusals() {
 }
 
 #[tokio::test]
+async fn latencies_are_recorded_without_any_request() {
+    let mut validator = Validator::start();
+    validator.save_block(Some(get_time_ms() - 2000), &[]);
+    for level in Level::ALL {
+        let series = format!("tiercert_finality_latency_seconds_sum{{level=\"{level}\"}}");
+        assert!(validator.get_metric(&series).await >= Some(2.0), "{series}");
+    }
+}
+
+fn build_degraded_health() -> Health {
+    Health {
+        not_ready_reason: Some(NotReadyReason::WrongClock),
+        is_voting: true,
+        down_validators: vec![ValidatorIndex(0), ValidatorIndex(3)],
+        quorum_margin: -1,
+        clock_error_ms: -4500,
+    }
+}
+
+#[tokio::test]
+async fn metrics_name_each_fault_and_the_validators_that_cause_it() {
+    let validator = Validator::start();
+    validator.set_health(&build_degraded_health());
+    for (series, expected) in [
+        (r#"tiercert_not_ready{reason="wrong_clock"}"#, Some(1.0)),
+        (r#"tiercert_not_ready{reason="before_genesis"}"#, Some(0.0)),
+        ("tiercert_clock_error_seconds", Some(-4.5)),
+        ("tiercert_genesis_wait_seconds", Some(0.0)),
+        ("tiercert_quorum_margin", Some(-1.0)),
+        ("tiercert_down_validators", Some(2.0)),
+        (r#"tiercert_validator_down{validator="3"}"#, Some(1.0)),
+        (r#"tiercert_validator_down{validator="1"}"#, None),
+        ("tiercert_quorum_losses_total", Some(3.0)),
+        ("tiercert_quorum_recoveries_total", Some(2.0)),
+        ("tiercert_foreign_chain_handshakes_total", Some(5.0)),
+        (r#"tiercert_duplicate_key{validator="1"}"#, Some(1.0)),
+        (r#"tiercert_invalid_shares_total{validator="1"}"#, Some(7.0)),
+        (r#"tiercert_invalid_inputs_total{validator="3"}"#, Some(2.0)),
+    ] {
+        assert_eq!(validator.get_metric(series).await, expected, "{series}");
+    }
+    // The genesis time was an hour ago.
+    validator.ledger.set_clock_offset_us(-2 * 3_600_000_000);
+    assert!(
+        (3000.0..=3600.0).contains(&validator.get_metric("tiercert_genesis_wait_seconds").await.unwrap())
+    );
+}
+
+#[test]
+fn every_alert_rule_has_a_promtool_test_that_fires_it() {
+    let (rules, tests) = (
+        read_repository_file("deploy/prometheus-alerts.yml"),
+        read_repository_file("deploy/prometheus-alerts.test.yml"),
+    );
+    let names: Vec<_> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
+    assert!(names.len() >= 10);
+    for name in names {
+        assert!(tests.contains(&format!(r#"alertname="{name}", alertstate="firing""#)), "{name} has no test");
+    }
+}
+
+#[tokio::test]
 async fn the_exposition_format_follows_the_accept_header() {
     let validator = Validator::start();
     assert!(validator.get("/metrics").await.text.contains("# TYPE tiercert_hedges_total counter\n"));
@@ -57,7 +118,9 @@ async fn the_exposition_format_follows_the_accept_header() {
 
 #[tokio::test]
 async fn the_dashboard_the_alert_rules_and_the_manual_name_only_exported_series() {
-    let text = Validator::start().get("/metrics").await.text;
+    let validator = Validator::start();
+    validator.set_health(&build_degraded_health());
+    let text = validator.get("/metrics").await.text;
     let samples: Vec<_> = text.lines().filter(|line| !line.starts_with('#')).collect();
     let exported: BTreeSet<_> = samples.iter().flat_map(|line| find_metric_names(line)).collect();
     let dashboard: Value =
@@ -66,14 +129,16 @@ async fn the_dashboard_the_alert_rules_and_the_manual_name_only_exported_series(
     let targets = panels.flat_map(|panel| panel["targets"].as_array().unwrap());
     let queries: Vec<_> = targets.map(|target| target["expr"].as_str().unwrap()).collect();
     let manual = read_repository_file("docs/http-api.md");
-    for source in [&queries.join("\n"), &read_repository_file("deploy/prometheus-alerts.yml"), &manual] {
+    let [rules, rule_tests] =
+        ["yml", "test.yml"].map(|suffix| read_repository_file(&format!("deploy/prometheus-alerts.{suffix}")));
+    for source in [&queries.join("\n"), &rules, &rule_tests, &manual] {
         let names = find_metric_names(source);
         assert!(names.len() >= 10);
         for name in names {
             let is_histogram = exported.contains(format!("{name}_bucket").as_str());
             assert!(exported.contains(name) || (is_histogram && *source == manual), "{name} is not exported");
         }
-        for label in ["level=\"", "state=\"", "code=\""] {
+        for label in ["{level=\"", "{state=\"", "{code=\"", "{reason=\""] {
             for remainder in source.split(label).skip(1) {
                 let selector = format!("{label}{}\"", remainder.split('"').next().unwrap());
                 assert!(samples.iter().any(|line| line.contains(&selector)), "no series has {selector}");

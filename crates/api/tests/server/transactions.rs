@@ -1,13 +1,15 @@
 //! Submissions, retries and waits.
 
+use std::time::{Duration, Instant};
+
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tiercert_api::Limits;
 use tiercert_types::{Level, MAX_PAYLOAD_BYTES, Refusal, State, Transaction, TransactionProof};
 
 use crate::{
-    client::{Reply, build_get, build_request, build_submission, connect_http2, wait_until},
-    validator::{Validator, build_transactions, get_time_ms},
+    client::{Reply, build_get, build_request, build_submission, connect_http2},
+    validator::{Validator, build_health, build_transactions, get_time_ms},
 };
 
 const WAITS: &str = "tiercert_http_waits";
@@ -42,6 +44,61 @@ async fn size_and_expiry_limits_are_checked_before_the_protocol_sees_a_transacti
     assert_eq!(validator.protocol.lock().submitted_ids, []);
     let largest = build_submission("", &build_transactions(1, MAX_PAYLOAD_BYTES)[0]);
     assert_eq!(validator.send(largest).await.status, 202);
+}
+
+#[tokio::test]
+async fn a_submission_for_another_chain_goes_no_further_in_any_state() {
+    let mut validator = Validator::start();
+    let transactions = build_transactions(2, 8);
+    validator.save_block(None, &transactions[..1]);
+    let (own_id, other_id) = (validator.chain.genesis.chain_id.to_string(), "ab".repeat(32));
+    let build = |index: usize, query_id: &str, body_id: Option<&str>| {
+        let mut body = json!(transactions[index]);
+        body["chain_id"] = json!(body_id);
+        build_submission(
+            &if query_id.is_empty() { String::new() } else { format!("?chain_id={query_id}") },
+            &body,
+        )
+    };
+    for (state, index) in [(State::Syncing, 1), (State::Ready, 0), (State::Ready, 1)] {
+        validator.set_state(state);
+        for (query_id, body_id) in [
+            ("", Some(&*other_id)),
+            (&other_id, None),
+            (&other_id, Some(&own_id)),
+            (&own_id, Some(&other_id)),
+        ] {
+            let message =
+                validator.send(build(index, query_id, body_id)).await.assert_error(400, "wrong_chain");
+            assert!(message.contains(&own_id) && message.contains(&other_id), "{message}");
+        }
+    }
+    assert!(
+        validator
+            .send(build(1, "", Some("ab")))
+            .await
+            .assert_error(400, "invalid_request")
+            .contains("chain_id")
+    );
+    assert_eq!(validator.protocol.lock().submitted_ids, []);
+    assert_eq!(validator.send(build(1, &own_id, Some(&own_id))).await.status, 202);
+}
+
+/// The protocol thread may be paused, or blocked by a hung disk, so nothing signals the expiry.
+#[tokio::test]
+async fn waits_end_when_readiness_expires_without_the_protocol_thread() {
+    let mut validator = Validator::start();
+    let transactions = build_transactions(2, 8);
+    let block = validator.seal_block(None, &transactions[..1]);
+    validator.publish_level(&block, Level::Preliminary);
+    let spawn =
+        |transaction| validator.spawn_request(build_submission("?wait=full&timeout_ms=20000", transaction));
+    let requests: Vec<_> = transactions.iter().map(spawn).collect();
+    validator.wait_for_metric(WAITS, 2.0).await;
+    validator.ledger.set_health(&build_health(None), Instant::now() + Duration::from_millis(200));
+    for request in requests {
+        request.await.unwrap().assert_error(503, "no_quorum");
+    }
 }
 
 #[tokio::test]
@@ -116,10 +173,7 @@ async fn one_http2_connection_carries_thousands_of_waits() {
         let submissions =
             batch.iter().map(|transaction| build_submission("?wait=full&timeout_ms=60000", transaction));
         responses.extend(submissions.map(|submission| sender.send_request(submission)));
-        wait_until("the submissions", async || {
-            validator.protocol.lock().submitted_ids.len() == responses.len()
-        })
-        .await;
+        validator.wait_for_submissions(responses.len()).await;
     }
     let header = validator.save_block(None, &transactions).block.header.clone();
     let replies =

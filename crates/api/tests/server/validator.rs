@@ -1,7 +1,9 @@
 //! A server whose chain the test extends, in place of the protocol thread.
 
 use std::{
+    fs,
     net::{SocketAddr, TcpListener},
+    os::unix::fs::FileExt,
     sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -43,7 +45,16 @@ impl Protocol {
             Command::SetFaults(faults) => self.faults = Some(faults),
             Command::ResetMaxima => {}
             Command::GetDiagnostics { reply } => {
-                let statistics = Statistics { bad_shares_rejected: 7, ..Default::default() };
+                let statistics = Statistics {
+                    bad_shares_rejected: 7,
+                    invalid_share_counts: [(1, 7)].into(),
+                    invalid_input_counts: [(1, 8), (3, 2)].into(),
+                    quorum_losses: 3,
+                    quorum_recoveries: 2,
+                    foreign_chain_handshakes: 5,
+                    duplicate_key_validators: vec![1],
+                    ..Default::default()
+                };
                 let traces = vec![BlockTrace { full_us: Some(5), ..Default::default() }];
                 let _ = reply.send(Diagnostics { statistics, traces, ..Default::default() });
             }
@@ -71,6 +82,10 @@ pub fn build_health(not_ready_reason: Option<NotReadyReason>) -> Health {
 
 pub fn get_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
+}
+
+pub fn build_transaction(payload: &str, expires_at_ms: u64) -> Transaction {
+    Transaction { payload: payload.to_owned().into(), expires_at_ms }
 }
 
 /// Returns `count` distinct transactions that expire in 100 s.
@@ -135,10 +150,21 @@ impl Validator {
 
     /// Seals and indexes the next block, in the slot of `time_ms` or else in the next slot.
     pub fn seal_block(&mut self, time_ms: Option<u64>, transactions: &[Transaction]) -> FinalBlock {
+        let block = self.seal_unindexed_block(time_ms, transactions);
+        self.index_block(&block);
+        block
+    }
+
+    pub fn index_block(&self, block: &FinalBlock) {
+        self.index
+            .write()
+            .insert_block(&block.block, self.chain.genesis.get_slot_time_ms(block.block.header.slot));
+    }
+
+    pub fn seal_unindexed_block(&mut self, time_ms: Option<u64>, transactions: &[Transaction]) -> FinalBlock {
         let next_slot: Slot = self.tip.as_ref().map_or(1, |tip| tip.block.header.slot + 1);
         let slot = time_ms.map_or(next_slot, |time_ms| self.chain.genesis.get_slot_at(time_ms));
         let block = self.chain.build_final_block(self.tip.as_ref(), slot, transactions);
-        self.index.write().insert_block(&block.block, self.chain.genesis.get_slot_time_ms(slot));
         self.tip.insert(block).clone()
     }
 
@@ -165,6 +191,20 @@ impl Validator {
 
     pub fn save_empty_blocks(&mut self, count: u64) {
         (0..count).for_each(|_| drop(self.save_block(None, &[])));
+    }
+
+    /// Flips a bit in every stored copy of `pattern`.
+    pub fn damage_storage(&self, pattern: &[u8]) {
+        let mut flip_count = 0;
+        for path in fs::read_dir(self.directory.path()).unwrap().map(|entry| entry.unwrap().path()) {
+            let bytes = fs::read(&path).unwrap();
+            for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(pattern)) {
+                let file = fs::File::options().write(true).open(&path).unwrap();
+                file.write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
+                flip_count += 1;
+            }
+        }
+        assert!(flip_count > 0, "the pattern is not in storage");
     }
 
     pub fn stop(&mut self) {

@@ -1,0 +1,115 @@
+//! The local clock, the chain's time, and the durations that depend on the genesis.
+//!
+//! The protocol reports a wrong clock only once it has seen the evidence. The chain's time covers the interval
+//! before that, so that no rejection rests on the local clock alone. See `journal/negative-answers.md`.
+
+use std::{
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::{Duration, Instant, SystemTime},
+};
+
+use tiercert_types::{Genesis, MAX_SUBMISSION_EXPIRY_MS, NotReadyReason};
+
+use crate::error::{ErrorCode, Result};
+
+/// How far the local clock of a ready validator may be behind.
+pub(crate) const MAX_CLOCK_LAG_MS: u64 = 1000;
+/// How far the true time is assumed to be ahead of [`ChainTime`], when an expiry is checked against that.
+const CHAIN_TIME_SLACK_MS: u64 = 3000;
+const MIN_EXPIRY_GRACE_PERIOD_MS: u64 = 3000;
+/// The grace period in multiples of `max_delay_ms`: one view that times out, and one that succeeds.
+const GRACE_PERIOD_DELAY_COUNT: u64 = 20;
+const MIN_INCLUSION_TIMEOUT_MS: u64 = 10_000;
+
+/// A lower bound of the true time that does not depend on the local wall clock: the slot time of the latest
+/// block, plus the monotonic time since its publication.
+#[derive(Clone, Copy)]
+pub(crate) struct ChainTime {
+    pub slot_time_ms: u64,
+    pub published_at: Instant,
+}
+
+impl ChainTime {
+    fn get_time_ms(self) -> u64 {
+        self.slot_time_ms.saturating_add(self.published_at.elapsed().as_millis() as u64)
+    }
+}
+
+pub(crate) struct Clock {
+    offset_us: AtomicI64,
+    /// The time within which a block that is in progress becomes final: 3 s by default.
+    pub expiry_grace_period: Duration,
+    /// The time within which a new transaction becomes final: 10 s by default.
+    pub inclusion_timeout_ms: u64,
+}
+
+impl Clock {
+    pub fn new(genesis: &Genesis) -> Self {
+        let grace_period_ms =
+            MIN_EXPIRY_GRACE_PERIOD_MS.max(GRACE_PERIOD_DELAY_COUNT * genesis.parameters.max_delay_ms);
+        Self {
+            offset_us: AtomicI64::new(0),
+            expiry_grace_period: Duration::from_millis(grace_period_ms),
+            inclusion_timeout_ms: MIN_INCLUSION_TIMEOUT_MS
+                .max(2 * genesis.block_interval_ms + grace_period_ms),
+        }
+    }
+
+    pub fn set_offset_us(&self, offset_us: i64) {
+        self.offset_us.store(offset_us, Relaxed);
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        let time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        time_us.saturating_add_signed(self.offset_us.load(Relaxed)) / 1000
+    }
+
+    /// Whether the difference of the local clock from `chain_time` can be the latency of the latest block.
+    pub fn is_plausible(&self, chain_time: Option<ChainTime>) -> bool {
+        chain_time.map(ChainTime::get_time_ms).is_none_or(|chain_ms| {
+            (chain_ms.saturating_sub(MAX_CLOCK_LAG_MS)..=chain_ms.saturating_add(self.inclusion_timeout_ms))
+                .contains(&self.get_time_ms())
+        })
+    }
+
+    /// Fails if `expires_at_ms` is too distant. Otherwise returns whether it has passed on the local clock.
+    pub fn check_expiry(&self, expires_at_ms: u64, chain_time: Option<ChainTime>) -> Result<bool> {
+        let local_ms = self.get_time_ms();
+        let chain_bound_ms =
+            chain_time.map_or(0, |time| time.get_time_ms().saturating_add(CHAIN_TIME_SLACK_MS));
+        let latest_time_ms = chain_bound_ms.max(local_ms + MAX_CLOCK_LAG_MS);
+        let is_too_distant = expires_at_ms.saturating_sub(latest_time_ms) > MAX_SUBMISSION_EXPIRY_MS;
+        let has_passed = expires_at_ms < local_ms;
+        if (is_too_distant || has_passed) && !self.is_plausible(chain_time) {
+            return Err(NotReadyReason::WrongClock.into());
+        }
+        if is_too_distant {
+            return Err(ErrorCode::InvalidRequest.with_message(format!(
+                "expires_at_ms {expires_at_ms} is more than {MAX_SUBMISSION_EXPIRY_MS} ms after the validator's time {local_ms}"
+            )));
+        }
+        Ok(has_passed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiercert_crypto::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn the_timeouts_cover_the_block_interval_and_the_network_delay() {
+        let mut genesis = Genesis::clone(&TestChain::new(4, 1).genesis);
+        for (block_interval_ms, max_delay_ms, expected_ms) in [
+            (10, 1, (3000, 10_000)),
+            (500, 150, (3000, 10_000)),
+            (60_000, 150, (3000, 123_000)),
+            (500, 10_000, (200_000, 201_000)),
+        ] {
+            (genesis.block_interval_ms, genesis.parameters.max_delay_ms) = (block_interval_ms, max_delay_ms);
+            let clock = Clock::new(&genesis);
+            assert_eq!((clock.expiry_grace_period.as_millis(), clock.inclusion_timeout_ms), expected_ms);
+        }
+    }
+}
