@@ -7,7 +7,10 @@
 //! | `history` | reads stored blocks for peers, and scrubs them |
 //! | `combine` | checks and merges threshold shares |
 //! | `http` | the client API |
+//! | `allocator` | returns freed memory to the kernel |
 
+#[cfg(target_env = "gnu")]
+mod allocator;
 mod clock;
 mod contention;
 mod driver;
@@ -49,20 +52,10 @@ fn spawn_thread<T: Send + 'static>(
         .with_context(|| format!("cannot start the {name} thread"))
 }
 
-/// Keeps freed block-sized buffers in the heap. By default glibc returns them to the kernel, and every block
-/// then pays for page faults and for zeroing its pages again.
-fn tune_allocator() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: `mallopt` only sets thresholds.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
-    }
-}
-
 /// Runs the validator of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
 pub fn run(config_path: &Path) -> Result<()> {
-    tune_allocator();
+    #[cfg(target_env = "gnu")]
+    allocator::configure_allocator()?;
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
     let (index, scheme) = (config.index, Arc::new(scheme));
     let (writer, reader, durable_state) =

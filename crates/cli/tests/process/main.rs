@@ -1,5 +1,6 @@
 //! Tests of the `tiercert` binary, on real processes. A test that starts validators holds a `ClusterSlot`.
 
+mod api;
 mod bench;
 mod devnet;
 mod disk_faults;
