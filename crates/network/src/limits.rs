@@ -46,13 +46,16 @@ pub struct Timeouts {
     pub handshake: Duration,
     /// The age from which an unfinished handshake gives way to a new connection, at the limit of those.
     pub handshake_grace: Duration,
-    /// For an on-demand connection between two frames.
+    /// For an on-demand connection.
     pub idle: Duration,
-    /// For a graceful close, and for an on-demand connection within a frame.
-    pub stall: Duration,
+    pub close: Duration,
     /// The kernel closes a connection whose data stays unacknowledged for this long. It allows two
     /// retransmissions, and at the base delay stops the exponential backoff before its gaps exceed about 1 s.
     pub acknowledgement: Duration,
+    /// The same during a large transfer, which itself fills the queues of a slow link, or the window of a peer
+    /// that waits for its disk. A reset would discard that transfer. It is also the receiver's idle timeout
+    /// within a frame.
+    pub transfer: Duration,
     /// The silence after which the kernel sends a keepalive probe.
     pub keepalive: Duration,
 }
@@ -68,8 +71,9 @@ impl Timeouts {
             handshake: extend_timeout(10_000, 4),
             handshake_grace: extend_timeout(2000, 2),
             idle: extend_timeout(3000, 8),
-            stall: extend_timeout(10_000, 8),
+            close: extend_timeout(10_000, 8),
             acknowledgement: extend_timeout(2500, 6),
+            transfer: extend_timeout(15_000, 6),
             keepalive: extend_timeout(10_000, 2),
         }
     }

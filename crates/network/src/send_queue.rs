@@ -69,6 +69,10 @@ impl SendQueues {
         self.byte_count
     }
 
+    pub fn get_peer_byte_count(&self, peer: ValidatorIndex) -> usize {
+        self.peers[peer].lanes.iter().map(|lane| lane.byte_count).sum()
+    }
+
     pub fn is_empty(&self, peer: ValidatorIndex) -> bool {
         self.peers[peer].lanes.iter().all(|lane| lane.messages.is_empty())
     }
@@ -81,10 +85,9 @@ impl SendQueues {
 
     /// Returns the peer with the most queued bytes.
     pub fn find_longest(&self) -> ValidatorIndex {
-        let count_bytes = |queue: &PeerQueue| queue.lanes.iter().map(|lane| lane.byte_count).sum::<usize>();
-        let longest =
-            ValidatorIndex::iter_all(self.peers.len()).max_by_key(|&peer| count_bytes(&self.peers[peer]));
-        longest.unwrap_or_default()
+        ValidatorIndex::iter_all(self.peers.len())
+            .max_by_key(|&peer| self.get_peer_byte_count(peer))
+            .unwrap_or_default()
     }
 
     /// Requires `has_capacity`.

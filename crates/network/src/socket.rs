@@ -5,10 +5,11 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     os::fd::AsRawFd,
     sync::LazyLock,
+    time::Duration,
 };
 
 use mio::net::{TcpListener, TcpStream};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::limits::Timeouts;
 
@@ -87,6 +88,10 @@ pub fn start_connect(address: SocketAddr, timeouts: &Timeouts) -> io::Result<Tcp
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
     }
+}
+
+pub fn set_acknowledgement_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_user_timeout(Some(timeout))
 }
 
 pub fn is_descriptor_exhaustion(error: &io::Error) -> bool {

@@ -30,8 +30,9 @@ impl Connection {
             Stage::Connecting => timeouts.connect,
             Stage::Handshaking => timeouts.handshake,
             Stage::Open if !self.is_on_demand() => return None,
-            Stage::Open if !is_within_frame => timeouts.idle,
-            Stage::Open | Stage::Closing => timeouts.stall,
+            Stage::Open if is_within_frame => timeouts.transfer,
+            Stage::Open => timeouts.idle,
+            Stage::Closing => timeouts.close,
         };
         Some(self.active_at + timeout)
     }

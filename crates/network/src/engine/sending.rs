@@ -8,8 +8,11 @@ use std::{
 use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
-use super::{Engine, SocketId, Stage, Timer};
-use crate::{Priority, control::Control};
+use super::{Connection, Engine, SocketId, Stage, Timer};
+use crate::{Priority, control::Control, limits::Timeouts, socket};
+
+/// A write to a peer with this many queued bytes is part of a large transfer.
+const MIN_TRANSFER_BYTES: usize = 1 << 20;
 
 impl Engine {
     pub fn enqueue(&mut self, peer: ValidatorIndex, bytes: Bytes, priority: Priority) {
@@ -85,6 +88,7 @@ impl Engine {
     fn write_frames(&mut self, id: SocketId, peer: ValidatorIndex, is_primary: bool) -> io::Result<()> {
         let is_kept = is_primary && self.peers[peer].is_persistent;
         let now = Instant::now();
+        self.update_acknowledgement_timeout(id, peer, now)?;
         while self.write_records(id)? && self.connections[id].stage == Stage::Open {
             let connection = &mut self.connections[id];
             let session = connection.session.as_mut().expect("an open connection has a session");
@@ -113,6 +117,29 @@ impl Engine {
             }
             session.tls.writer().write_all(batch)?;
             connection.active_at = now;
+        }
+        Ok(())
+    }
+
+    /// The longer timeout outlasts the transfer's last write by its own length, because that data is then still
+    /// in flight.
+    fn update_acknowledgement_timeout(
+        &mut self,
+        id: SocketId,
+        peer: ValidatorIndex,
+        now: Instant,
+    ) -> io::Result<()> {
+        let Timeouts { acknowledgement, transfer, .. } = self.timeouts;
+        let Connection { stream, session, transfer_at, .. } = &mut self.connections[id];
+        let is_blocked = session.as_ref().is_some_and(|session| session.tls.wants_write());
+        if self.queues.get_peer_byte_count(peer) >= MIN_TRANSFER_BYTES
+            || (is_blocked && transfer_at.is_some())
+        {
+            if transfer_at.replace(now).is_none() {
+                socket::set_acknowledgement_timeout(stream, transfer)?;
+            }
+        } else if transfer_at.take_if(|time| now - *time >= transfer).is_some() {
+            socket::set_acknowledgement_timeout(stream, acknowledgement)?;
         }
         Ok(())
     }

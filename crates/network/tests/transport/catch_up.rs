@@ -1,12 +1,5 @@
 //! Answers to a validator that catches up, which may hold blocks from before `max_block_bytes` was lowered.
 
-use std::{
-    io::{Read, Write},
-    net::{SocketAddr, TcpListener, TcpStream},
-    thread,
-    time::Duration,
-};
-
 use bytes::Bytes;
 use tiercert_network::Priority;
 use tiercert_types::{MAX_BLOCK_BYTES, ValidatorIndex};
@@ -27,14 +20,17 @@ fn start_nodes(cluster: &mut Cluster, max_block_bytes: usize) {
 }
 
 /// Lets every other validator send messages of `sizes` to validator 0 at once.
-async fn assert_all_served(cluster: &mut Cluster, sizes: &[usize]) {
-    let server_count = cluster.nodes.len() - 1;
+fn send_answers(cluster: &Cluster, sizes: &[usize]) {
     for node in &cluster.nodes[1..] {
         for (&size, byte) in sizes.iter().zip(1..) {
             node.network.enqueue(ValidatorIndex(0), vec![byte; size].into(), Priority::Bulk);
         }
         assert_eq!(node.network.get_statistics().dropped_messages, 0, "{sizes:?}");
     }
+}
+
+async fn assert_answers_arrive(cluster: &mut Cluster, sizes: &[usize]) {
+    let server_count = cluster.nodes.len() - 1;
     cluster.wait_for_messages(0, server_count * sizes.len()).await;
     for server in 1..=server_count {
         let received = cluster.nodes[0].messages.iter().filter(|(from, _)| from.as_usize() == server);
@@ -55,48 +51,48 @@ async fn four_answers_at_once_arrive_whatever_the_size_of_their_last_block() {
         ] {
             let mut cluster = Cluster::new(5);
             start_nodes(&mut cluster, max_block_bytes);
-            assert_all_served(&mut cluster, sizes).await;
+            send_answers(&cluster, sizes);
+            assert_answers_arrive(&mut cluster, sizes).await;
         }
     }
-}
-
-/// Forwards one connection to `target`, at most 16 KiB every 25 ms. It stops for 4 s after the first MiB.
-fn start_slow_link(target: SocketAddr) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    // The buffer takes all data, as a router's queue would, so that the sender's window stays open.
-    let (address, (sender, chunks)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
-    thread::spawn(move || {
-        let (mut inbound, mut outbound) = (listener.accept().unwrap().0, TcpStream::connect(target).unwrap());
-        let (mut answers, mut dialer) = (outbound.try_clone().unwrap(), inbound.try_clone().unwrap());
-        thread::spawn(move || std::io::copy(&mut answers, &mut dialer));
-        thread::spawn(move || {
-            let mut buffer = [0; 16 << 10];
-            while let Ok(length @ 1..) = inbound.read(&mut buffer)
-                && sender.send(buffer[..length].to_vec()).is_ok()
-            {}
-        });
-        let mut byte_count = 0;
-        for chunk in chunks {
-            let is_stalled = byte_count < MIB && byte_count + chunk.len() >= MIB;
-            thread::sleep(Duration::from_millis(if is_stalled { 4000 } else { 25 }));
-            byte_count += chunk.len();
-            if outbound.write_all(&chunk).is_err() {
-                break;
-            }
-        }
-    });
-    address
 }
 
 #[tokio::test]
-async fn four_answers_arrive_over_slow_links_that_stall_within_a_frame() {
-    let mut cluster = Cluster::new(5);
-    cluster.start_node(0);
-    for index in 1..5 {
-        cluster.genesis.validators[0].address = start_slow_link(cluster.get_address(0)).to_string();
-        cluster.start_node(index);
+async fn an_answer_that_stalls_within_a_frame_is_not_closed_as_idle() {
+    let mut cluster = Cluster::new(2);
+    start_nodes(&mut cluster, 2 * MIB);
+    send_answers(&cluster, &[LARGEST_BYTES]);
+    while cluster.get_statistics(0).buffered_bytes < MIB as u64 {
+        cluster.nodes.iter_mut().for_each(|node| drop(node.network.try_next_event()));
     }
-    assert_all_served(&mut cluster, &[2 * MIB, MIB]).await;
+    cluster.nodes[1].is_paused = true;
+    cluster.run_for(4000).await;
+    assert!(cluster.nodes[0].messages.is_empty());
+    cluster.nodes[1].is_paused = false;
+    assert_answers_arrive(&mut cluster, &[LARGEST_BYTES]).await;
+}
+
+#[tokio::test]
+async fn four_answers_arrive_from_slow_uplinks() {
+    let (mut cluster, sizes) = (Cluster::new(5), [2 * MIB, MIB - 1, 2 * MIB]);
+    (0..5).for_each(|index| cluster.start_node_with(index, |config| config.shaping.mbit_s = Some(8.0)));
+    send_answers(&cluster, &sizes);
+    assert_answers_arrive(&mut cluster, &sizes).await;
+}
+
+/// The answers exceed the receive buffers of the kernel, so the senders see a closed window.
+#[tokio::test]
+async fn four_answers_arrive_at_a_validator_that_waits_for_its_disk() {
+    let (mut cluster, sizes) = (Cluster::new(5), [2 * MIB, LARGEST_BYTES]);
+    start_nodes(&mut cluster, 2 * MIB);
+    for node_index in 1..5 {
+        cluster.connect_nodes(node_index, 0).await;
+    }
+    send_answers(&cluster, &sizes);
+    cluster.nodes[0].is_paused = true;
+    cluster.run_for(6000).await;
+    cluster.nodes[0].is_paused = false;
+    assert_answers_arrive(&mut cluster, &sizes).await;
 }
 
 #[tokio::test]
