@@ -22,6 +22,8 @@ contract TiercertVerifier {
     error UnsupportedEpoch(uint64 epoch);
     error InvalidSignature();
     error InvalidAuditPath();
+    /// @notice The call had too little gas to decide. It says nothing about the arguments.
+    error InsufficientGas();
     error PrecompileFailed(address precompile);
 
     address private constant MODEXP = address(0x05);
@@ -30,8 +32,8 @@ contract TiercertVerifier {
     address private constant MAP_FP_TO_G1 = address(0x10);
 
     /// @dev A precompile consumes all the gas that it is given when a point is invalid, so that gas is capped.
-    /// A check of two pairs costs 102,900. The remainder is a margin for repricing.
-    uint256 private constant PAIRING_GAS_LIMIT = 500_000;
+    /// The most expensive call, a check of two pairs, costs 102,900. The remainder is a margin for repricing.
+    uint256 private constant PRECOMPILE_GAS_LIMIT = 500_000;
 
     /// @dev The domain separation tag, followed by its length: DST_prime of RFC 9380.
     bytes private constant DST_PRIME = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_\x2b";
@@ -142,16 +144,28 @@ contract TiercertVerifier {
         return callPrecompile(MAP_FP_TO_G1, callPrecompile(MODEXP, input));
     }
 
+    /// @dev For inputs that are valid by construction.
     function callPrecompile(address precompile, bytes memory input) private view returns (bytes memory) {
-        (bool success, bytes memory output) = precompile.staticcall(input);
+        (bool success, bytes memory output) = tryPrecompile(precompile, input);
         if (!success || output.length == 0) revert PrecompileFailed(precompile);
         return output;
     }
 
     /// @dev Whether the product of the pairings is 1. The precompile checks that each point is in its subgroup.
     function checkPairing(bytes memory pairs) private view returns (bool) {
-        (bool success, bytes memory output) = PAIRING_CHECK.staticcall{gas: PAIRING_GAS_LIMIT}(pairs);
+        (bool success, bytes memory output) = tryPrecompile(PAIRING_CHECK, pairs);
         if (success && output.length != 32) revert PrecompileFailed(PAIRING_CHECK);
         return success && abi.decode(output, (bool));
+    }
+
+    /// @dev A precompile fails alike for invalid input and for lack of gas, so a failure counts only if it had the
+    /// whole limit. A call that gets less leaves its caller 1/64 of the gas (EIP-150), which is below limit / 63.
+    function tryPrecompile(address precompile, bytes memory input)
+        private
+        view
+        returns (bool success, bytes memory output)
+    {
+        (success, output) = precompile.staticcall{gas: PRECOMPILE_GAS_LIMIT}(input);
+        if (!success && gasleft() < PRECOMPILE_GAS_LIMIT / 63) revert InsufficientGas();
     }
 }

@@ -41,7 +41,7 @@ proxy in front of a validator rejects the preface, and cleartext has no negotiat
 ## The outcome search
 
 The window has up to 251 blocks. Verifying each one's certificate would take two requests and a pairing check a block. Instead,
-the client bisects for the first header past the expiry, and walks down by parent hash with 16 requests in flight. A whole window
+the client bisects for the first header past the expiry, and walks down by parent hash in batches of up to 16 blocks. A whole window
 of nearly empty blocks took 27, 42 and 45 ms, with 3 signature verifications. `pending` searches the blocks so far too, which
 costs more than trusting a 404, but an endpoint that hides a proof can then not delay the answer.
 
@@ -50,3 +50,8 @@ costs more than trusting a 404, but an endpoint that hides a proof can then not 
 EthereumJS was chosen over revm without a comparison of the two: solc comes from npm anyway, and one package then serves the
 client, the contract and the bridge. Its precompiles use noble, while the signatures come from blst, so the check is independent.
 An invalid point makes a precompile consume all the gas that it was given, so the contract caps the gas of the pairing call.
+
+A precompile that runs out of gas fails exactly as one that is given an invalid point, so the contract reported too little gas as
+`InvalidSignature`, `InvalidGroupKey` or `PrecompileFailed`. Requiring the whole cap of 500,000 before the call would break callers
+that pass the 142,000 that a proof needs. Instead, a failure counts only if the gas left afterwards shows that the cap applied. That
+costs 654 gas a call.

@@ -1,7 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Hardfork } from "@ethereumjs/common";
-import { encodeFinalityArguments, encodeGroupKey, type Finality } from "../src/index.js";
+import {
+  encodeFinalityArguments,
+  encodeGroupKey,
+  encodeTransactionArguments,
+  type Finality,
+} from "../src/index.js";
 import { assertAccepted, assertForgeriesRejected, deployContract } from "./support/contract.js";
 import { provedTransaction, readRepositoryFile, vectors } from "./support/fixtures.js";
 
@@ -29,6 +34,42 @@ test("deployment fails with an invalid key, or without the precompiles", async (
   }
   await assert.rejects(deployContract(groupKey, genesis.chain_id, Hardfork.Cancun), {
     message: "PrecompileFailed",
+  });
+});
+
+/** A revert without data is the EVM's own report of the lack of gas, or that of the SHA-256 precompile. */
+const GAS_ERRORS = /^(InsufficientGas|out of gas|revert)$/;
+
+test("too little gas is never reported as an invalid proof or a missing precompile", async () => {
+  const call = await deployContract(groupKey, genesis.chain_id);
+  const values = encodeTransactionArguments(valid.transaction, provedTransaction);
+  const { gas } = await call("verifyTransaction", values);
+  const messages = new Set<string>();
+  // The steps are small where the cheap precompiles run, and large within the pairing check.
+  for (let gasLimit = 1000; gasLimit < gas; gasLimit += gasLimit < 36_000 ? 350 : 20_000) {
+    await assert.rejects(call("verifyTransaction", values, BigInt(gasLimit)), ({ message }: Error) => {
+      assert.match(message, GAS_ERRORS, `gas limit ${gasLimit}`);
+      return messages.add(message) !== undefined;
+    });
+  }
+  assert(messages.has("InsufficientGas"));
+  await call("verifyTransaction", values, BigInt(gas + 3000));
+  const wrongSignature = encodeFinalityArguments(invalid.wrong_group_key as Finality);
+  await assert.rejects(call("verifyFinality", wrongSignature, BigInt(gas + 3000)), {
+    message: "InvalidSignature",
+  });
+});
+
+test("a point outside the subgroup is an invalid signature once the precompile has its whole limit", async () => {
+  const call = await deployContract(groupKey, genesis.chain_id);
+  const values = [encodeFinalityArguments(valid.full)[0], `0x${"00".repeat(127)}02`];
+  await assert.rejects(call("verifyFinality", values, 500_000n), { message: "InsufficientGas" });
+  await assert.rejects(call("verifyFinality", values, 550_000n), { message: "InvalidSignature" });
+});
+
+test("a deployment with too little gas is not reported as an invalid key", async () => {
+  await assert.rejects(deployContract(groupKey, genesis.chain_id, Hardfork.Prague, 60_000n), {
+    message: "InsufficientGas",
   });
 });
 

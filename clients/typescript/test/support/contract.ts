@@ -46,6 +46,7 @@ function checkResult({ exceptionError, returnValue }: ExecResult): void {
 export type CallContract = (
   name: string,
   values: readonly unknown[],
+  gasLimit?: bigint,
 ) => Promise<{ output: string; gas: number }>;
 
 /** A revert becomes an Error whose message is the name of the contract's error. `gas` is execution gas. */
@@ -53,19 +54,20 @@ export async function deployContract(
   groupKey: string,
   chainId: string,
   hardfork: Hardfork = Hardfork.Prague,
+  deploymentGasLimit = GAS_LIMIT,
 ): Promise<CallContract> {
   const evm = await createEVM({ common: new Common({ chain: Mainnet, hardfork }) });
   // A transaction starts with the precompiles warm (EIP-2929), but a bare call does not.
   for (const address of evm.precompiles.keys()) evm.journal.addAlwaysWarmAddress(address);
   const data = getBytes(concat([bytecode, abi.encodeDeploy([groupKey, `0x${chainId}`])]));
-  const { createdAddress, execResult } = await evm.runCall({ data, gasLimit: GAS_LIMIT });
+  const { createdAddress, execResult } = await evm.runCall({ data, gasLimit: deploymentGasLimit });
   checkResult(execResult);
-  return async (name, values) => {
+  return async (name, values, gasLimit = GAS_LIMIT) => {
     const data = getBytes(abi.encodeFunctionData(name, values));
     const { execResult } = await evm.runCall({
       to: createdAddress,
       data,
-      gasLimit: GAS_LIMIT,
+      gasLimit,
       isStatic: true,
     });
     checkResult(execResult);
