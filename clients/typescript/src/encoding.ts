@@ -30,7 +30,7 @@ export function normalizeHash(name: string, text: string): string {
   return bytesToHex(decodeHex(name, text, 32));
 }
 
-function encodeInteger(name: string, value: number, byteCount: 4 | 8): Uint8Array {
+export function encodeInteger(name: string, value: number, byteCount: 4 | 8): Uint8Array {
   const isInRange = Number.isSafeInteger(value) && value >= 0 && value < 2 ** (8 * byteCount);
   check(isInRange, `${name} is not an unsigned ${8 * byteCount}-bit integer below 2^53`);
   return numberToBytesBE(value, byteCount);
@@ -55,6 +55,18 @@ export function computeBlockHash(header: Header): string {
     ),
   );
   return bytesToHex(sha256(encoded));
+}
+
+/** Returns `header` with only the fields that its hash covers, and with hashes in lowercase hex. */
+export function normalizeHeader(header: Header): Header {
+  computeBlockHash(header);
+  const { epoch, height, view, slot, proposer, transaction_count } = header;
+  return {
+    ...{ epoch, height, view, slot, proposer, transaction_count },
+    parent_hash: normalizeHash("parent_hash", header.parent_hash),
+    transactions_root: normalizeHash("transactions_root", header.transactions_root),
+    metadata_hash: normalizeHash("metadata_hash", header.metadata_hash),
+  };
 }
 
 export function encodeCommitMessage(chainId: Uint8Array, header: Header): Uint8Array {
@@ -87,10 +99,19 @@ function getSplitIndex(leafCount: number): number {
   return 2 ** (31 - Math.clz32(leafCount - 1));
 }
 
-function computeRoot(ids: string[]): Uint8Array {
+export function computeRoot(ids: string[]): Uint8Array {
   if (ids.length <= 1) return ids[0] === undefined ? sha256(new Uint8Array()) : hashLeaf(ids[0]);
   const split = getSplitIndex(ids.length);
   return hashChildren(computeRoot(ids.slice(0, split)), computeRoot(ids.slice(split)));
+}
+
+export function buildAuditPath(ids: string[], index: number): string[] {
+  if (ids.length <= 1) return [];
+  const split = getSplitIndex(ids.length);
+  const [left, right] = [ids.slice(0, split), ids.slice(split)];
+  return index < split
+    ? [...buildAuditPath(left, index), bytesToHex(computeRoot(right))]
+    : [...buildAuditPath(right, index - split), bytesToHex(computeRoot(left))];
 }
 
 function computeRootFromPath(id: string, index: number, leafCount: number, path: string[]): Uint8Array {
@@ -119,15 +140,17 @@ export function checkAuditPath({ id, index, path, finality: { header } }: Transa
   check(matchesRoot(root, header), "the audit path does not lead to transactions_root");
 }
 
-/** Returns `transactions` with only the verified fields, and with payloads in lowercase hex. */
-export function checkBody(transactions: Transaction[], header: Header): Transaction[] {
-  const isComplete = Array.isArray(transactions) && transactions.length === header.transaction_count;
-  check(
-    isComplete && matchesRoot(computeRoot(transactions.map(computeTransactionId)), header),
-    `the transactions of block ${header.height} do not match its header`,
-  );
-  return transactions.map(({ payload, expires_at_ms }) => ({
-    payload: bytesToHex(decodeHex("payload", payload)),
-    expires_at_ms,
-  }));
+/** Returns the ids, and `transactions` with only the verified fields and with payloads in lowercase hex. */
+export function checkBody(transactions: Transaction[], header: Header) {
+  const message = `the transactions of block ${header.height} do not match its header`;
+  check(Array.isArray(transactions) && transactions.length === header.transaction_count, message);
+  const ids = transactions.map(computeTransactionId);
+  check(matchesRoot(computeRoot(ids), header), message);
+  return {
+    ids,
+    transactions: transactions.map(({ payload, expires_at_ms }) => ({
+      payload: payload.toLowerCase().replace(/^0x/, ""),
+      expires_at_ms,
+    })),
+  };
 }

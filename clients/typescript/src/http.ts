@@ -1,59 +1,44 @@
 // Requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
+import { Attempt } from "./attempt.js";
 import { check } from "./encoding.js";
+import type { Timing } from "./timing.js";
 
 /** The limit for every response and event but a block. */
 export const MAX_RESPONSE_BYTES = 64 * 1024;
+/** A response's timeout starts again after each this many bytes. */
+const PROGRESS_BYTES = 1 << 20;
+/** The most characters of an endpoint's own text that an error keeps. */
+const MAX_TEXT_CHARACTERS = 300;
 
-/** An endpoint's refusal. `code` is one of the API's, or `http_<status>`. */
+/** An endpoint's refusal, which is unverified. `code` is one of the API's, or `http_<status>`. */
 export class ApiError extends Error {
   override name = "ApiError";
   constructor(
     readonly code: string,
     message: string,
   ) {
-    super(`${code}: ${message}`);
+    super(`${code}${code === "expired" ? " (the endpoint's claim, unverified)" : ""}: ${message}`);
   }
+}
+
+export function getErrorCode(error: unknown): string | undefined {
+  return error instanceof ApiError ? error.code : undefined;
+}
+
+/** Bounds text that an endpoint controls, and removes control characters, which a terminal would interpret. */
+function sanitizeText(text: unknown): string {
+  return String(text)
+    .replace(/\p{Cc}/gu, "")
+    .slice(0, MAX_TEXT_CHARACTERS);
 }
 
 function parseRefusal(text: string, status: number): ApiError {
   try {
     const { code, message } = JSON.parse(text).error;
-    return new ApiError(String(code), String(message));
+    return new ApiError(sanitizeText(code), sanitizeText(message));
   } catch {
     return new ApiError(`http_${status}`, "the response is not an API error");
-  }
-}
-
-/** Aborts with `parent`, or when a timeout passes. Call `close` to release the timer and the connection. */
-export class Attempt {
-  readonly #controller = new AbortController();
-  readonly signal = this.#controller.signal;
-  readonly #abortWithParent = () => this.#controller.abort(this.parent?.reason);
-  #timer: ReturnType<typeof setTimeout> | undefined;
-
-  constructor(private readonly parent: AbortSignal | undefined) {
-    parent?.throwIfAborted();
-    parent?.addEventListener("abort", this.#abortWithParent);
-  }
-
-  /** Replaces any earlier timeout. */
-  startTimeout(timeoutMs: number, message: string): void {
-    this.stopTimeout();
-    this.#timer = setTimeout(
-      () => this.#controller.abort(new Error(`${message} within ${timeoutMs} ms`)),
-      timeoutMs,
-    );
-  }
-
-  stopTimeout(): void {
-    clearTimeout(this.#timer);
-  }
-
-  close(): void {
-    this.stopTimeout();
-    this.parent?.removeEventListener("abort", this.#abortWithParent);
-    this.#controller.abort();
   }
 }
 
@@ -63,59 +48,109 @@ async function* readChunks(response: Response): AsyncGenerator<string> {
     yield chunk.value;
 }
 
-async function readText(response: Response, maxBytes: number): Promise<string> {
+async function readText(response: Response, maxBytes: number, onProgress?: () => void): Promise<string> {
   let text = "";
   for await (const chunk of readChunks(response)) {
+    if ((text.length % PROGRESS_BYTES) + chunk.length >= PROGRESS_BYTES) onProgress?.();
     text += chunk;
     check(text.length <= maxBytes, `the response exceeds ${maxBytes} bytes`);
   }
   return text;
 }
 
-async function sendRequest(url: string, init: RequestInit): Promise<Response> {
-  const response = await fetch(url, { ...init, redirect: "error" });
-  if (!response.ok) throw parseRefusal(await readText(response, MAX_RESPONSE_BYTES), response.status);
-  return response;
+/** Returns the bytes of a URL's percent-encoded ASCII text, one character each, as `btoa` expects them. */
+function decodePercent(text: string): string {
+  return text.replace(/%([0-9a-f]{2})/gi, (_, digits) => String.fromCharCode(Number.parseInt(digits, 16)));
 }
 
-export async function fetchJson<T>(
-  url: string,
-  init: RequestInit,
-  maxBytes = MAX_RESPONSE_BYTES,
-): Promise<T> {
-  return JSON.parse(await readText(await sendRequest(url, init), maxBytes));
+export interface FetchOptions {
+  /** Makes the request a POST with this JSON. */
+  body?: string;
+  maxBytes?: number;
+  timeoutMs?: number;
+  signal?: AbortSignal;
 }
 
-/** Yields the JSON of each server-sent event, and throws when the stream fails, ends or misses its heartbeats. */
-export async function* readEvents<T>(
-  url: string,
-  signal: AbortSignal,
-  heartbeatTimeoutMs: number,
-): AsyncGenerator<T> {
-  const attempt = new Attempt(signal);
-  let [buffer, name, data] = ["", "", ""];
-  try {
-    attempt.startTimeout(heartbeatTimeoutMs, "no response");
-    for await (const chunk of readChunks(await sendRequest(url, { signal: attempt.signal }))) {
-      attempt.stopTimeout();
-      const lines = (buffer + chunk).split(/\r?\n/);
-      buffer = lines.pop() ?? "";
-      for (const line of lines) {
-        if (line.startsWith("event:")) name = line.slice("event:".length).trim();
-        if (line.startsWith("data:")) data += `${line.slice("data:".length)}\n`;
-        if (line !== "") continue;
-        if (name === "error") throw parseRefusal(data, 200);
-        if (data.trim() !== "") yield JSON.parse(data);
-        [name, data] = ["", ""];
-      }
-      check(
-        buffer.length + data.length <= MAX_RESPONSE_BYTES,
-        `an event exceeds ${MAX_RESPONSE_BYTES} bytes`,
+export class Endpoint {
+  /** The base URL, without credentials or a trailing slash. */
+  readonly url: string;
+  readonly #headers: Record<string, string> = {};
+  readonly #timing: Timing;
+
+  /** No error repeats `text`: where a URL is malformed, any part of it may be the password. */
+  constructor(text: string, index: number, timing: Timing) {
+    const url = URL.canParse(text) ? new URL(text) : undefined;
+    if (!url || !/^https?:$/.test(url.protocol) || /[?#]/.test(url.href) || url.pathname.includes("@")) {
+      throw new TypeError(
+        `endpoints[${index}] must be an http or https URL without a query or fragment, and with its password percent-encoded`,
       );
-      attempt.startTimeout(heartbeatTimeoutMs, "no heartbeat");
     }
-    throw new Error("the stream ended");
-  } finally {
-    attempt.close();
+    // `fetch` refuses a URL with credentials, and names the whole URL in its error.
+    if (url.username || url.password) {
+      this.#headers.authorization = `Basic ${btoa(decodePercent(`${url.username}:${url.password}`))}`;
+    }
+    this.url = (url.origin + url.pathname).replace(/\/+$/, "");
+    this.#timing = timing;
+  }
+
+  async #sendRequest(path: string, signal: AbortSignal, body?: string): Promise<Response> {
+    const response = await fetch(this.url + path, {
+      method: body === undefined ? "GET" : "POST",
+      headers: body === undefined ? this.#headers : { ...this.#headers, "content-type": "application/json" },
+      redirect: "error",
+      body,
+      signal,
+    });
+    if (!response.ok) throw parseRefusal(await readText(response, MAX_RESPONSE_BYTES), response.status);
+    return response;
+  }
+
+  async fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
+    const { body, maxBytes = MAX_RESPONSE_BYTES, timeoutMs = this.#timing.requestTimeoutMs } = options;
+    const attempt = new Attempt(options.signal);
+    const startTimeout = () => attempt.startTimeout(timeoutMs, "no response");
+    try {
+      startTimeout();
+      const response = await this.#sendRequest(path, attempt.signal, body);
+      return JSON.parse(await readText(response, maxBytes, startTimeout));
+    } finally {
+      attempt.close();
+    }
+  }
+
+  /**
+   * Yields the JSON of the server-sent events, in arrays of those that arrived together. It throws when the stream
+   * fails, ends or misses its heartbeats.
+   */
+  async *readEvents<T>(path: string, signal: AbortSignal): AsyncGenerator<T[], never> {
+    const attempt = new Attempt(signal);
+    let [buffer, name, data] = ["", "", ""];
+    try {
+      attempt.startTimeout(this.#timing.streamOpenTimeoutMs, "no response");
+      for await (const chunk of readChunks(await this.#sendRequest(path, attempt.signal))) {
+        attempt.stopTimeout();
+        const [lines, events] = [(buffer + chunk).split(/\r?\n/), [] as T[]];
+        let refusal: ApiError | undefined;
+        buffer = lines.pop() ?? "";
+        for (const line of lines) {
+          if (line.startsWith("event:")) name = line.slice("event:".length).trim();
+          if (line.startsWith("data:")) data += `${line.slice("data:".length)}\n`;
+          if (line !== "") continue;
+          if (name === "error") refusal ??= parseRefusal(data, 200);
+          if (!refusal && data.trim() !== "") events.push(JSON.parse(data));
+          [name, data] = ["", ""];
+        }
+        if (events.length > 0) yield events;
+        if (refusal) throw refusal;
+        check(
+          buffer.length + data.length <= MAX_RESPONSE_BYTES,
+          `an event exceeds ${MAX_RESPONSE_BYTES} bytes`,
+        );
+        attempt.startTimeout(this.#timing.heartbeatTimeoutMs, "no heartbeat");
+      }
+      throw new Error("the stream ended");
+    } finally {
+      attempt.close();
+    }
   }
 }

@@ -9,7 +9,7 @@ export interface Genesis {
   block_interval_ms: number;
   threshold: number;
   group_key: string;
-  parameters?: { max_block_bytes?: number };
+  parameters?: { max_block_bytes?: number; max_delay_ms?: number };
   validators: { index: number; vote_key: string }[];
 }
 
@@ -25,9 +25,12 @@ export interface Header {
   metadata_hash: string;
 }
 
-export interface Finality {
+export interface FinalHeader {
   header: Header;
   block_hash: string;
+}
+
+export interface Finality extends FinalHeader {
   preliminary: { signers: string; signature: string };
   full?: { contributors: string; signature: string };
   saved?: { height: number; signers: string; signature: string };
@@ -43,4 +46,24 @@ export interface TransactionProof {
   index: number;
   path: string[];
   finality: Finality;
+}
+
+/** `never_included`: the block at `height` is past the expiry. `pending`: no block up to `height` holds it. */
+export type Outcome =
+  ({ outcome: "included" } & TransactionProof) | { outcome: "never_included" | "pending"; height: number };
+
+/** What a validator reports about itself. An older validator omits the optional fields. */
+export interface Status {
+  index: number;
+  version: string;
+  state: "ready" | "syncing" | "no_quorum";
+  voting: boolean;
+  preliminary_height: number;
+  full_height: number;
+  saved_height: number;
+  chain_id?: string;
+  not_ready_reason?: string | null;
+  down_validators?: number[];
+  quorum_margin?: number | null;
+  clock_error_ms?: number | null;
 }

@@ -1,6 +1,7 @@
 // Offline verification. Each method returns the level that is proved, or throws a VerificationError.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { sleep } from "./attempt.js";
 import {
   check,
   checkAuditPath,
@@ -14,8 +15,9 @@ import {
 } from "./encoding.js";
 import type { Finality, Genesis, Level, Transaction, TransactionProof } from "./types.js";
 
-const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+export const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+export const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+const MAX_BLOCKING_MS = 100;
 const LEVELS: Level[] = ["preliminary", "full", "saved"];
 
 const { G1, G2, shortSignatures } = bls12_381;
@@ -109,6 +111,7 @@ export class Verifier extends GroupVerifier {
   readonly #voteKeys: PublicKey[] = [];
   readonly #faultBound: number;
   readonly #threshold: number;
+  #keyLoading: Promise<void> | undefined;
 
   constructor({ version, group_key, chain_id, threshold, validators }: Genesis) {
     super(group_key, chain_id);
@@ -123,6 +126,30 @@ export class Verifier extends GroupVerifier {
     this.#faultBound = Math.floor((validators.length - 1) / 3);
     this.#threshold = validators.length - this.#faultBound;
     check(threshold === this.#threshold, `threshold is ${threshold}, expected ${this.#threshold}`);
+  }
+
+  /**
+   * Decodes the vote keys without blocking the event loop. Otherwise the first verification does it, which takes
+   * seconds with thousands of validators, and lets the timeouts of concurrent requests pass.
+   */
+  loadKeys(): Promise<void> {
+    this.#keyLoading ??= this.#decodeKeys();
+    return this.#keyLoading;
+  }
+
+  async #decodeKeys(): Promise<void> {
+    let startMs = performance.now();
+    for (const index of this.#encodedKeys.keys()) {
+      this.#getVoteKey(index);
+      if (performance.now() - startMs < MAX_BLOCKING_MS) continue;
+      await sleep(0);
+      startMs = performance.now();
+    }
+  }
+
+  #getVoteKey(index: number): PublicKey {
+    this.#voteKeys[index] ??= decodeKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
+    return this.#voteKeys[index];
   }
 
   override verifyFinality(finality: Finality, least: Level = "full"): Level {
@@ -167,8 +194,7 @@ export class Verifier extends GroupVerifier {
   ): void {
     let sum = G2.Point.ZERO;
     for (const index of this.#decodeQuorum(`${level}.signers`, aggregate.signers, minCount)) {
-      this.#voteKeys[index] ??= decodeKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
-      sum = sum.add(this.#voteKeys[index]);
+      sum = sum.add(this.#getVoteKey(index));
     }
     checkSignature(level, aggregate.signature, message, VOTE_DST, sum);
   }

@@ -1,39 +1,13 @@
 // The client against mock endpoints that fail and lie.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer, type RequestListener } from "node:http";
-import type { AddressInfo } from "node:net";
-import { type TestContext, test } from "node:test";
-import { Client, type ClientOptions } from "../src/index.js";
+import type { RequestListener } from "node:http";
+import { test } from "node:test";
+import type { ClientOptions } from "../src/index.js";
+import { serveJson, startEndpoints } from "./support/endpoints.js";
 import { provedTransaction, vectors } from "./support/fixtures.js";
 
-const { genesis, valid, invalid } = vectors;
-const LONG_TIMEOUTS = { requestTimeoutMs: 60_000, heartbeatTimeoutMs: 60_000, maxStreamLagMs: 60_000 };
-
-async function startEndpoints(
-  context: TestContext,
-  handlers: RequestListener[],
-  options: ClientOptions = {},
-) {
-  const [endpoints, errors]: [string[], string[]] = [[], []];
-  for (const handler of handlers) {
-    const server = createServer(handler).listen(0, "127.0.0.1");
-    await once(server, "listening");
-    context.after(() => server.close().closeAllConnections());
-    endpoints.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
-  }
-  const onFailover = (_: string, error: unknown) => errors.push(String(error));
-  return {
-    client: new Client(genesis, endpoints, { ...LONG_TIMEOUTS, ...options, onFailover }),
-    endpoints,
-    errors,
-  };
-}
-
-function serveJson(value: unknown, status = 200): RequestListener {
-  return (_, response) => response.writeHead(status).end(JSON.stringify(value));
-}
+const { valid, invalid } = vectors;
 
 function serveText(text: string): RequestListener {
   return (_, response) => response.write(text);
@@ -106,12 +80,9 @@ test("submit passes silent, refusing and lying endpoints", async (context) => {
 });
 
 test("submit accepts no proof of another transaction", async (context) => {
-  const expired = serveJson({ error: { code: "expired", message: "mock" } }, 400);
-  const { client, errors } = await startEndpoints(context, [serveJson(valid.transaction), expired]);
-  await assert.rejects(
-    client.submit({ ...provedTransaction, payload: "00" }),
-    /not for transaction.*expired/,
-  );
+  const rejection = serveJson({ error: { code: "too_large", message: "mock" } }, 400);
+  const { client, errors } = await startEndpoints(context, [serveJson(valid.transaction), rejection]);
+  await assert.rejects(client.submit(client.createTransaction("00")), /not for transaction.*too_large/);
   assert.equal(errors.length, 2, "a rejected transaction is not retried");
 });
 

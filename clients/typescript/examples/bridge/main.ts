@@ -1,6 +1,7 @@
 // A bridge that releases each signed transfer exactly once, across its own crashes and its endpoints'.
 
-import { readFileSync, writeFileSync } from "node:fs";
+import { createReadStream, writeFileSync } from "node:fs";
+import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
@@ -14,9 +15,14 @@ const USAGE = `usage:
   run PUBLIC_KEY STATE_DIRECTORY           CHAIN   release transfers into STATE_DIRECTORY/releases.jsonl
 where CHAIN is --genesis FILE --endpoint URL [--endpoint URL]...`;
 
+const MAX_GENESIS_BYTES = 64 << 20;
+const MAX_SECRET_BYTES = 1024;
+
 /** Reads UTF-8, without a byte order mark. */
-function readText(path: string): string {
-  return new TextDecoder().decode(readFileSync(path));
+async function readText(path: string, maxBytes: number): Promise<string> {
+  const bytes = await buffer(createReadStream(path, { end: maxBytes }));
+  if (bytes.length > maxBytes) throw new Error(`${path} exceeds the limit of ${maxBytes} bytes`);
+  return new TextDecoder().decode(bytes);
 }
 
 async function runBridge(client: Client, chainId: string, custodianKey: string, directory: string) {
@@ -24,20 +30,19 @@ async function runBridge(client: Client, chainId: string, custodianKey: string, 
   if (!ed25519.utils.isValidPublicKey(publicKey)) throw new Error("PUBLIC_KEY is not an Ed25519 public key");
   const state = await BridgeState.open(directory);
   // Level saved, because a payout must not depend on a block that a crash could make unavailable.
-  for await (const { value: finality, endpoint } of client.follow({
+  for await (const { value: block, endpoint } of client.followHeaders({
     level: "saved",
     ...state.readCheckpoint(),
   })) {
-    const { height, transaction_count } = finality.header;
-    const transactions =
-      transaction_count > 0 ? (await client.getTransactions(finality, Infinity)).value : [];
+    const { height, transaction_count } = block.header;
+    const transactions = transaction_count > 0 ? (await client.getTransactions(block, Infinity)).value : [];
     for (const { payload } of transactions) {
       const transfer = parseTransfer(payload, chainId, publicKey);
       if (transfer && state.releaseTransfer(transfer, height)) {
         console.log(JSON.stringify({ released: transfer, height, endpoint }));
       }
     }
-    state.writeCheckpoint({ fromHeight: height + 1, parentHash: finality.block_hash });
+    state.writeCheckpoint({ fromHeight: height + 1, parentHash: block.block_hash });
   }
 }
 
@@ -53,19 +58,21 @@ async function runCommand(): Promise<void> {
     return console.log(bytesToHex(publicKey));
   }
   if (!key || !values.genesis || !values.endpoint) throw new Error(USAGE);
-  const genesis: Genesis = JSON.parse(readText(values.genesis));
+  const genesis: Genesis = JSON.parse(await readText(values.genesis, MAX_GENESIS_BYTES));
   const client = new Client(genesis, values.endpoint, {
     onFailover: (endpoint, error) => console.error(`leaving ${endpoint}: ${error}`),
   });
   if (command === "run" && rest[0]) return runBridge(client, genesis.chain_id, key, rest[0]);
   if (command !== "send" || rest.length !== 3) throw new Error(USAGE);
   const transfer = { nonce: Number(rest[0]), recipient: String(rest[1]), amount: Number(rest[2]) };
-  const payload = signTransfer(transfer, genesis.chain_id, hexToBytes(readText(key).trim()));
-  const proof = await client.submit({ payload, expires_at_ms: Date.now() + 60_000 }, "saved");
+  const secretKey = hexToBytes((await readText(key, MAX_SECRET_BYTES)).trim());
+  const payload = signTransfer(transfer, genesis.chain_id, secretKey);
+  const proof = await client.submit(client.createTransaction(payload), "saved");
   console.log(`saved at height ${proof.value.finality.header.height}`);
 }
 
 await runCommand().catch((error) => {
-  console.error(`error: ${error.message}`);
+  // A URL that was passed in place of a file name appears in the message.
+  console.error(`error: ${error.message.replace(/:\/\/\S*@/g, "://")}`);
   process.exitCode = 1;
 });

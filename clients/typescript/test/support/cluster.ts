@@ -10,7 +10,7 @@ assert(directory, "TIERCERT_DEVNET must name the directory of a running devnet: 
 
 export const genesisPath = join(directory, "genesis.json");
 export const genesis: Genesis = JSON.parse(readFileSync(genesisPath, "utf8"));
-export const validators: { api_url: string; pid: number }[] = JSON.parse(
+export const validators: { api_url: string; pid: number; config: string }[] = JSON.parse(
   readFileSync(join(directory, "cluster.json"), "utf8"),
 ).validators;
 export const endpoints = validators.map(({ api_url }) => api_url);

@@ -1,0 +1,45 @@
+// Timeouts and cancellation.
+
+/** `setTimeout` fires at once for a longer delay. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+export class TimeoutError extends Error {
+  override name = "TimeoutError";
+}
+
+export function sleep(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+/** Aborts with `parent`, or when a timeout passes. Call `close` to release the timer and the connection. */
+export class Attempt {
+  readonly #controller = new AbortController();
+  readonly signal = this.#controller.signal;
+  readonly #abortWithParent = () => this.#controller.abort(this.parent?.reason);
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(private readonly parent: AbortSignal | undefined) {
+    parent?.throwIfAborted();
+    parent?.addEventListener("abort", this.#abortWithParent);
+  }
+
+  /** Replaces any earlier timeout. */
+  startTimeout(timeoutMs: number, message: string): void {
+    this.stopTimeout();
+    if (timeoutMs > MAX_TIMEOUT_MS) return;
+    this.#timer = setTimeout(
+      () => this.#controller.abort(new TimeoutError(`${message} within ${Math.ceil(timeoutMs)} ms`)),
+      timeoutMs,
+    );
+  }
+
+  stopTimeout(): void {
+    clearTimeout(this.#timer);
+  }
+
+  close(): void {
+    this.stopTimeout();
+    this.parent?.removeEventListener("abort", this.#abortWithParent);
+    this.#controller.abort();
+  }
+}

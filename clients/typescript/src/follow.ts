@@ -1,0 +1,111 @@
+// Following finality across endpoints.
+//
+// Invariant: delivered headers are authenticated, have consecutive heights, and each names the previous one as its
+// parent, whatever the endpoints do.
+
+import { Attempt, sleep } from "./attempt.js";
+import { check, computeBlockHash, normalizeHash } from "./encoding.js";
+import { RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import type { Reader } from "./reader.js";
+import type { Finality, Header, Level } from "./types.js";
+
+export interface FollowOptions {
+  level?: Level;
+  /** The first height, which may be in the future. The default is the latest. */
+  fromHeight?: number;
+  /** The `block_hash` of the block before `fromHeight`, when resuming. */
+  parentHash?: string;
+  signal?: AbortSignal;
+}
+
+/** Which certificates are verified, of those that arrive together. */
+type Coverage = "each" | "last";
+
+function checkParent(header: Header, expected: string, subject: string): void {
+  const actual = normalizeHash("parent_hash", header.parent_hash);
+  check(
+    actual === expected,
+    `${subject} at height ${header.height} has parent_hash ${actual}, expected ${expected}`,
+  );
+}
+
+/** Verifies the last object of `segment`. Parent hashes authenticate the others' headers, and nothing else of them. */
+async function checkSegment(
+  reader: Reader,
+  segment: Finality[],
+  level: Level,
+  firstHeight: number | undefined,
+) {
+  await reader.checkFinality(segment.at(-1) as Finality, level);
+  for (const [index, { header }] of segment.entries()) {
+    const parent = segment[index - 1]?.header;
+    if (parent) checkParent(header, computeBlockHash(parent), "the block");
+    const expected = parent ? parent.height + 1 : (firstHeight ?? header.height);
+    check(header.height === expected, `expected height ${expected}, received height ${header.height}`);
+  }
+}
+
+/** Ends only when `signal` aborts. */
+async function* readConsecutive(reader: Reader, options: FollowOptions, coverage: Coverage) {
+  const { level = "full", signal } = options;
+  const { endpoints, timing, genesis } = reader;
+  let nextHeight = options.fromHeight;
+  for (let endpoint = endpoints.getPreferred(); !signal?.aborted; await sleep(RETRY_DELAY_MS)) {
+    const attempt = new Attempt(signal);
+    const start = nextHeight === undefined ? "" : `&from_height=${nextHeight}`;
+    const stream = endpoint.readEvents<Finality>(
+      `/v1/finality/stream?level=${level}${start}`,
+      attempt.signal,
+    );
+    // The time spent waiting, less the chain time delivered. It also exposes a steady, but slow endpoint.
+    let lagMs = 0;
+    let slotTimeMs: number | undefined;
+    try {
+      for (;;) {
+        const startMs = performance.now();
+        attempt.startTimeout(genesis.block_interval_ms + timing.maxStreamLagMs - lagMs, "no block");
+        const events = (await stream.next()).value;
+        attempt.stopTimeout();
+        lagMs += performance.now() - startMs;
+        for (const segment of coverage === "each" ? events.map((event) => [event]) : [events]) {
+          await checkSegment(reader, segment, level, nextHeight);
+          for (const finality of segment) {
+            const previousMs = slotTimeMs ?? -Infinity;
+            slotTimeMs = reader.getSlotTimeMs(finality.header);
+            lagMs = Math.max(0, lagMs - (slotTimeMs - previousMs));
+            nextHeight = finality.header.height + 1;
+            yield { value: finality, endpoint: endpoint.url };
+            signal?.throwIfAborted();
+          }
+          // Buffered events resolve as microtasks, which would block the event loop for a whole replay.
+          await sleep(0);
+          signal?.throwIfAborted();
+        }
+      }
+    } catch (error) {
+      if (!signal?.aborted) endpoint = endpoints.leaveEndpoint(endpoint, error);
+    } finally {
+      attempt.close();
+    }
+  }
+}
+
+export async function* followChain(
+  reader: Reader,
+  options: FollowOptions,
+  coverage: Coverage,
+): AsyncGenerator<Served<Finality>, never> {
+  const { fromHeight, signal } = options;
+  if (fromHeight !== undefined && !(Number.isSafeInteger(fromHeight) && fromHeight >= 1)) {
+    throw new RangeError(`fromHeight must be a positive integer, not ${fromHeight}`);
+  }
+  let parentHash = options.parentHash ?? (fromHeight === 1 ? reader.genesis.chain_id : undefined);
+  for await (const served of readConsecutive(reader, options, coverage)) {
+    const { header } = served.value;
+    if (parentHash !== undefined)
+      checkParent(header, normalizeHash("parentHash", parentHash), "the certified block");
+    parentHash = computeBlockHash(header);
+    yield served;
+  }
+  throw signal?.reason;
+}

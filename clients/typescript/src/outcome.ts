@@ -1,0 +1,165 @@
+// Proving whether a transaction was included.
+//
+// A block may hold a transaction only if `slot_time <= expires_at_ms <= slot_time + 125 s`, and slots strictly
+// increase. So the blocks of that window, and one later header, decide. A 404 or an `expired` decides nothing.
+
+import { Attempt } from "./attempt.js";
+import { buildAuditPath, computeBlockHash } from "./encoding.js";
+import { combineErrors, type Served } from "./endpoints.js";
+import { ApiError, type Endpoint, getErrorCode } from "./http.js";
+import { type Block, MAX_BLOCK_RESPONSE_BYTES, type Reader } from "./reader.js";
+import type { Finality, Header, Level, Outcome, Status } from "./types.js";
+
+const MAX_BLOCK_EXPIRY_MS = 125_000;
+/** Node.js warns of a leak at more listeners on one signal, and a browser queues requests beyond six. */
+const MAX_CONCURRENT_REQUESTS = 10;
+/** The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON. */
+const BATCH_BYTES = 2 << 20;
+
+export class OutcomeSearch {
+  constructor(
+    private readonly reader: Reader,
+    private readonly id: string,
+    private readonly expiresAtMs: number,
+    private readonly level: Level,
+    private readonly signal: AbortSignal | undefined,
+  ) {}
+
+  async getOutcome(): Promise<Served<Outcome>> {
+    const { reader, id, level, signal } = this;
+    const endpoint = reader.endpoints.getPreferred();
+    const proof = await reader.fetchProof(endpoint, id, level, signal).catch(() => undefined);
+    if (proof) return { value: { ...proof, outcome: "included" }, endpoint: endpoint.url };
+    return this.#searchWindow(await this.#findHighestHeader());
+  }
+
+  /** Returns undefined, and reads no block, unless a certified header is past the expiry. */
+  async getOutcomeIfExpired(): Promise<Served<Outcome> | undefined> {
+    const highest = await this.#findHighestHeader();
+    return this.#isPastExpiry(highest.value) ? this.#searchWindow(highest) : undefined;
+  }
+
+  #isPastExpiry(header: Header): boolean {
+    return this.reader.getSlotTimeMs(header) > this.expiresAtMs;
+  }
+
+  #getFinality(height: number): Promise<Served<Finality>> {
+    return this.reader.endpoints.requestAny(
+      (endpoint, signal) => this.reader.fetchFinality(endpoint, height, this.level, signal),
+      { signal: this.signal },
+    );
+  }
+
+  /** One other reader of a large block makes a validator answer `overloaded`, which must not end a search. */
+  async #getBlock(height: number, blockHash: string): Promise<Block> {
+    const { reader, signal } = this;
+    const isPermanent = (errors: unknown[]) => errors.every((error) => getErrorCode(error) !== "overloaded");
+    const served = await reader.endpoints.requestAny(
+      (endpoint, signal) => reader.fetchBlockByHash(endpoint, height, blockHash, signal),
+      { retryMs: reader.timing.operationTimeoutMs, isPermanent, signal },
+    );
+    return served.value;
+  }
+
+  async #searchWindow({ value: highest, endpoint }: Served<Header>): Promise<Served<Outcome>> {
+    const isExpired = this.#isPastExpiry(highest);
+    const anchor = isExpired ? await this.#findFirstHeaderPastExpiry(highest) : highest;
+    for await (const { header, ids } of this.#readAncestors(anchor)) {
+      const index = ids.indexOf(this.id);
+      if (index >= 0) {
+        const { value: finality, endpoint } = await this.#getFinality(header.height);
+        const path = buildAuditPath(ids, index);
+        return { value: { outcome: "included", id: this.id, index, path, finality }, endpoint };
+      }
+      if (this.reader.getSlotTimeMs(header) < this.expiresAtMs - MAX_BLOCK_EXPIRY_MS) break;
+    }
+    return { value: { outcome: isExpired ? "never_included" : "pending", height: anchor.height }, endpoint };
+  }
+
+  /**
+   * Returns a verified header past the expiry, or else the highest that any endpoint has. Once one endpoint has
+   * answered, the others get half a request timeout to do better.
+   */
+  async #findHighestHeader(): Promise<Served<Header>> {
+    const { endpoints, timing } = this.reader;
+    const [attempt, errors] = [new Attempt(this.signal), new Map<Endpoint, unknown>()];
+    const remaining = endpoints.listInOrder().values();
+    let highest: Served<Header> | undefined;
+    const runWorker = async () => {
+      for (const endpoint of remaining) {
+        if (attempt.signal.aborted) return;
+        try {
+          const { header } = await this.#fetchTip(endpoint, attempt.signal);
+          if (!highest) attempt.startTimeout(timing.requestTimeoutMs / 2, "no response");
+          if (header.height > (highest?.value.height ?? 0))
+            highest = { value: header, endpoint: endpoint.url };
+          if (this.#isPastExpiry(header)) attempt.close();
+        } catch (error) {
+          errors.set(endpoint, error);
+        }
+      }
+    };
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_REQUESTS }, runWorker));
+    attempt.close();
+    this.signal?.throwIfAborted();
+    if (!highest) throw combineErrors(errors);
+    return highest;
+  }
+
+  /** A validator without a quorum refuses `latest`, but still serves the height that its status names. */
+  async #fetchTip(endpoint: Endpoint, signal: AbortSignal): Promise<Finality> {
+    try {
+      return await this.reader.fetchFinality(endpoint, "latest", this.level, signal);
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      const height = (await endpoint.fetchJson<Status>("/v1/status", { signal }))[`${this.level}_height`];
+      if (!(Number.isSafeInteger(height) && height >= 1)) throw error;
+      return this.reader.fetchFinality(endpoint, height, this.level, signal);
+    }
+  }
+
+  /** Bisects, given that `upper` is past the expiry. */
+  async #findFirstHeaderPastExpiry(upper: Header): Promise<Header> {
+    // Each height uses at least one slot, so no height below `lower` can be the answer.
+    const lateMs = this.reader.getSlotTimeMs(upper) - this.expiresAtMs;
+    let lower = Math.max(1, upper.height - Math.ceil(lateMs / this.reader.genesis.block_interval_ms));
+    while (lower < upper.height) {
+      const { header } = (await this.#getFinality(Math.floor((lower + upper.height) / 2))).value;
+      if (this.#isPastExpiry(header)) upper = header;
+      else lower = header.height + 1;
+    }
+    return upper;
+  }
+
+  /**
+   * Yields the blocks from `anchor` downwards. Parent hashes authenticate them, so no signature is verified.
+   * A batch shares the size limit of one block, and what it fails to provide is requested alone, with failover.
+   */
+  async *#readAncestors(anchor: Header): AsyncGenerator<Block> {
+    const { reader, signal } = this;
+    let [height, expectedHash, batchLength] = [anchor.height, computeBlockHash(anchor), 1];
+    while (height >= 1) {
+      const options = { maxBytes: Math.floor(MAX_BLOCK_RESPONSE_BYTES / batchLength), signal };
+      const candidates = await Promise.all(
+        Array.from({ length: Math.min(batchLength, height) }, (_, offset) =>
+          batchLength > 1
+            ? reader
+                .fetchBlock(reader.endpoints.getPreferred(), height - offset, options)
+                .catch(() => undefined)
+            : undefined,
+        ),
+      );
+      let largestBytes = 1;
+      for (let block of candidates) {
+        if (!block || computeBlockHash(block.header) !== expectedHash) {
+          block = await this.#getBlock(height, expectedHash);
+        }
+        yield block;
+        const bodyBytes = block.transactions.reduce((sum, { payload }) => sum + 12 + payload.length / 2, 0);
+        largestBytes = Math.max(largestBytes, bodyBytes);
+        [height, expectedHash] = [height - 1, block.header.parent_hash];
+      }
+      batchLength = Math.min(MAX_CONCURRENT_REQUESTS, Math.ceil(BATCH_BYTES / largestBytes));
+    }
+  }
+}

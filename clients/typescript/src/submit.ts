@@ -1,0 +1,82 @@
+// Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
+
+import { TimeoutError } from "./attempt.js";
+import { computeTransactionId, normalizeHash } from "./encoding.js";
+import type { Served } from "./endpoints.js";
+import { ApiError, type Endpoint, getErrorCode } from "./http.js";
+import { OutcomeSearch } from "./outcome.js";
+import type { Reader } from "./reader.js";
+import type { Finality, Level, Outcome, Transaction, TransactionProof } from "./types.js";
+
+/** Verified: no block holds the transaction, and none ever will. It is safe to submit it with a new expiry. */
+export class NeverIncludedError extends Error {
+  override name = "NeverIncludedError";
+  constructor(readonly height: number) {
+    super(`never_included: no block holds the transaction, and its expiry passed before height ${height}`);
+  }
+}
+
+/** Whether no endpoint is of this chain, or some reject the transaction itself and none may accept it later. */
+function isPermanent(errors: unknown[]): boolean {
+  const candidates = errors.filter((error) => getErrorCode(error) !== "wrong_chain");
+  const codes = candidates
+    .filter((error) => error instanceof ApiError || error instanceof TimeoutError)
+    .map(getErrorCode);
+  const isRejected =
+    codes.length > 0 && codes.every((code) => code === "invalid_request" || code === "too_large");
+  return candidates.length === 0 || isRejected;
+}
+
+/**
+ * An older validator, which knows no `chain_id`, would ignore it in the body, but refuses the query parameter. Its chain
+ * id is then read from its first block, and the transaction is sent again only if that matches.
+ */
+async function postTransaction(
+  { genesis, timing }: Reader,
+  endpoint: Endpoint,
+  { payload, expires_at_ms }: Transaction,
+  level: Level,
+  signal: AbortSignal,
+): Promise<TransactionProof> {
+  const chainId = normalizeHash("chain_id", genesis.chain_id);
+  const body = JSON.stringify({ payload, expires_at_ms, chain_id: chainId });
+  const path = `/v1/transactions?wait=${level}&timeout_ms=${Math.ceil(Math.min(timing.waitTimeoutMs, 2 ** 31))}`;
+  const options = { body, timeoutMs: timing.waitTimeoutMs, signal };
+  try {
+    return await endpoint.fetchJson(`${path}&chain_id=${chainId}`, options);
+  } catch (error) {
+    if (getErrorCode(error) !== "invalid_request" || !String(error).includes("chain_id")) throw error;
+  }
+  const first = await endpoint.fetchJson<Finality>("/v1/finality/1?level=preliminary", { signal });
+  const actual = normalizeHash("parent_hash", first?.header?.parent_hash);
+  if (actual !== chainId) {
+    throw new ApiError("wrong_chain", `the endpoint serves chain ${actual}, but chain_id is ${chainId}`);
+  }
+  return endpoint.fetchJson(path, options);
+}
+
+export async function submitTransaction(
+  reader: Reader,
+  transaction: Transaction,
+  level: Level,
+  timeoutMs: number | undefined,
+): Promise<Served<TransactionProof>> {
+  const id = computeTransactionId(transaction);
+  const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome>> => {
+    try {
+      const proof = await postTransaction(reader, endpoint, transaction, level, signal);
+      await reader.checkProof(proof, id, level);
+      return { value: { ...proof, outcome: "included" }, endpoint: endpoint.url };
+    } catch (error) {
+      // Validators forget an id soon after its expiry, but the blocks remain, and they are served without a quorum.
+      if (getErrorCode(error) !== "expired" && transaction.expires_at_ms >= Date.now()) throw error;
+      const search = new OutcomeSearch(reader, id, transaction.expires_at_ms, level, signal);
+      const outcome = await search.getOutcomeIfExpired().catch(() => undefined);
+      if (!outcome) throw error;
+      return outcome;
+    }
+  };
+  const { value, endpoint } = (await reader.endpoints.retryAny(submit, timeoutMs, isPermanent)).value;
+  if (value.outcome !== "included") throw new NeverIncludedError(value.height);
+  return { value: { id, index: value.index, path: value.path, finality: value.finality }, endpoint };
+}

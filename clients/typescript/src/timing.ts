@@ -1,0 +1,38 @@
+// The client's timeouts. The options hold for the default genesis, and a slower chain adds to them.
+
+import type { Genesis } from "./types.js";
+
+const DEFAULT_BLOCK_INTERVAL_MS = 500;
+const DEFAULT_MAX_DELAY_MS = 150;
+
+export interface TimeoutOptions {
+  /** The time for one endpoint to answer, and to send each further MiB. Default 4,000. */
+  requestTimeoutMs?: number;
+  /** How long a stream may deliver no byte. Validators send a heartbeat every second. Default 2,000. */
+  heartbeatTimeoutMs?: number;
+  /** How far a stream may fall behind the block schedule before the next endpoint is tried. Default 2,000. */
+  maxStreamLagMs?: number;
+}
+
+export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
+  const { requestTimeoutMs = 4000, heartbeatTimeoutMs = 2000, maxStreamLagMs = 2000 } = options;
+  const extraDelayMs = Math.max(0, (genesis.parameters?.max_delay_ms ?? 0) - DEFAULT_MAX_DELAY_MS);
+  // TCP, TLS and the request take three round trips. A view takes at most eight one-way delays.
+  const extraConnectMs = 6 * extraDelayMs;
+  const extraFinalityMs =
+    Math.max(0, genesis.block_interval_ms - DEFAULT_BLOCK_INTERVAL_MS) + 8 * extraDelayMs;
+  return {
+    heartbeatTimeoutMs,
+    requestTimeoutMs: requestTimeoutMs + extraConnectMs,
+    streamOpenTimeoutMs: heartbeatTimeoutMs + extraConnectMs,
+    maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
+    /** The wait for finality at one endpoint. The cap leaves time for other endpoints before the expiry. */
+    waitTimeoutMs: requestTimeoutMs + extraConnectMs + Math.min(extraFinalityMs / 4, 15_000),
+    /** The default timeout of an operation with retries. It allows for two failed proposers. */
+    operationTimeoutMs: 15_000 + 3 * extraFinalityMs,
+    /** Validators accept 120 s. The remainder is for clock differences. */
+    lifetimeMs: Math.min(60_000 + 2 * extraFinalityMs, 115_000),
+  };
+}
+
+export type Timing = ReturnType<typeof computeTiming>;
