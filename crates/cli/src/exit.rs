@@ -5,7 +5,7 @@ use std::{
     process::ExitCode,
 };
 
-use crate::output::OutputClosed;
+use crate::{credentials::redact_credentials, output::OutputClosed};
 
 /// An error in the user's arguments or files. It yields exit status 2, with any context added around it.
 #[derive(Debug)]
@@ -26,6 +26,15 @@ impl std::fmt::Display for BadInput {
 
 impl std::error::Error for BadInput {}
 
+/// Prints the help, the version or a usage error, and exits.
+pub fn report_usage(error: clap::Error) -> ! {
+    let message = redact_credentials(error.to_string());
+    if message == error.to_string() {
+        error.exit();
+    }
+    clap::Error::raw(error.kind(), message.trim_start_matches("error: ")).exit()
+}
+
 /// Prints the error of a command, if any, to standard error and returns the exit status.
 pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
@@ -33,7 +42,7 @@ pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     // If standard error is closed too, the exit status is the only report.
-    let _ = writeln!(io::stderr(), "error: {error:#}");
+    let _ = writeln!(io::stderr(), "error: {}", redact_credentials(format!("{error:#}")));
     ExitCode::from(if error.chain().any(is_bad_input) { 2 } else { 1 })
 }
 

@@ -5,6 +5,7 @@
 mod bench;
 mod calibrate;
 mod client;
+mod credentials;
 mod devnet;
 mod exit;
 mod node;
@@ -53,7 +54,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let arguments = Arguments::try_parse().unwrap_or_else(|error| exit::report_usage(error));
     output::initialize_logging(arguments.log_level);
     exit::report_result(match arguments.command {
         Command::Devnet(arguments) => devnet::run_devnet(arguments),

@@ -5,15 +5,14 @@
 //! they need no async runtime.
 //!
 //! ```no_run
-//! use std::time::Duration;
 //! use tiercert_client::{Client, Genesis, Level, Options, Start, create_transaction};
 //!
 //! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
 //! let genesis: Genesis = serde_json::from_slice(&std::fs::read("genesis.json")?)?;
 //! let client = Client::new(genesis, ["127.0.0.1:8000", "127.0.0.1:8001"], Options::default())?;
 //!
-//! let transaction = create_transaction("payment 1", Duration::from_secs(60));
-//! let proof = client.submit_and_wait(&transaction, Level::Full, Duration::from_secs(10)).await?.value;
+//! let transaction = create_transaction("payment 1", client.get_default_lifetime());
+//! let proof = client.submit_and_wait(&transaction, Level::Full, None).await?.value;
 //!
 //! let mut follower = client.follow(Level::Saved, Start::Height(proof.finality.header.height));
 //! loop {
@@ -23,6 +22,8 @@
 //! }
 //! # }
 //! ```
+
+#![forbid(unsafe_code)]
 
 mod cache;
 #[cfg(feature = "http")]

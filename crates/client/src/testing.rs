@@ -13,7 +13,6 @@ use std::{
     time::Duration,
 };
 
-use crate::Height;
 use axum::{
     Json, Router,
     body::{Body, Bytes},
@@ -21,12 +20,14 @@ use axum::{
     http::{StatusCode, Uri, Version},
     response::{IntoResponse, Response},
 };
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
 use tiercert_types::{FinalBlock, Finality, Hash, Level, Slot, Transaction, TransactionProof, merkle};
 use tokio::{sync::oneshot, time::sleep};
+
+use crate::Height;
 
 /// Far in the future, so that no block is overdue, whatever the date of the test.
 pub const GENESIS_TIME_MS: u64 = 8_000_000_000_000;
@@ -85,6 +86,16 @@ pub enum Behavior {
     NoQuorum,
     /// Answers 404 to every lookup by transaction id.
     HidingProofs,
+    /// Like `HidingProofs`, and answers `expired` to every submission.
+    ClaimingExpiry,
+    /// Refuses the query parameter `chain_id` and ignores that field of a body, as the first release does.
+    IgnoringChainId,
+    /// Answers 429 to the first request for each block.
+    Overloaded,
+    /// Answers each request after this delay.
+    Delayed(Duration),
+    /// Sends each MiB of a response after this delay.
+    Throttled(Duration),
     /// Sends one event after each delay.
     Slow(Duration),
     /// Sends a body without an end or a newline.
@@ -99,6 +110,8 @@ pub struct MockState {
     pub tip_height: AtomicU64,
     /// The HTTP version, path and body of each request.
     pub requests: Mutex<Vec<(Version, String, Bytes)>>,
+    /// The transactions that a validator would have put into its pool.
+    pub submissions: Mutex<Vec<Transaction>>,
 }
 
 /// Dropping it closes the listener and every connection.
@@ -118,6 +131,7 @@ impl MockEndpoint {
             behavior: behavior.into(),
             tip_height: (chain.blocks.len() as Height).into(),
             requests: Mutex::default(),
+            submissions: Mutex::default(),
         });
         let router = Router::new().fallback(handle_request).with_state(state.clone());
         let (shutdown, shutdown_signal) = oneshot::channel();
@@ -165,6 +179,11 @@ async fn handle_request(
         let proof = chain.find_proof(&id, level).filter(|proof| proof.finality.header.height <= tip_height);
         proof.map(|proof| json!(proof))
     };
+    if let Behavior::Delayed(delay) = behavior {
+        sleep(delay).await;
+    }
+    let is_other_chain = serde_json::from_slice::<Value>(&body)
+        .is_ok_and(|body| body.get("chain_id").is_some_and(|id| *id != json!(chain.keys.genesis.chain_id)));
     let segments: Vec<&str> = uri.path().split('/').skip(2).collect();
     let value = match (&behavior, &segments[..]) {
         (Behavior::Silent, _) => future::pending().await,
@@ -172,14 +191,29 @@ async fn handle_request(
         (Behavior::NoQuorum, ["transactions"] | ["finality", "latest" | "stream"]) => {
             return refuse_request(503, "no_quorum");
         }
+        (Behavior::Overloaded, ["blocks", _])
+            if state.requests.lock().iter().filter(|(_, path, _)| path == uri.path()).count() == 1 =>
+        {
+            return refuse_request(429, "overloaded");
+        }
         (Behavior::Endless, _) => {
             let chunk = Ok::<_, Infallible>(Bytes::from(vec![b' '; 4096]));
             return Body::from_stream(stream::repeat(chunk)).into_response();
         }
-        (Behavior::HidingProofs, ["transactions", _]) => None,
+        (Behavior::HidingProofs | Behavior::ClaimingExpiry, ["transactions", _]) => None,
+        (Behavior::ClaimingExpiry, ["transactions"]) => return refuse_request(400, "expired"),
+        (Behavior::IgnoringChainId, ["transactions"]) if query.contains_key("chain_id") => {
+            let error = json!({ "error": { "code": "invalid_request", "message": "unknown field `chain_id`" } });
+            return (StatusCode::BAD_REQUEST, Json(error)).into_response();
+        }
+        (_, ["transactions"]) if is_other_chain && !matches!(behavior, Behavior::IgnoringChainId) => {
+            return refuse_request(400, "wrong_chain");
+        }
         (_, ["transactions", id]) => find_proof(id.parse().unwrap()),
         (_, ["transactions"]) => {
-            let id = serde_json::from_slice::<Transaction>(&body).unwrap().compute_id();
+            let transaction: Transaction = serde_json::from_slice(&body).unwrap();
+            let id = transaction.compute_id();
+            state.submissions.lock().push(transaction);
             match find_proof(id) {
                 _ if !query.contains_key("wait") => Some(json!({ "id": id })),
                 None => return refuse_request(504, "timeout"),
@@ -204,8 +238,15 @@ async fn handle_request(
         _ => None,
     };
     let Some(mut value) = value else { return refuse_request(404, "not_found") };
-    if let Behavior::Tampering(tamper) = behavior {
-        tamper(uri.path(), &mut value);
+    match behavior {
+        Behavior::Tampering(tamper) => tamper(uri.path(), &mut value),
+        Behavior::Throttled(delay) => {
+            let chunks: Vec<_> = value.to_string().as_bytes().chunks(1 << 20).map(<[u8]>::to_vec).collect();
+            let chunks =
+                stream::iter(chunks).then(move |chunk| sleep(delay).map(|()| Ok::<_, Infallible>(chunk)));
+            return Body::from_stream(chunks).into_response();
+        }
+        _ => {}
     }
     Json(value).into_response()
 }

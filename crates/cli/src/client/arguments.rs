@@ -11,7 +11,7 @@ use bytes::Bytes;
 use clap::Args;
 use serde::Deserialize;
 use tiercert_client::{Client, Options};
-use tiercert_config::{read_genesis, read_json};
+use tiercert_config::{VALIDATOR_COUNTS, read_genesis, read_json};
 use tiercert_types::MAX_PAYLOAD_BYTES;
 
 use crate::exit::BadInput;
@@ -23,7 +23,7 @@ pub struct ConnectionArguments {
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// A validator's API URL. Repeat it, or separate URLs by commas, for failover in that order.
-    #[arg(long = "endpoint", value_name = "URL", value_delimiter = ',', required_unless_present = "cluster")]
+    #[arg(long = "endpoint", value_name = "URL", required_unless_present = "cluster")]
     endpoints: Vec<String>,
     /// A devnet's directory or its cluster.json. It adds every validator as an endpoint, and the
     /// genesis.json beside it is the default for --genesis.
@@ -45,9 +45,24 @@ impl ConnectionArguments {
         struct Validator {
             api_url: String,
         }
-        let mut urls = self.endpoints.clone();
+        let mut urls = Vec::new();
+        for list in &self.endpoints {
+            // Splitting within a password would turn its parts into hosts, which messages name.
+            if list.split(',').skip(1).any(|url| url.contains('@') && !url.contains("://")) {
+                return Err(BadInput::wrap(anyhow!(
+                    "--endpoint is ambiguous: write a comma in a password as %2C, and give each URL its scheme"
+                )));
+            }
+            urls.extend(list.split(',').map(str::to_owned));
+        }
         if let Some(path) = self.get_cluster_path() {
             let cluster: ClusterFile = read_json(&path).map_err(BadInput::wrap)?;
+            let (count, max_count) = (cluster.validators.len(), *VALIDATOR_COUNTS.end());
+            if count > max_count {
+                let error =
+                    anyhow!("{} lists {count} validators, and the limit is {max_count}", path.display());
+                return Err(BadInput::wrap(error));
+            }
             urls.extend(cluster.validators.into_iter().map(|validator| validator.api_url));
         }
         Ok(urls)
@@ -72,7 +87,7 @@ pub struct PayloadArguments {
     /// The payload, as UTF-8 text.
     #[arg(long)]
     text: Option<String>,
-    /// The payload, as the exact bytes of a file, or of standard input for "-".
+    /// The payload, as the exact bytes of a file, or of standard input for "-". The limit is 64 KiB.
     #[arg(long, value_name = "FILE")]
     payload_file: Option<PathBuf>,
 }

@@ -1,6 +1,7 @@
 //! The client commands: `submit`, `watch`, `outcome`, `status` and `verify`.
 
 mod arguments;
+mod document;
 mod outcome;
 mod status;
 mod submit;

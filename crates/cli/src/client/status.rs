@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use clap::Args;
+use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tiercert_client::{Endpoints, Options};
@@ -16,13 +16,17 @@ use crate::{
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most down validators that a line of text names.
+const MAX_LISTED_VALIDATORS: usize = 20;
 
 #[derive(Args)]
 pub struct Arguments {
     /// Show every endpoint instead of the first that answers, and exit with status 1 if any fails to answer.
     #[arg(long)]
     all: bool,
+    /// How long to wait for each endpoint.
+    #[arg(long, value_name = "MS", default_value_t = 3000, value_parser = value_parser!(u64).range(1..))]
+    timeout_ms: u64,
     /// Print one line of JSON for each endpoint.
     #[arg(long)]
     json: bool,
@@ -31,7 +35,8 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let options = Options { request_timeout: REQUEST_TIMEOUT, ..Options::default() };
+    let options =
+        Options { request_timeout: Duration::from_millis(arguments.timeout_ms), ..Options::default() };
     let endpoints = &Endpoints::new(arguments.connection.read_urls()?, options).map_err(BadInput::wrap)?;
     if !arguments.all {
         let status = endpoints.get_status().await?;
@@ -61,7 +66,7 @@ fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()>
         object["endpoint"] = url.into();
         return print_json(&object);
     }
-    print_line(format!(
+    let mut line = format!(
         "{url}  validator {}  {}, {}  preliminary {}  full {}  saved {}  version {}",
         status.index,
         object["state"].as_str().unwrap_or_default(),
@@ -70,5 +75,31 @@ fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()>
         status.full_height,
         status.saved_height,
         status.version.escape_debug(),
-    ))
+    );
+    if let Some(chain_id) = status.chain_id {
+        line += &format!("  chain_id {chain_id}");
+    }
+    if let Some(margin) = status.quorum_margin {
+        line +=
+            &format!("  quorum_margin {margin}  down_validators {}", format_indices(&status.down_validators));
+    }
+    if status.clock_error_ms != 0 {
+        line += &format!("  clock_error_ms {:+}", status.clock_error_ms);
+    }
+    if let Some(reason) = status.not_ready_reason {
+        line += &format!(
+            "  not_ready_reason {} ({reason})",
+            object["not_ready_reason"].as_str().unwrap_or_default()
+        );
+    }
+    print_line(line)
+}
+
+fn format_indices(indices: &[u32]) -> String {
+    let listed: Vec<_> = indices.iter().take(MAX_LISTED_VALIDATORS).map(u32::to_string).collect();
+    match indices.len() - listed.len() {
+        _ if indices.is_empty() => "none".into(),
+        0 => listed.join(","),
+        omitted_count => format!("{} and {omitted_count} more", listed.join(",")),
+    }
 }

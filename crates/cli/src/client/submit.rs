@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use serde_json::json;
-use tiercert_client::{Level, TransactionProof, create_transaction};
+use tiercert_client::{Error, Level, TransactionProof, create_transaction};
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 
 use super::arguments::{ConnectionArguments, PayloadArguments};
@@ -23,19 +23,20 @@ pub struct Arguments {
     /// The expiry, in Unix milliseconds. Pass the earlier value to retry: a new expiry is a new transaction.
     #[arg(long, value_name = "MS")]
     expires_at_ms: Option<u64>,
-    /// The expiry, relative to now.
-    #[arg(long, value_name = "MS", default_value_t = 60_000, conflicts_with = "expires_at_ms")]
+    /// The expiry, relative to now. The default is 60000, or up to 115000 on a slow chain.
+    #[arg(long, value_name = "MS", conflicts_with = "expires_at_ms")]
     #[arg(value_parser = value_parser!(u64).range(1..=MAX_SUBMISSION_EXPIRY_MS))]
-    expires_in_ms: u64,
+    expires_in_ms: Option<u64>,
     /// The level to wait for: preliminary, full or saved.
     #[arg(long, visible_alias = "wait", default_value_t)]
     level: Level,
     /// Return once a validator has accepted the transaction, which promises nothing durable.
     #[arg(long, conflicts_with_all = ["level", "timeout_ms"])]
     no_wait: bool,
-    /// How long to wait for the proof, retries included.
-    #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = value_parser!(u64).range(1..))]
-    timeout_ms: u64,
+    /// How long to wait for the proof, retries included. The default is 10000, or more on a slow chain, and lets
+    /// the search for an old transaction finish.
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..))]
+    timeout_ms: Option<u64>,
     /// Print the proof as JSON, which `verify` accepts. The id and expiry go to standard error first.
     #[arg(long)]
     json: bool,
@@ -54,7 +55,8 @@ struct Output<'a> {
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.create_client()?;
     let payload = arguments.payload.read_payload()?.unwrap_or_default();
-    let mut transaction = create_transaction(payload, Duration::from_millis(arguments.expires_in_ms));
+    let lifetime = arguments.expires_in_ms.map_or(client.get_default_lifetime(), Duration::from_millis);
+    let mut transaction = create_transaction(payload, lifetime);
     transaction.expires_at_ms = arguments.expires_at_ms.unwrap_or(transaction.expires_at_ms);
     let (id, expires_at_ms) = (transaction.compute_id(), transaction.expires_at_ms);
     let identity = json!({ "id": id, "expires_at_ms": expires_at_ms });
@@ -65,11 +67,14 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         writeln!(io::stdout(), "id {id}\nexpires_at_ms {expires_at_ms}")
             .context("the transaction was not sent")?;
     }
-    let describe_failure = |error| {
-        anyhow!(
-            "{error}\nNo error proves that the transaction was left out. Run `tiercert outcome` with \
+    let describe_failure = |error| match error {
+        Error::NeverIncluded { .. } => {
+            anyhow!("{error}\nThat is verified, so it is safe to submit with a new expiry")
+        }
+        _ => anyhow!(
+            "{error}\nThis does not prove that the transaction was left out. Run `tiercert outcome` with \
              --id {id} --expires-at-ms {expires_at_ms}"
-        )
+        ),
     };
 
     if arguments.no_wait {
@@ -81,7 +86,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             print_line(format!("accepted by {endpoint}"))
         };
     }
-    let timeout = Duration::from_millis(arguments.timeout_ms);
+    let timeout = arguments.timeout_ms.map(Duration::from_millis);
     let served =
         client.submit_and_wait(&transaction, arguments.level, timeout).await.map_err(describe_failure)?;
     let (proof, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));

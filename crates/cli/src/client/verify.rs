@@ -5,26 +5,27 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tiercert_client::{
-    Finality, GroupVerifier, Hash, Height, Level, TransactionProof, Verifier, VerifyError,
+    Finality, GroupVerifier, Hash, Height, Level, TransactionProof, VerifiedBlock, Verifier, VerifyError,
 };
 use tiercert_config::read_genesis;
 use tiercert_types::{PublicKey, compute_transaction_id};
 
-use super::arguments::{PayloadArguments, read_input};
+use super::{
+    arguments::PayloadArguments,
+    document::{Document, Proof},
+};
 use crate::{
     exit::BadInput,
     output::{print_json, print_line},
 };
 
-/// Large enough for a line of `watch --json --transactions`.
-const MAX_INPUT_BYTES: usize = 32 << 20;
-
 #[derive(Args)]
 #[command(mut_group("payload_source", |group| group.requires("expires_at_ms")))]
 pub struct Arguments {
-    /// A finality object or a transaction proof, or "-" for standard input.
+    /// A finality object or a transaction proof, or "-" for standard input. The limit is 1 MiB, or 81 MiB
+    /// with the "transactions" of `watch`.
     #[arg(value_name = "PROOF.json")]
     proof: PathBuf,
     /// The genesis to verify against.
@@ -82,26 +83,6 @@ impl TrustRoot {
     }
 }
 
-enum Document {
-    Finality(String),
-    Transaction(String),
-}
-
-impl Document {
-    fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
-        // A byte order mark selects the encoding: redirection in Windows PowerShell writes UTF-16.
-        let text = encoding_rs::UTF_8.decode(bytes).0.into_owned();
-        let value: Value = serde_json::from_str(&text).context("invalid JSON")?;
-        match (value.get("header"), value.get("finality")) {
-            (Some(_), None) => Ok(Self::Finality(text)),
-            (None, Some(_)) => Ok(Self::Transaction(text)),
-            _ => bail!(
-                "expected a finality object (with \"header\") or a transaction proof (with \"finality\")"
-            ),
-        }
-    }
-}
-
 #[derive(Serialize)]
 struct Verdict {
     valid: bool,
@@ -118,16 +99,16 @@ fn verify_document(
     least: Level,
     expected_id: Option<Hash>,
 ) -> anyhow::Result<Verdict> {
-    let (level, finality, id) = match document {
-        Document::Finality(text) => {
+    let (level, finality, id) = match document.proof {
+        Proof::Finality(text) => {
             ensure!(
                 expected_id.is_none(),
                 "a payload was given, but a finality object proves no transaction"
             );
-            let finality = serde_json::from_str(&text)?;
+            let finality: Finality = serde_json::from_str(&text)?;
             (root.verify_finality(&finality, least)?, finality, None)
         }
-        Document::Transaction(text) => {
+        Proof::Transaction(text) => {
             let proof: TransactionProof = serde_json::from_str(&text)?;
             if let Some(expected) = expected_id.filter(|&expected| expected != proof.id) {
                 bail!("it is for transaction {}, but the payload and expiry have id {expected}", proof.id);
@@ -135,6 +116,10 @@ fn verify_document(
             (root.verify_transaction(&proof, least)?, proof.finality, Some(proof.id))
         }
     };
+    if let Some(transactions) = document.transactions {
+        VerifiedBlock::new(finality.header.clone(), transactions)
+            .context("the transactions do not match the header")?;
+    }
     Ok(Verdict { valid: true, level, height: finality.header.height, block_hash: finality.block_hash, id })
 }
 
@@ -142,9 +127,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let root = TrustRoot::load(&arguments).map_err(BadInput::wrap)?;
     let expected_id = (arguments.payload.read_payload()?.zip(arguments.expires_at_ms))
         .map(|(payload, expires_at_ms)| compute_transaction_id(&payload, expires_at_ms));
-    let bytes = read_input(&arguments.proof, MAX_INPUT_BYTES).map_err(BadInput::wrap)?;
-    let document = Document::parse(&bytes)
-        .map_err(|error| BadInput::wrap(error.context(arguments.proof.display().to_string())))?;
+    let document = Document::read(&arguments.proof).map_err(BadInput::wrap)?;
     match verify_document(document, &root, arguments.level, expected_id) {
         Ok(verdict) if arguments.json => print_json(&verdict),
         Ok(Verdict { level, height, block_hash, id, .. }) => {

@@ -51,6 +51,19 @@ async fn the_commands_work_on_a_devnet_and_survive_the_death_of_their_endpoint()
         transactions.iter().map(|transaction| client.submit_and_wait(transaction, Level::Full, timeout));
     let proofs = try_join_all(submissions).await.unwrap();
 
+    let other_genesis = tiercert_crypto::testing::TestChain::new(4, 1).genesis;
+    workspace.write_file("other.json", json!(other_genesis).to_string());
+    let misdirected = create_transaction("misdirected", timeout);
+    let output = workspace.run_command(&format!(
+        "submit --genesis other.json --endpoint {} --text misdirected --expires-at-ms {}",
+        client.get_endpoints().get_url(0),
+        misdirected.expires_at_ms
+    ));
+    for chain_id in [other_genesis.chain_id, client.get_genesis().chain_id] {
+        assert!(output.stderr.contains(&chain_id.to_string()), "{}", output.stderr);
+    }
+    output.expect_error(1, "wrong_chain");
+
     kill_process(Pid::from_raw(validator["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
     let command = "submit --cluster devnet --text payment --level saved --timeout-ms 60000 --json";
     let proof = &workspace.run_command(command).parse_lines()[0];
@@ -66,6 +79,8 @@ async fn the_commands_work_on_a_devnet_and_survive_the_death_of_their_endpoint()
     };
     let outcome = get_outcome(format!("--text 0 --expires-at-ms {}", transactions[0].expires_at_ms));
     assert_eq!(outcome["finality"]["block_hash"], json!(proofs[0].value.finality.block_hash));
+    let arguments = format!("--text misdirected --expires-at-ms {}", misdirected.expires_at_ms);
+    assert_eq!(get_outcome(arguments)["outcome"], "pending");
     let past_ms = client.get_genesis().get_slot_time_ms(proofs[0].value.finality.header.slot);
     assert_eq!(get_outcome(format!("--text 0 --expires-at-ms {past_ms}"))["outcome"], "never_included");
     assert_eq!(

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned, pki_types::PrivatePkcs8KeyDer};
-use serde_json::json;
+use serde_json::{Value, json};
 use tiercert_client::testing::{Behavior, MockEndpoint, build_chain, build_transaction};
 
 use crate::{Workspace, format_payload_arguments};
@@ -34,13 +34,55 @@ fn submit_fails_over_and_prints_a_proof_that_verify_accepts() {
 #[test]
 fn submit_prints_the_id_and_expiry_even_if_it_fails() {
     let (workspace, _endpoints) =
-        Workspace::start_cluster(&build_chain(1), [Behavior::Refusing(400, "expired")]);
+        Workspace::start_cluster(&build_chain(1), [Behavior::Refusing(400, "invalid_request")]);
     let output = workspace.run_command("submit --cluster . --text late --expires-at-ms 7");
     assert_eq!(
         output.stdout,
         format!("id {}\nexpires_at_ms 7\n", tiercert_types::compute_transaction_id(b"late", 7))
     );
-    output.expect_error(1, "expired");
+    output.expect_error(1, "invalid_request");
+}
+
+#[test]
+fn submit_proves_the_outcome_of_a_payment_that_the_endpoint_calls_expired() {
+    let (workspace, _endpoints) = Workspace::start_cluster(&build_chain(8), [Behavior::ClaimingExpiry]);
+    let [included, absent] =
+        [0, 9].map(|index| format_payload_arguments(&json!(build_transaction(2, index))));
+    let proof = &workspace.run_command(&format!("submit --cluster . {included} --json")).parse_lines()[0];
+    workspace.verify_proof(proof, &included).expect_code(0);
+    workspace.run_command(&format!("submit --cluster . {included} --no-wait")).expect_code(0);
+    workspace.run_command(&format!("submit --cluster . {absent}")).expect_error(1, "never_included");
+    let pending = format_payload_arguments(&json!(build_transaction(8, 9)));
+    workspace
+        .run_command(&format!("submit --cluster . {pending} --no-wait"))
+        .expect_error(1, "claim, unverified");
+}
+
+#[test]
+fn status_shows_the_health_of_a_validator() {
+    let health = json!({
+        "state": "syncing", "chain_id": "ab".repeat(32), "not_ready_reason": "wrong_clock",
+        "down_validators": Vec::from_iter(1..=25), "quorum_margin": -2, "clock_error_ms": 7000,
+    });
+    let expected = health.as_object().unwrap().clone();
+    let tamper = move |_: &str, value: &mut Value| {
+        value.as_object_mut().unwrap().extend(health.as_object().unwrap().clone());
+    };
+    let (workspace, _endpoints) =
+        Workspace::start_cluster(&build_chain(1), [Behavior::Tampering(Arc::new(tamper))]);
+    let status = &workspace.run_command("status --cluster . --json").parse_lines()[0];
+    assert!(expected.iter().all(|(key, value)| status[key] == *value), "{status}");
+    let line = workspace.run_command("status --cluster .").expect_code(0).stdout;
+    for text in [
+        &format!("chain_id {}", "ab".repeat(32)),
+        "quorum_margin -2",
+        "down_validators 1,2,",
+        "20 and 5 more",
+        "clock_error_ms +7000",
+        "not_ready_reason wrong_clock",
+    ] {
+        assert!(line.contains(text), "expected {text:?} in: {line}");
+    }
 }
 
 #[test]

@@ -1,16 +1,21 @@
 //! Block bodies, checked against their headers.
 
-use crate::Height;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde::Deserialize;
-use tiercert_types::{Finality, Hash, Header, Transaction, TransactionProof, merkle};
+use tiercert_types::{Finality, Hash, Header, MAX_BLOCK_BYTES, Transaction, TransactionProof, merkle};
 
 use super::{
     Client, Error, Failure, Served,
-    transport::{MAX_RESPONSE_BYTES, fetch_json},
+    transport::{MAX_RESPONSE_BYTES, fetch_large_json},
 };
+use crate::Height;
 
 /// An upper bound on the JSON size of a body, relative to its binary size. Empty payloads reach about 4.
-const MAX_JSON_EXPANSION: usize = 6;
+const MAX_JSON_EXPANSION: usize = 5;
+/// The most bytes of a block's JSON. The genesis's `max_block_bytes` is no limit for old blocks, since operators
+/// may have lowered it.
+pub const MAX_BLOCK_JSON_BYTES: usize = MAX_JSON_EXPANSION * MAX_BLOCK_BYTES + MAX_RESPONSE_BYTES;
 
 #[derive(Deserialize)]
 struct BlockResponse {
@@ -28,6 +33,16 @@ pub struct VerifiedBlock {
 }
 
 impl VerifiedBlock {
+    /// Returns `None` unless `transactions` match `header`, which the caller must authenticate.
+    pub fn new(header: Header, transactions: Vec<Transaction>) -> Option<Self> {
+        if transactions.len() != header.transaction_count as usize {
+            return None;
+        }
+        let transaction_ids: Vec<Hash> = transactions.iter().map(Transaction::compute_id).collect();
+        let is_matching = merkle::compute_root(&transaction_ids) == header.transactions_root;
+        is_matching.then_some(Self { header, transactions, transaction_ids })
+    }
+
     /// Builds the proof of the transaction at `index`, given this block's `finality`.
     pub fn build_proof(&self, index: usize, finality: Finality) -> TransactionProof {
         let path = merkle::Tree::new(&self.transaction_ids).get_path(index);
@@ -46,9 +61,11 @@ impl Client {
         height: Height,
         block_hash: &Hash,
     ) -> Result<Served<VerifiedBlock>, Error> {
+        let has_progress = &AtomicBool::new(false);
         self.endpoints
-            .request_any(|index| async move {
-                let block = self.fetch_block(index, height).await?;
+            .request_with_hedging(self.get_options().hedge_delay, has_progress, |index| async move {
+                let report_progress = || has_progress.store(true, Ordering::Relaxed);
+                let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES, report_progress).await?;
                 if block.header.compute_hash() != *block_hash {
                     return Err(Failure::Invalid(format!(
                         "block {height} does not have block_hash {block_hash}"
@@ -60,22 +77,19 @@ impl Client {
     }
 
     /// Fetches a block that is consistent in itself. The caller must still authenticate its header.
-    pub(super) async fn fetch_block(&self, index: usize, height: Height) -> Result<VerifiedBlock, Failure> {
-        let max_body_bytes = self.get_genesis().parameters.max_block_bytes.saturating_mul(MAX_JSON_EXPANSION);
-        let BlockResponse { header, transactions } = fetch_json(
-            self.endpoints.list[index].get(&format!("/v1/blocks/{height}")),
-            self.get_options().request_timeout,
-            max_body_bytes.saturating_add(MAX_RESPONSE_BYTES),
-        )
-        .await?;
-        let transaction_ids: Vec<Hash> = transactions.iter().map(Transaction::compute_id).collect();
-        if transaction_ids.len() != header.transaction_count as usize
-            || merkle::compute_root(&transaction_ids) != header.transactions_root
-        {
-            return Err(Failure::Invalid(format!(
-                "the transactions of block {height} do not match its header"
-            )));
-        }
-        Ok(VerifiedBlock { header, transactions, transaction_ids })
+    pub(super) async fn fetch_block(
+        &self,
+        index: usize,
+        height: Height,
+        max_bytes: usize,
+        report_progress: impl Fn(),
+    ) -> Result<VerifiedBlock, Failure> {
+        let request = self.endpoints.list[index].get(&format!("/v1/blocks/{height}"));
+        let BlockResponse { header, transactions } =
+            fetch_large_json(request, self.endpoints.get_request_timeout(), max_bytes, report_progress)
+                .await?;
+        VerifiedBlock::new(header, transactions).ok_or_else(|| {
+            Failure::Invalid(format!("the transactions of block {height} do not match its header"))
+        })
     }
 }

@@ -1,11 +1,11 @@
 //! The client's state, and its reads of single certificates.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tiercert_crypto::Verifier;
 use tiercert_types::{Finality, Genesis, Hash, Level, TransactionProof};
 
-use super::{Endpoints, Error, Failure, Options, Served};
+use super::{Endpoints, Error, Failure, Options, Served, timing::Timing};
 use crate::{CachingVerifier, Height};
 
 /// A verifying client of one chain. Clones are cheap, and share the certificate cache and the connections.
@@ -26,13 +26,14 @@ impl Client {
         let genesis = genesis.into();
         let verifier = Verifier::new(&genesis)?;
         let verifier = Arc::new(CachingVerifier::new(verifier));
-        Ok(Self { genesis, verifier, endpoints: Endpoints::new(urls, options)? })
+        let endpoints = Endpoints::from_pools(urls, options, Timing::new(&genesis), Arc::default())?;
+        Ok(Self { genesis, verifier, endpoints })
     }
 
     /// Returns a client for other `urls` that shares this one's certificate cache and connections.
     pub fn with_endpoints(&self, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
-        let endpoints =
-            Endpoints::from_pools(urls, self.get_options().clone(), self.endpoints.pools.clone())?;
+        let Endpoints { options, timing, pools, .. } = self.endpoints.clone();
+        let endpoints = Endpoints::from_pools(urls, options, timing, pools)?;
         Ok(Self { endpoints, ..self.clone() })
     }
 
@@ -46,6 +47,11 @@ impl Client {
 
     pub fn get_options(&self) -> &Options {
         &self.endpoints.options
+    }
+
+    /// Returns a lifetime for [`create_transaction`](super::create_transaction): 60 s, or up to 115 s on a slow chain.
+    pub fn get_default_lifetime(&self) -> Duration {
+        self.endpoints.timing.get_default_lifetime()
     }
 
     /// Returns the endpoints, for their URLs and their status.

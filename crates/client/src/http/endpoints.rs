@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -14,12 +14,14 @@ use tiercert_types::Status;
 
 use super::{
     EndpointError, Error, Failure,
-    transport::{Endpoint, MAX_RESPONSE_BYTES, Pools, fetch_json},
+    timing::Timing,
+    transport::{Endpoint, Pools, fetch_json},
 };
 
+/// The timeouts hold for the default genesis. A longer `block_interval_ms` or `max_delay_ms` adds to them.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The timeout of one request to one endpoint, including a wait for finality.
+    /// The time for one endpoint to answer, including a wait for finality, and to send each further MiB.
     pub request_timeout: Duration,
     /// How long a request may be unanswered before it is also sent to the next endpoint.
     pub hedge_delay: Duration,
@@ -57,6 +59,7 @@ pub struct Served<T> {
 pub struct Endpoints {
     pub(super) list: Arc<[Endpoint]>,
     pub(super) options: Options,
+    pub(super) timing: Timing,
     /// The endpoint that most recently provided a verified answer. Requests start there.
     pub(super) preferred_index: Arc<AtomicUsize>,
     pub(super) pools: Arc<Pools>,
@@ -65,12 +68,13 @@ pub struct Endpoints {
 impl Endpoints {
     /// Each of `urls` is an `http` or `https` URL, with an optional path prefix, or `host:port`.
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, options: Options) -> Result<Self, Error> {
-        Self::from_pools(urls, options, Arc::default())
+        Self::from_pools(urls, options, Timing::default(), Arc::default())
     }
 
     pub(super) fn from_pools(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         options: Options,
+        timing: Timing,
         pools: Arc<Pools>,
     ) -> Result<Self, Error> {
         let list: Arc<[Endpoint]> = urls
@@ -80,7 +84,7 @@ impl Endpoints {
         if list.is_empty() {
             return Err(Error::NoEndpoint);
         }
-        Ok(Self { list, options, preferred_index: Arc::default(), pools })
+        Ok(Self { list, options, timing, preferred_index: Arc::default(), pools })
     }
 
     pub fn get_count(&self) -> usize {
@@ -108,15 +112,27 @@ impl Endpoints {
         &self,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
+        self.request_with_hedging(self.options.hedge_delay, &AtomicBool::new(false), request).await
+    }
+
+    /// Like [`Self::request_any`]. An attempt that sets `has_progress` postpones the next hedge, so that the
+    /// downloads of a large block do not compete for the client's link.
+    pub(super) async fn request_with_hedging<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        hedge_delay: Duration,
+        has_progress: &AtomicBool,
+        request: impl Fn(usize) -> F,
+    ) -> Result<Served<T>, Error> {
         let (first_index, endpoint_count) = (self.preferred_index.load(Ordering::Relaxed), self.list.len());
         let mut indices = (first_index..endpoint_count).chain(0..first_index);
         let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
         while errors.len() < endpoint_count {
-            if let Some(index) = indices.next() {
+            let is_progressing = has_progress.swap(false, Ordering::Relaxed) && !attempts.is_empty();
+            if !is_progressing && let Some(index) = indices.next() {
                 let attempt = request(index);
                 attempts.push(async move { (index, attempt.await) });
             }
-            match tokio::time::timeout(self.options.hedge_delay, attempts.next()).await {
+            match tokio::time::timeout(hedge_delay, attempts.next()).await {
                 Ok(Some((endpoint_index, Ok(value)))) => {
                     self.preferred_index.store(endpoint_index, Ordering::Relaxed);
                     return Ok(Served { value, endpoint_index });
@@ -137,6 +153,10 @@ impl Endpoints {
         index: usize,
         path: &str,
     ) -> Result<T, Failure> {
-        fetch_json(self.list[index].get(path), self.options.request_timeout, MAX_RESPONSE_BYTES).await
+        fetch_json(self.list[index].get(path), self.get_request_timeout()).await
+    }
+
+    pub(super) fn get_request_timeout(&self) -> Duration {
+        self.options.request_timeout.saturating_add(self.timing.extra_connect)
     }
 }

@@ -2,9 +2,10 @@
 
 use std::{error::Error as _, iter};
 
-use crate::Height;
 use serde::Deserialize;
 use tiercert_types::{Hash, MAX_PAYLOAD_BYTES};
+
+use crate::Height;
 
 /// The most endpoint errors that one message lists.
 const MAX_LISTED_ERRORS: usize = 4;
@@ -21,7 +22,7 @@ pub enum Failure {
     #[error("another endpoint already serves the next height")]
     Stalled,
     /// An error response, or an `error` event. `code` is one of the API's, or `http_<status>`.
-    #[error("{code}: {message}")]
+    #[error("{code}{}: {message}", if code == "expired" { " (the endpoint's claim, unverified)" } else { "" })]
     Refused { code: String, message: String },
     /// The response is malformed, too large, or fails verification.
     #[error("invalid response: {0}")]
@@ -67,6 +68,7 @@ impl From<reqwest::Error> for Failure {
         if error.is_timeout() {
             return Self::Timeout;
         }
+        let error = error.without_url();
         let root_cause = iter::successors(error.source(), |&cause| cause.source()).last();
         Self::Connection(sanitize_text(&root_cause.unwrap_or(&error).to_string()))
     }
@@ -80,11 +82,12 @@ pub struct EndpointError {
     pub failure: Failure,
 }
 
-/// No error proves that a transaction was left out: only [`Outcome`](super::Outcome) does.
+/// No error but [`Error::NeverIncluded`] proves that a transaction was left out.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     InvalidGenesis(#[from] tiercert_crypto::Error),
+    /// `url` omits all that may be a password.
     #[error("invalid endpoint {url:?}: {reason}")]
     InvalidEndpoint { url: String, reason: String },
     #[error("at least one endpoint is required")]
@@ -97,6 +100,9 @@ pub enum Error {
     /// The timeout of the whole operation passed. It holds the failures of the last complete pass.
     #[error("no verified proof within the timeout{}", format_errors(.0))]
     Timeout(Vec<EndpointError>),
+    /// Verified: no block holds the transaction, and none ever will. It is safe to submit it with a new expiry.
+    #[error("never_included: no block holds the transaction, and its expiry passed before height {height}")]
+    NeverIncluded { height: Height },
     /// Either the checkpoint to resume from is wrong, or more than f validators are faulty.
     #[error("the certified block at height {height} has parent_hash {actual}, expected {expected}")]
     ParentMismatch { height: Height, expected: Hash, actual: Hash },

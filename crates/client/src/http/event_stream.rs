@@ -30,9 +30,13 @@ pub(super) struct EventStream {
 }
 
 impl EventStream {
-    pub(super) async fn open(request: RequestBuilder, heartbeat_timeout: Duration) -> Result<Self, Failure> {
+    pub(super) async fn open(
+        request: RequestBuilder,
+        open_timeout: Duration,
+        heartbeat_timeout: Duration,
+    ) -> Result<Self, Failure> {
         let request = send_request(request.header("accept", "text/event-stream"));
-        let response = timeout(heartbeat_timeout, request).await.or(Err(Failure::Timeout))??;
+        let response = timeout(open_timeout, request).await.or(Err(Failure::Timeout))??;
         Ok(Self { response, heartbeat_timeout, buffer: Vec::new(), offset: 0, event: Event::default() })
     }
 

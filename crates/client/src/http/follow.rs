@@ -9,7 +9,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::Height;
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -18,6 +17,7 @@ use tiercert_types::{Finality, Hash, Level, Slot};
 use tokio::time::{sleep, timeout};
 
 use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream};
+use crate::Height;
 
 /// The pause after every endpoint has failed in turn.
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
@@ -141,11 +141,20 @@ impl Cursor {
                     self.next_height.map(|height| format!("&from_height={height}")).unwrap_or_default();
                 let path = format!("/v1/finality/stream?level={}{start}", self.level);
                 let request = self.client.endpoints.list[self.endpoint_index].get(&path);
-                EventStream::open(request, self.client.get_options().heartbeat_timeout).await?
+                EventStream::open(
+                    request,
+                    self.get_open_timeout(),
+                    self.client.get_options().heartbeat_timeout,
+                )
+                .await?
             }
         };
         let finality = stream.read_finality().await?;
         Ok((self.client.check_finality(finality, self.next_height, self.level)?, stream))
+    }
+
+    fn get_open_timeout(&self) -> Duration {
+        self.client.get_options().heartbeat_timeout.saturating_add(self.client.endpoints.timing.extra_connect)
     }
 
     /// Counts from the schedule and not from the last delivery, which also exposes an endpoint that delivers
@@ -162,12 +171,12 @@ impl Cursor {
     /// Completes once the stream lags and another endpoint proves the next height. A halted chain or a
     /// future height therefore causes no failover.
     async fn find_endpoint_ahead(&self) -> usize {
-        let (options, endpoint_count) = (self.client.get_options(), self.client.endpoints.get_count());
+        let (timing, endpoint_count) = (self.client.endpoints.timing, self.client.endpoints.get_count());
         sleep(self.compute_probe_delay()).await;
         for index in (self.endpoint_index + 1..endpoint_count).chain(0..self.endpoint_index).cycle() {
             let probe = self.client.fetch_finality(index, self.next_height, self.level);
-            if let Ok(Ok(_)) = timeout(options.heartbeat_timeout, probe).await {
-                sleep(STALL_GRACE_PERIOD).await;
+            if let Ok(Ok(_)) = timeout(self.get_open_timeout(), probe).await {
+                sleep(STALL_GRACE_PERIOD + 2 * timing.extra_delay).await;
                 return index;
             }
             sleep(PROBE_INTERVAL).await;

@@ -8,9 +8,10 @@ mod event_stream;
 mod follow;
 mod outcome;
 mod submit;
+mod timing;
 mod transport;
 
-pub use block::VerifiedBlock;
+pub use block::{MAX_BLOCK_JSON_BYTES, VerifiedBlock};
 pub use client::Client;
 pub use endpoints::{Endpoints, Options, Served};
 pub use error::{EndpointError, Error, Failure};

@@ -3,17 +3,20 @@
 //! A block may hold a transaction only if `slot_time <= expires_at_ms <= slot_time + 125 s`, and slots
 //! strictly increase. So the blocks of that window, and one later header, decide. A 404 decides nothing.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
-use crate::Height;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use serde::Serialize;
-use tiercert_types::{Finality, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, TransactionProof};
-use tokio::time::{Instant, timeout_at};
+use tiercert_types::{Finality, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, Transaction, TransactionProof};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Client, Error, Failure, VerifiedBlock};
+use super::{Client, Error, Failure, MAX_BLOCK_JSON_BYTES, Served, VerifiedBlock};
+use crate::Height;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON.
+const BATCH_BYTES: usize = 2 << 20;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
@@ -33,32 +36,70 @@ impl Client {
     ///
     /// `expires_at_ms` must be the expiry that `id` was computed from. Another value selects the wrong window.
     pub async fn get_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
-        let lookup = tokio::time::timeout(2 * self.get_options().hedge_delay, self.get_proof(id, level));
+        let lookup = timeout(self.get_options().hedge_delay.saturating_mul(2), self.get_proof(id, level));
         if let Ok(Ok(proof)) = lookup.await {
             return Ok(Outcome::Included { proof: Box::new(proof.value) });
         }
-        let mut anchor = self.find_highest_header(expires_at_ms, level).await?;
-        let is_expired = self.get_slot_time_ms(&anchor) > expires_at_ms;
-        if is_expired {
-            anchor = self.find_first_header_after(expires_at_ms, anchor, level).await?;
+        let highest = self.find_highest_header(expires_at_ms, level).await?;
+        let height = highest.height;
+        match self.search_window(id, expires_at_ms, level, highest).await {
+            Ok(Some(proof)) => Ok(Outcome::Included { proof: Box::new(proof.value) }),
+            Ok(None) => Ok(Outcome::Pending { height }),
+            Err(Error::NeverIncluded { height }) => Ok(Outcome::NeverIncluded { height }),
+            Err(error) => Err(error),
         }
-        let window_start_ms = expires_at_ms.saturating_sub(MAX_BLOCK_EXPIRY_MS);
-        Ok(match self.find_transaction(id, &anchor, window_start_ms).await? {
+    }
+
+    /// Returns the proof or [`Error::NeverIncluded`] if a certified header is past the expiry. Otherwise it
+    /// returns `None` and reads no block, so an endpoint's false `expired` costs little.
+    pub(super) async fn find_expired_proof(
+        &self,
+        id: &Hash,
+        expires_at_ms: u64,
+        level: Level,
+    ) -> Result<Option<Served<TransactionProof>>, Error> {
+        let highest = self.find_highest_header(expires_at_ms, level).await?;
+        if self.get_slot_time_ms(&highest) <= expires_at_ms {
+            return Ok(None);
+        }
+        self.search_window(id, expires_at_ms, level, highest).await
+    }
+
+    /// Returns the proof, [`Error::NeverIncluded`], or `None` if a block above `highest` may hold the transaction.
+    async fn search_window(
+        &self,
+        id: &Hash,
+        expires_at_ms: u64,
+        level: Level,
+        highest: Header,
+    ) -> Result<Option<Served<TransactionProof>>, Error> {
+        let is_expired = self.get_slot_time_ms(&highest) > expires_at_ms;
+        let anchor = if is_expired {
+            self.find_first_header_after(expires_at_ms, highest, level).await?
+        } else {
+            highest
+        };
+        match self.find_transaction(id, &anchor, expires_at_ms.saturating_sub(MAX_BLOCK_EXPIRY_MS)).await? {
             Some((block, index)) => {
-                let finality = self.get_finality(block.header.height, level).await?.value;
-                Outcome::Included { proof: Box::new(block.build_proof(index, finality)) }
+                let Served { value, endpoint_index } = self.get_finality(block.header.height, level).await?;
+                Ok(Some(Served { value: block.build_proof(index, value), endpoint_index }))
             }
-            None if is_expired => Outcome::NeverIncluded { height: anchor.height },
-            None => Outcome::Pending { height: anchor.height },
-        })
+            None if is_expired => Err(Error::NeverIncluded { height: anchor.height }),
+            None => Ok(None),
+        }
     }
 
     fn get_slot_time_ms(&self, header: &Header) -> u64 {
         self.get_genesis().get_slot_time_ms(header.slot)
     }
 
+    /// The time within which an endpoint that is up answers a small request.
+    fn get_grace_period(&self) -> Duration {
+        self.get_options().hedge_delay + self.endpoints.timing.extra_connect
+    }
+
     /// Returns a verified header later than `time_ms`, or else the highest that any endpoint has. Once one
-    /// endpoint has answered, the others get `hedge_delay` to do better.
+    /// endpoint has answered, the others get the grace period to do better.
     async fn find_highest_header(&self, time_ms: u64, level: Level) -> Result<Header, Error> {
         let mut answers = stream::iter(0..self.endpoints.get_count())
             .map(|index| async move { (index, self.fetch_tip(index, level).await) })
@@ -69,7 +110,7 @@ impl Client {
             match answer {
                 Ok(Finality { header, .. }) if self.get_slot_time_ms(&header) > time_ms => return Ok(header),
                 Ok(Finality { header, .. }) => {
-                    deadline = deadline.min(Instant::now() + self.get_options().hedge_delay);
+                    deadline = deadline.min(Instant::now() + self.get_grace_period());
                     headers.push(header);
                 }
                 Err(failure) => errors.push(self.endpoints.create_error(index, failure)),
@@ -122,25 +163,59 @@ impl Client {
         anchor: &Header,
         window_start_ms: u64,
     ) -> Result<Option<(VerifiedBlock, usize)>, Error> {
-        let mut candidates = stream::iter((1..=anchor.height).rev())
-            .map(|height| async move {
-                (height, self.endpoints.request_any(|index| self.fetch_block(index, height)).await)
-            })
-            .buffered(MAX_CONCURRENT_REQUESTS);
-        let mut expected_hash = anchor.compute_hash();
-        while let Some((height, candidate)) = candidates.next().await {
-            let block = match candidate {
-                Ok(block) if block.value.header.compute_hash() == expected_hash => block.value,
-                _ => self.get_block_by_hash(height, &expected_hash).await?.value,
-            };
-            if let Some(index) = block.transaction_ids.iter().position(|candidate_id| candidate_id == id) {
-                return Ok(Some((block, index)));
+        let (mut height, mut expected_hash, mut batch_length) = (anchor.height, anchor.compute_hash(), 1);
+        while height >= 1 {
+            let mut largest_bytes = 1;
+            for candidate in self.prefetch_blocks(height, batch_length).await {
+                let block = match candidate {
+                    Some(block) if block.header.compute_hash() == expected_hash => block,
+                    _ => self.get_block_with_retries(height, &expected_hash).await?,
+                };
+                if let Some(index) = block.transaction_ids.iter().position(|candidate_id| candidate_id == id)
+                {
+                    return Ok(Some((block, index)));
+                }
+                if self.get_slot_time_ms(&block.header) < window_start_ms {
+                    return Ok(None);
+                }
+                largest_bytes =
+                    largest_bytes.max(block.transactions.iter().map(Transaction::get_encoded_size).sum());
+                (height, expected_hash) = (height - 1, block.header.parent_hash);
             }
-            if self.get_slot_time_ms(&block.header) < window_start_ms {
-                break;
-            }
-            expected_hash = block.header.parent_hash;
+            batch_length = BATCH_BYTES.div_ceil(largest_bytes).min(MAX_CONCURRENT_REQUESTS);
         }
         Ok(None)
+    }
+
+    /// One other reader of a large block makes a validator answer `overloaded`, which must not end a search.
+    async fn get_block_with_retries(
+        &self,
+        height: Height,
+        block_hash: &Hash,
+    ) -> Result<VerifiedBlock, Error> {
+        let start = Instant::now();
+        loop {
+            match self.get_block_by_hash(height, block_hash).await {
+                Err(Error::Endpoints(errors))
+                    if errors.iter().any(|error| error.failure.get_code() == Some("overloaded"))
+                        && start.elapsed() < self.endpoints.get_request_timeout() => {}
+                result => return Ok(result?.value),
+            }
+            sleep(OVERLOAD_RETRY_DELAY).await;
+        }
+    }
+
+    /// Asks the preferred endpoint for `block_count` blocks from `height` downwards, unauthenticated. They share
+    /// the size limit of one block. The caller requests each that is `None` by itself, with failover.
+    async fn prefetch_blocks(&self, height: Height, block_count: usize) -> Vec<Option<VerifiedBlock>> {
+        if block_count == 1 {
+            return vec![None];
+        }
+        let index = self.endpoints.preferred_index.load(Ordering::Relaxed);
+        join_all((1..=height).rev().take(block_count).map(|height| async move {
+            let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES / block_count, || {});
+            timeout(self.get_grace_period(), block).await.ok()?.ok()
+        }))
+        .await
     }
 }

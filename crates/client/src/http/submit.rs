@@ -1,15 +1,17 @@
 //! Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::AtomicBool,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
-use serde::Deserialize;
-use tiercert_types::{Hash, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiercert_types::{Finality, Hash, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
+use tokio::{sync::Notify, time::sleep};
 
-use super::{
-    Client, EndpointError, Error, Failure, Served,
-    transport::{MAX_RESPONSE_BYTES, fetch_json},
-};
+use super::{Client, EndpointError, Error, Failure, Served, transport::fetch_json};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -27,71 +29,177 @@ fn compute_checked_id(transaction: &Transaction) -> Result<Hash, Error> {
     }
 }
 
-/// Whether an endpoint rejected the transaction itself, and none that answered might accept it later.
+/// Whether no endpoint is of this chain, or some reject the transaction itself and none may accept it later.
 fn is_permanent(errors: &[EndpointError]) -> bool {
-    let mut codes = errors.iter().filter_map(|error| error.failure.get_code()).peekable();
-    codes.peek().is_some() && codes.all(|code| matches!(code, "invalid_request" | "expired" | "too_large"))
+    let failures = errors.iter().map(|error| &error.failure);
+    let candidates: Vec<_> = failures.filter(|failure| failure.get_code() != Some("wrong_chain")).collect();
+    let is_rejection =
+        |failure: &Failure| matches!(failure.get_code(), Some("invalid_request" | "too_large"));
+    let is_transient = |failure: &Failure| {
+        matches!(failure, Failure::Timeout | Failure::Refused { .. }) && !is_rejection(failure)
+    };
+    candidates.is_empty()
+        || candidates.iter().copied().any(is_rejection) && !candidates.iter().copied().any(is_transient)
+}
+
+/// Whether the blocks may decide what `failure` does not. Validators may forget an id soon after its expiry, but
+/// they keep the blocks, and serve them without a quorum.
+fn is_possibly_expired(transaction: &Transaction, failure: &Failure) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    failure.get_code() == Some("expired") || Duration::from_millis(transaction.expires_at_ms) < now
+}
+
+#[derive(Serialize)]
+struct Submission<'a> {
+    #[serde(flatten)]
+    transaction: &'a Transaction,
+    chain_id: Hash,
 }
 
 impl Client {
-    /// Returns the transaction's id once an endpoint has accepted it, which promises nothing durable.
+    /// Returns the transaction's id once an endpoint has accepted it, which promises nothing durable, or if it is
+    /// final already.
     pub async fn submit(&self, transaction: &Transaction) -> Result<Served<Hash>, Error> {
         #[derive(Deserialize)]
         struct Accepted {
             id: Hash,
         }
         let expected = compute_checked_id(transaction)?;
-        self.endpoints
-            .request_any(|index| async move {
-                let request = self.endpoints.list[index].post("/v1/transactions").json(transaction);
-                let Accepted { id } =
-                    fetch_json(request, self.get_options().request_timeout, MAX_RESPONSE_BYTES).await?;
-                if id != expected {
-                    return Err(Failure::Invalid(format!("expected id {expected}, received {id}")));
+        let submission = self.endpoints.request_any(|index| async move {
+            let Accepted { id } = self.post_transaction(index, transaction, None).await?;
+            if id != expected {
+                return Err(Failure::Invalid(format!("expected id {expected}, received {id}")));
+            }
+            Ok(id)
+        });
+        match submission.await {
+            Err(Error::Endpoints(errors))
+                if errors.iter().any(|error| is_possibly_expired(transaction, &error.failure)) =>
+            {
+                match self.find_expired_proof(&expected, transaction.expires_at_ms, Level::Full).await {
+                    Ok(Some(proof)) => Ok(Served { value: expected, endpoint_index: proof.endpoint_index }),
+                    Err(error @ Error::NeverIncluded { .. }) => Err(error),
+                    _ => Err(Error::Endpoints(errors)),
                 }
-                Ok(id)
-            })
-            .await
+            }
+            result => result,
+        }
     }
 
-    /// Returns the transaction's verified proof at `level` or higher, trying each endpoint at most once.
+    /// Returns the transaction's verified proof at `level` or higher, trying each endpoint at most once. Its
+    /// errors are the endpoints' own claims, `expired` included.
     pub async fn try_submit_and_wait(
         &self,
         transaction: &Transaction,
         level: Level,
     ) -> Result<Served<TransactionProof>, Error> {
-        let id = &compute_checked_id(transaction)?;
-        let timeout = self.get_options().request_timeout;
-        let path = &format!("/v1/transactions?wait={level}&timeout_ms={}", timeout.as_millis());
-        self.endpoints
-            .request_any(|index| async move {
-                let request = self.endpoints.list[index].post(path).json(transaction);
-                self.check_proof(fetch_json(request, timeout, MAX_RESPONSE_BYTES).await?, id, level)
-            })
-            .await
+        self.submit_to_each(transaction, level, |_| {}).await
     }
 
-    /// Repeats [`Self::try_submit_and_wait`] until `timeout`, or until the endpoints reject the transaction.
-    /// After an error the transaction may still be final: ask [`Self::get_outcome`].
+    /// Returns the transaction's verified proof, however long ago it became final. Only
+    /// [`Error::NeverIncluded`] proves that it was left out: after any other error it may be final.
+    ///
+    /// A `timeout` of `None` is 10 s, or more on a slow chain, and lets a search of old blocks finish.
     pub async fn submit_and_wait(
         &self,
         transaction: &Transaction,
         level: Level,
-        timeout: Duration,
+        timeout: impl Into<Option<Duration>>,
     ) -> Result<Served<TransactionProof>, Error> {
-        let mut last_errors = Vec::new();
-        let retry_loop = async {
+        let (id, timeout) = (compute_checked_id(transaction)?, timeout.into());
+        let (search_request, search_lock) = (Notify::new(), tokio::sync::Mutex::new(()));
+        let [submission_errors, search_errors] = [(); 2].map(|()| Mutex::new(Vec::new()));
+        let report_failure = |failure: &Failure| {
+            if is_possibly_expired(transaction, failure) {
+                search_request.notify_one();
+            }
+        };
+        let submission_loop = async {
             let mut retry_delay = FIRST_RETRY_DELAY;
             loop {
-                match self.try_submit_and_wait(transaction, level).await {
-                    Err(Error::Endpoints(errors)) if !is_permanent(&errors) => last_errors = errors,
+                match self.submit_to_each(transaction, level, report_failure).await {
+                    Err(Error::Endpoints(errors)) if !is_permanent(&errors) => {
+                        *submission_errors.lock() = errors
+                    }
                     result => return result,
                 }
-                tokio::time::sleep(retry_delay).await;
+                sleep(retry_delay).await;
                 retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
             }
         };
-        let result = tokio::time::timeout(timeout, retry_loop).await;
-        result.unwrap_or(Err(Error::Timeout(last_errors)))
+        // It runs beside the submissions, because one silent endpoint makes a pass last the whole timeout.
+        let search_loop = async {
+            loop {
+                search_request.notified().await;
+                let _guard = search_lock.lock().await;
+                match self.find_expired_proof(&id, transaction.expires_at_ms, level).await.transpose() {
+                    None => search_errors.lock().clear(),
+                    Some(Err(Error::Endpoints(errors))) => *search_errors.lock() = errors,
+                    Some(result) => return result,
+                }
+            }
+        };
+        let deadline = async {
+            sleep(timeout.unwrap_or(self.endpoints.timing.get_default_wait_timeout())).await;
+            if timeout.is_none() {
+                drop(search_lock.lock().await);
+            }
+        };
+        tokio::select! {
+            biased;
+            result = submission_loop => result,
+            result = search_loop => result,
+            () = deadline => Err(Error::Timeout([&submission_errors.lock()[..], &search_errors.lock()].concat())),
+        }
+    }
+
+    async fn submit_to_each(
+        &self,
+        transaction: &Transaction,
+        level: Level,
+        report_failure: impl Fn(&Failure),
+    ) -> Result<Served<TransactionProof>, Error> {
+        let (id, report_failure) = (&compute_checked_id(transaction)?, &report_failure);
+        let hedge_delay =
+            self.get_options().hedge_delay.saturating_add(self.endpoints.timing.get_extra_hedge_delay());
+        self.endpoints
+            .request_with_hedging(hedge_delay, &AtomicBool::new(false), |index| async move {
+                let proof = self.post_transaction(index, transaction, Some(level)).await;
+                proof.and_then(|proof| self.check_proof(proof, id, level)).inspect_err(report_failure)
+            })
+            .await
+    }
+
+    /// An older validator, which knows no `chain_id`, would ignore it in the body, but refuses the query parameter.
+    /// Its chain id is then read from its first block, and the transaction is sent again only if that matches.
+    async fn post_transaction<T: DeserializeOwned>(
+        &self,
+        index: usize,
+        transaction: &Transaction,
+        wait_level: Option<Level>,
+    ) -> Result<T, Failure> {
+        let (chain_id, mut timeout) = (self.get_genesis().chain_id, self.endpoints.get_request_timeout());
+        let mut parameters = vec![format!("chain_id={chain_id}")];
+        if let Some(level) = wait_level {
+            timeout = timeout.saturating_add(self.endpoints.timing.extra_finality);
+            parameters.push(format!("wait={level}&timeout_ms={}", timeout.as_millis().min(u64::MAX.into())));
+        }
+        let send_submission = |parameters: &[String]| {
+            let request =
+                self.endpoints.list[index].post(&format!("/v1/transactions?{}", parameters.join("&")));
+            fetch_json(request.json(&Submission { transaction, chain_id }), timeout)
+        };
+        match send_submission(&parameters).await {
+            Err(Failure::Refused { code, message })
+                if code == "invalid_request" && message.contains("chain_id") => {}
+            result => return result,
+        }
+        let first: Finality = self.endpoints.fetch_path(index, "/v1/finality/1?level=preliminary").await?;
+        let actual = first.header.parent_hash;
+        if actual != chain_id {
+            let message = format!("the endpoint serves chain {actual}, but chain_id is {chain_id}");
+            return Err(Failure::Refused { code: "wrong_chain".into(), message });
+        }
+        send_submission(&parameters[1..]).await
     }
 }

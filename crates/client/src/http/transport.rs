@@ -1,15 +1,19 @@
 //! HTTP requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
-use std::{collections::HashMap, net::IpAddr, time::Duration};
+use std::{collections::HashMap, net::IpAddr, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response, Url, redirect};
 use serde::de::DeserializeOwned;
+use tokio::{sync::Notify, time::sleep};
 
 use super::{Error, Failure};
 
-/// The limit for every response and event but a block. A proof takes under 5 KiB with 2,000 validators.
+/// The limit for every response and event but a block. A proof takes under 8 KiB with 4,000 validators.
 pub(super) const MAX_RESPONSE_BYTES: usize = 64 * 1024;
+
+/// A response's timeout starts again after each this many bytes.
+const PROGRESS_BYTES: usize = 1 << 20;
 
 /// An HTTP/2 connection that answers no ping within this time is replaced, so it cannot absorb retries.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
@@ -51,6 +55,18 @@ fn is_loopback(url: &Url) -> bool {
     host == "localhost" || address.is_ok_and(|address| address.is_loopback() || address.is_unspecified())
 }
 
+/// Omits all that may be a password. A parser cannot tell where that is, since the URL is malformed.
+fn redact_invalid_url(text: &str) -> String {
+    let scheme =
+        ["http://", "https://"].into_iter().find(|scheme| text.starts_with(scheme)).unwrap_or_default();
+    let rest = &text[scheme.len()..];
+    match (rest.rsplit_once('@'), rest.split_once(':')) {
+        (Some((_, host)), _) => format!("{scheme}***@{host}"),
+        (None, Some((host, _))) => format!("{scheme}{host}:***"),
+        (None, None) => text.to_owned(),
+    }
+}
+
 pub(super) struct Endpoint {
     /// The base URL for requests, without a trailing slash.
     base_url: String,
@@ -61,12 +77,15 @@ pub(super) struct Endpoint {
 
 impl Endpoint {
     pub(super) fn new(text: &str, pools: &Pools, http2_prior_knowledge: bool) -> Result<Self, Error> {
-        let create_error = |reason: String| Error::InvalidEndpoint { url: text.to_owned(), reason };
+        let create_error = |reason: String| Error::InvalidEndpoint { url: redact_invalid_url(text), reason };
         let prefix = if text.contains("://") { "" } else { "http://" };
         let mut url = Url::parse(&format!("{prefix}{}", text.trim()))
             .map_err(|error| create_error(error.to_string()))?;
         if !matches!(url.scheme(), "http" | "https") || url.query().is_some() || url.fragment().is_some() {
             return Err(create_error("expected an http or https URL without a query or fragment".into()));
+        }
+        if url.path().contains('@') {
+            return Err(create_error("a \"/\" in a password must be written as %2F".into()));
         }
         let pool = pools
             .get_pool(&url, http2_prior_knowledge)
@@ -93,27 +112,58 @@ pub(super) async fn send_request(request: RequestBuilder) -> Result<Response, Fa
     if status.is_success() {
         return Ok(response);
     }
-    let body = read_body(response, MAX_RESPONSE_BYTES).await?;
+    let body = read_body(response, MAX_RESPONSE_BYTES, || {}).await?;
     Err(Failure::parse_refusal(&body).unwrap_or_else(|_| Failure::Refused {
         code: format!("http_{}", status.as_u16()),
         message: status.canonical_reason().unwrap_or_default().to_owned(),
     }))
 }
 
+/// Fetches any response but a block.
 pub(super) async fn fetch_json<T: DeserializeOwned>(
     request: RequestBuilder,
     timeout: Duration,
-    max_bytes: usize,
 ) -> Result<T, Failure> {
-    let body = read_body(send_request(request.timeout(timeout)).await?, max_bytes).await?;
-    serde_json::from_slice(&body).map_err(Failure::from_invalid)
+    fetch_large_json(request, timeout, MAX_RESPONSE_BYTES, || {}).await
 }
 
-async fn read_body(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, Failure> {
+/// After each MiB, `timeout` starts again and `report_progress` is called.
+pub(super) async fn fetch_large_json<T: DeserializeOwned>(
+    request: RequestBuilder,
+    timeout: Duration,
+    max_bytes: usize,
+    report_progress: impl Fn(),
+) -> Result<T, Failure> {
+    let progress = Notify::new();
+    let mut download = pin!(async {
+        let report_progress = || {
+            progress.notify_one();
+            report_progress();
+        };
+        read_body(send_request(request).await?, max_bytes, report_progress).await
+    });
+    loop {
+        tokio::select! {
+            biased;
+            body = &mut download => return serde_json::from_slice(&body?).map_err(Failure::from_invalid),
+            () = progress.notified() => {}
+            () = sleep(timeout) => return Err(Failure::Timeout),
+        }
+    }
+}
+
+async fn read_body(
+    mut response: Response,
+    max_bytes: usize,
+    report_progress: impl Fn(),
+) -> Result<Vec<u8>, Failure> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > max_bytes {
             return Err(Failure::Invalid(format!("the body exceeds {max_bytes} bytes")));
+        }
+        if body.len() % PROGRESS_BYTES + chunk.len() >= PROGRESS_BYTES {
+            report_progress();
         }
         body.extend_from_slice(&chunk);
     }

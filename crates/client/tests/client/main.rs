@@ -3,8 +3,10 @@
 mod cache;
 mod contract_fixture;
 mod follow;
+mod identity;
 mod outcome;
 mod requests;
+mod settings;
 
 use std::{sync::Arc, time::Duration};
 

@@ -2,13 +2,13 @@ use std::sync::{Arc, LazyLock};
 
 use serde_json::json;
 use tiercert_client::{
-    Client, Error, Header, Level, Outcome, Transaction,
+    Client, Error, Genesis, Header, Level, Outcome, Transaction,
     testing::{Behavior, GENESIS_TIME_MS, MockChain},
 };
 use tiercert_crypto::testing::TestChain;
 use tiercert_types::merkle;
 
-use crate::{get_options, start_endpoints, tamper_with};
+use crate::{LONG_TIMEOUT, SHORT_TIMEOUT, get_options, start_endpoints, tamper_with};
 
 /// The time of slot 1,000. The window of this expiry is the slots 750 to 1,000.
 const EXPIRES_AT_MS: u64 = GENESIS_TIME_MS + 500_000;
@@ -102,4 +102,50 @@ async fn an_endpoint_that_censors_a_block_never_yields_never_included() {
         let censored_client = client.with_endpoints([&endpoints[0].url]).unwrap();
         assert!(matches!(get_outcome(&censored_client, "earliest").await, Err(Error::Endpoints(_))));
     }
+}
+
+#[tokio::test]
+async fn a_resent_payment_gets_its_proof_despite_expired_and_a_silent_endpoint() {
+    let (client, _endpoints) =
+        start_endpoints(&CHAIN, [Behavior::ClaimingExpiry, Behavior::Silent], get_options());
+    let [included, absent] = ["earliest", "absent"].map(build_transaction);
+    let proof = client.submit_and_wait(&included, Level::Saved, LONG_TIMEOUT / 2).await.unwrap().value;
+    assert_eq!(Outcome::Included { proof: proof.into() }, get_inclusion("earliest"));
+    let result = client.submit_and_wait(&absent, Level::Saved, LONG_TIMEOUT / 2).await;
+    assert!(matches!(result, Err(Error::NeverIncluded { height: 101 })), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_resent_payment_gets_its_proof_without_a_quorum() {
+    let payment = Transaction { payload: "old".into(), expires_at_ms: 1000 };
+    let chain = MockChain::new(TestChain::new(4, 1), [(1, vec![payment.clone()]), (3, vec![])]);
+    let (_, [endpoint]) = start_endpoints(&chain, [Behavior::NoQuorum], get_options());
+    let genesis = Genesis { genesis_time_ms: 0, ..(*chain.keys.genesis).clone() };
+    let client = Client::new(genesis, [&endpoint.url], get_options()).unwrap();
+    let proof = client.submit_and_wait(&payment, Level::Full, LONG_TIMEOUT / 2).await.unwrap().value;
+    assert_eq!(proof.id, payment.compute_id());
+}
+
+#[tokio::test]
+async fn an_expired_that_no_certificate_supports_is_retried_and_causes_no_download() {
+    let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::ClaimingExpiry], get_options());
+    endpoint.set_tip_height(70);
+    let submission = tokio::spawn(async move {
+        client.submit_and_wait(&build_transaction("earliest"), Level::Saved, LONG_TIMEOUT).await
+    });
+    let count_requests = |prefix| {
+        endpoint.state.requests.lock().iter().filter(|(_, path, _)| path.starts_with(prefix)).count()
+    };
+    while count_requests("/v1/finality/latest") < 3 && !submission.is_finished() {
+        tokio::time::sleep(SHORT_TIMEOUT).await;
+    }
+    assert_eq!(count_requests("/v1/blocks"), 0);
+    endpoint.set_tip_height(200);
+    assert_eq!(submission.await.unwrap().unwrap().value.finality.header.height, 75);
+}
+
+#[tokio::test]
+async fn a_search_outlasts_an_overloaded_endpoint() {
+    let (client, _endpoints) = start_endpoints(&CHAIN, [Behavior::Overloaded], get_options());
+    assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
 }

@@ -17,7 +17,8 @@ async fn submission_resends_the_same_bytes_past_silent_refusing_and_lying_endpoi
     let served = client.submit_and_wait(&transaction, Level::Saved, LONG_TIMEOUT).await.unwrap();
     assert_eq!(served.endpoint_index, 3);
     assert_eq!(Some(served.value), chain.find_proof(&transaction.compute_id(), Level::Saved));
-    for (_, _, body) in endpoints.iter().flat_map(|endpoint| endpoint.state.requests.lock().clone()) {
+    let requests = endpoints.iter().flat_map(|endpoint| endpoint.state.requests.lock().clone());
+    for (_, _, body) in requests.filter(|(_, path, _)| path == "/v1/transactions") {
         assert_eq!(serde_json::from_slice::<Transaction>(&body).unwrap(), transaction);
     }
 }
@@ -38,10 +39,11 @@ async fn submission_rejects_a_valid_proof_of_another_transaction_or_a_lower_leve
 #[tokio::test]
 async fn submission_retries_a_refusal_but_not_a_rejection() {
     let (chain, transaction) = (build_chain(1), build_transaction(1, 0));
-    let (client, [endpoint]) = start_endpoints(&chain, [Behavior::Refusing(400, "expired")], get_options());
+    let (client, [endpoint]) =
+        start_endpoints(&chain, [Behavior::Refusing(400, "invalid_request")], get_options());
     let result = client.submit_and_wait(&transaction, Level::Full, LONG_TIMEOUT).await;
     assert!(
-        matches!(result, Err(Error::Endpoints(errors)) if errors[0].failure.get_code() == Some("expired"))
+        matches!(result, Err(Error::Endpoints(errors)) if errors[0].failure.get_code() == Some("invalid_request"))
     );
     assert_eq!(endpoint.state.requests.lock().len(), 1);
 

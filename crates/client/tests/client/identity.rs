@@ -1,0 +1,70 @@
+//! The chain id of a submission, and the credentials of a URL.
+
+use serde_json::{Value, json};
+use tiercert_client::{
+    Client, Endpoints, Error, Level, Options,
+    testing::{Behavior, MockChain, MockEndpoint, build_chain, build_transaction},
+};
+use tiercert_crypto::testing::TestChain;
+
+use crate::{LONG_TIMEOUT, SHORT_TIMEOUT, get_options, start_endpoints};
+
+#[tokio::test]
+async fn a_transaction_reaches_only_its_own_chain_on_current_and_older_validators() {
+    let (chain, transaction) = (build_chain(1), build_transaction(1, 0));
+    let other_chain = MockChain::new(TestChain::from_seed(4, 1, 1), [(1, vec![])]);
+    let [chain_id, other_chain_id] = [&chain, &other_chain].map(|chain| chain.keys.genesis.chain_id);
+    for behavior in [Behavior::Honest, Behavior::IgnoringChainId] {
+        let [wrong, right] = [&other_chain, &chain].map(|chain| MockEndpoint::start(chain, behavior.clone()));
+        let client = Client::new(chain.keys.genesis.clone(), [&wrong.url], get_options()).unwrap();
+        let connect_both = || client.with_endpoints([&wrong.url, &right.url]).unwrap();
+        assert_eq!(connect_both().submit(&transaction).await.unwrap().endpoint_index, 1);
+        let served = connect_both().submit_and_wait(&transaction, Level::Full, LONG_TIMEOUT).await.unwrap();
+        assert_eq!(served.endpoint_index, 1);
+        assert_eq!(*wrong.state.submissions.lock(), []);
+        for (_, _, body) in right.state.requests.lock().iter().filter(|(_, _, body)| !body.is_empty()) {
+            assert_eq!(serde_json::from_slice::<Value>(body).unwrap()["chain_id"], json!(chain_id));
+        }
+
+        let result = client.submit_and_wait(&transaction, Level::Full, LONG_TIMEOUT).await;
+        let Err(Error::Endpoints(errors)) = result else { panic!("expected a rejection, got {result:?}") };
+        assert_eq!(errors[0].failure.get_code(), Some("wrong_chain"));
+        if matches!(behavior, Behavior::IgnoringChainId) {
+            assert!(
+                [chain_id, other_chain_id].iter().all(|id| errors[0].to_string().contains(&id.to_string()))
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_rejection_does_not_end_the_retries_at_an_endpoint_that_is_slow() {
+    for code in ["wrong_chain", "invalid_request"] {
+        let options = Options { request_timeout: SHORT_TIMEOUT, ..get_options() };
+        let (client, endpoints) =
+            start_endpoints(&build_chain(1), [Behavior::Refusing(400, code), Behavior::Silent], options);
+        let submission = tokio::spawn(async move {
+            client.submit_and_wait(&build_transaction(1, 0), Level::Full, LONG_TIMEOUT).await
+        });
+        while endpoints[1].state.requests.lock().len() < 2 && !submission.is_finished() {
+            tokio::time::sleep(SHORT_TIMEOUT).await;
+        }
+        endpoints[1].set_behavior(Behavior::Honest);
+        assert_eq!(submission.await.unwrap().unwrap().endpoint_index, 1);
+    }
+}
+
+#[test]
+fn the_error_of_a_malformed_url_omits_its_password() {
+    for url in [
+        "http://user:hunter2@127.0.0.1:99999",
+        "ftp://user:hunter2@127.0.0.1",
+        "user:hunter2@127.0.0.1/?a",
+        "http://user:hunter2#@127.0.0.1",
+        "http://user:1/hunter2@127.0.0.1",
+        "http://user:hunter2",
+    ] {
+        let Err(error) = Endpoints::new([url], get_options()) else { panic!("{url} is accepted") };
+        assert!(!format!("{error} {error:?}").contains("hunter2"), "{error}");
+    }
+}
