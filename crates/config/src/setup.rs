@@ -63,6 +63,10 @@ pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
 /// Checks the genesis and the secrets, then writes the first vote log, the share, a copy of the genesis and the
 /// configuration.
 pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
+    tiercert_crypto::run_and_erase_stack(|| check_and_install(options))
+}
+
+fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     let directory = &options.directory;
     let config_path = directory.join(CONFIG_FILE);
     if config_path.exists() {
