@@ -57,8 +57,7 @@ async fn four_answers_at_once_arrive_whatever_the_size_of_their_last_block() {
     }
 }
 
-#[tokio::test]
-async fn an_answer_that_stalls_within_a_frame_is_not_closed_as_idle() {
+async fn assert_stalled_sender_is_not_idle() {
     let mut cluster = Cluster::new(2);
     start_nodes(&mut cluster, 2 * MIB);
     send_answers(&cluster, &[LARGEST_BYTES]);
@@ -72,8 +71,7 @@ async fn an_answer_that_stalls_within_a_frame_is_not_closed_as_idle() {
     assert_answers_arrive(&mut cluster, &[LARGEST_BYTES]).await;
 }
 
-#[tokio::test]
-async fn four_answers_arrive_from_slow_uplinks() {
+async fn assert_slow_uplinks_deliver() {
     let (mut cluster, sizes) = (Cluster::new(5), [2 * MIB, MIB - 1, 2 * MIB]);
     (0..5).for_each(|index| cluster.start_node_with(index, |config| config.shaping.mbit_s = Some(8.0)));
     send_answers(&cluster, &sizes);
@@ -81,8 +79,7 @@ async fn four_answers_arrive_from_slow_uplinks() {
 }
 
 /// The answers exceed the receive buffers of the kernel, so the senders see a closed window.
-#[tokio::test]
-async fn four_answers_arrive_at_a_validator_that_waits_for_its_disk() {
+async fn assert_stalled_receiver_is_not_reset() {
     let (mut cluster, sizes) = (Cluster::new(5), [2 * MIB, LARGEST_BYTES]);
     start_nodes(&mut cluster, 2 * MIB);
     for node_index in 1..5 {
@@ -124,4 +121,14 @@ async fn messages_of_the_largest_size_cost_bounded_memory_on_both_sides() {
         cluster.nodes[0].network.enqueue(ValidatorIndex(to), vec![0; LARGEST_BYTES].into(), Priority::Bulk);
         assert!(cluster.get_statistics(0).buffered_bytes - receive_bytes <= 46 * MIB as u64);
     }
+}
+
+/// These cases mostly wait, so they share one test thread.
+#[tokio::test]
+async fn answers_survive_slow_uplinks_a_stalled_sender_and_a_stalled_receiver() {
+    tokio::join!(
+        assert_slow_uplinks_deliver(),
+        assert_stalled_sender_is_not_idle(),
+        assert_stalled_receiver_is_not_reset()
+    );
 }

@@ -66,8 +66,7 @@ async fn a_peer_that_is_descheduled_keeps_its_connection() {
     assert_eq!(cluster.nodes[0].reachability, []);
 }
 
-#[tokio::test]
-async fn a_silent_partition_of_an_idle_connection_is_noticed_on_both_sides() {
+async fn assert_idle_partition_is_noticed() {
     let mut cluster = Cluster::start_all(2);
     cluster.connect_nodes(0, 1).await;
     cluster.run_for(500).await;
@@ -79,8 +78,7 @@ async fn a_silent_partition_of_an_idle_connection_is_noticed_on_both_sides() {
 }
 
 /// Each of three peers is silent for less than one allowed round trip: after a SYN, a ClientHello or a message.
-#[tokio::test]
-async fn timeouts_allow_for_the_longest_max_delay_ms() {
+async fn assert_longest_delay_is_tolerated() {
     let mut cluster = Cluster::new(4);
     cluster.genesis.parameters.max_delay_ms = 10_000;
     (0..4).for_each(|index| cluster.start_node(index));
@@ -97,4 +95,10 @@ async fn timeouts_allow_for_the_longest_max_delay_ms() {
         cluster.wait_for_messages(node_index, 1).await;
     }
     assert_eq!(cluster.get_statistics(0).handshakes, 3);
+}
+
+/// These cases mostly wait, so they share one test thread.
+#[tokio::test]
+async fn keepalive_finds_a_silent_peer_and_timeouts_follow_max_delay_ms() {
+    tokio::join!(assert_idle_partition_is_noticed(), assert_longest_delay_is_tolerated());
 }
