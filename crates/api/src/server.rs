@@ -21,7 +21,7 @@ use crate::{
     command::Command,
     connection::{Connection, handle_request},
     ledger::Ledger,
-    routes::build_router,
+    routes::{LocalClient, build_router},
     state::ApiState,
 };
 
@@ -147,10 +147,16 @@ impl Server {
         if connection.reserve_slot().is_err() {
             self.evict_idle_connections();
         }
+        let addresses = socket.peer_addr().ok().zip(socket.local_addr().ok());
+        let local_client = addresses.and_then(|(peer, own)| LocalClient::from_addresses(peer.ip(), own.ip()));
         let (router, builder, shared) = (self.router.clone(), self.builder.clone(), connection.clone());
         let handle = self.tasks.spawn(async move {
-            let service =
-                service_fn(|request| Box::pin(handle_request(shared.clone(), router.clone(), request)));
+            let service = service_fn(|mut request: hyper::Request<_>| {
+                if let Some(local_client) = local_client {
+                    request.extensions_mut().insert(local_client);
+                }
+                Box::pin(handle_request(shared.clone(), router.clone(), request))
+            });
             if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
                 tracing::trace!(%error, "an API connection failed");
             }

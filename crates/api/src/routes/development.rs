@@ -1,6 +1,14 @@
-//! Fault injection and diagnostics. These routes exist only on a development network.
+//! Fault injection and diagnostics. These routes exist only on a development network, and serve only the
+//! validator's own machine.
 
-use axum::{Json, extract::State};
+use std::net::{IpAddr, Ipv4Addr};
+
+use axum::{
+    Json,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
 use bytes::Bytes;
 use tiercert_types::development::{Diagnostics, Faults};
 
@@ -9,6 +17,29 @@ use crate::{
     Command,
     error::{ErrorCode, Result},
 };
+
+/// Headers by which a reverse proxy on this machine shows that it speaks for another client.
+const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
+
+/// The extension of a request whose connection comes from this machine.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalClient;
+
+impl LocalClient {
+    /// A connection within one machine has its destination address as its source, or else 127.0.0.1.
+    pub fn from_addresses(source: IpAddr, destination: IpAddr) -> Option<Self> {
+        (source == destination || source.to_canonical() == Ipv4Addr::LOCALHOST).then_some(Self)
+    }
+}
+
+pub(super) async fn require_local_client(request: Request, next: Next) -> Result<Response> {
+    let is_forwarded = PROXY_HEADERS.iter().any(|name| request.headers().contains_key(*name));
+    if is_forwarded || request.extensions().get::<LocalClient>().is_none() {
+        let message = "/v1/development serves only direct connections from the validator's own machine";
+        return Err(ErrorCode::Forbidden.with_message(message));
+    }
+    Ok(next.run(request).await)
+}
 
 /// Replace the faults that this validator exhibits.
 #[utoipa::path(put, path = "/v1/development/faults", tag = "development", request_body = Faults,

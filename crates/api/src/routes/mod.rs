@@ -11,6 +11,7 @@ use std::sync::Arc;
 use axum::{
     Extension, Router,
     http::{Method, Uri, header},
+    middleware::from_fn,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -25,6 +26,7 @@ use crate::{
     error::{ApiError, ErrorCode},
     state::ApiState,
 };
+pub(crate) use development::LocalClient;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -52,10 +54,11 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(operations::check_readiness))
         .routes(routes!(operations::get_metrics));
     if api.ledger.genesis.development {
-        router = router
+        let routes = OpenApiRouter::new()
             .routes(routes!(development::set_faults))
             .routes(routes!(development::get_diagnostics))
             .routes(routes!(development::reset_maxima));
+        router = router.merge(routes.route_layer(from_fn(development::require_local_client)));
     }
     let (router, mut document) = router.split_for_parts();
     add_error_responses(&mut document);
