@@ -8,8 +8,8 @@ use tiercert_storage::{Error, Reader};
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
 use crate::{
-    InputError,
-    history::{Event, Header, Recorder, find_histories, open_history},
+    error::InputError,
+    history::{Event, Header, Recorder, find_histories, read_header},
 };
 
 const MAX_RECORDED_REPEATS: usize = 20;
@@ -21,7 +21,8 @@ const SWEEP_INTERVAL: u64 = 256;
 pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
     let paths = find_histories(directory).with_context(|| format!("cannot read {}", directory.display()))?;
     let path = paths.first().ok_or_else(|| InputError(format!("{} has no history", directory.display())))?;
-    let (header, _) = open_history(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let header = read_header(path)
+        .map_err(|error| InputError(format!("cannot read {}: {error:#}", path.display())))?;
     if !header.data_directories.values().any(|path| path.exists()) {
         return Err(
             InputError("the run's data is not on this machine: run it with --keep-data".into()).into()
@@ -34,7 +35,7 @@ pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
     result.map(|()| header.data_directories.len())
 }
 
-/// Records each disk's intact prefix, and the transactions that repeat on the longest one. Only with
+/// Records each disk's intact prefix, and the blocks and repeated transactions of the longest one. Only with
 /// `reads_all` does it look for damage in the older parts of the other disks.
 pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool) -> anyhow::Result<()> {
     let open_disk = |validator: u32| {
@@ -55,6 +56,7 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     let mut repeat_count = 0;
     for height in 1..=tip_height {
         let block = reader.read_final(Height(height))?.context("a block below the tip is missing")?.block;
+        recorder.record(Event::StoredBlock(height, block.hash));
         for (id, expires_at_ms) in block.iter_expiries() {
             if let Some((first_height, _)) = seen.insert(*id, (height, expires_at_ms))
                 && repeat_count < MAX_RECORDED_REPEATS
@@ -69,6 +71,19 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
         }
     }
     Ok(())
+}
+
+/// Returns the event for the disk at `path`, whose validator a fault killed at `time_us`.
+pub(crate) fn audit_killed_disk(
+    path: &Path,
+    chain_id: Hash,
+    validator: u32,
+    time_us: i64,
+) -> anyhow::Result<Event> {
+    let tip = tiercert_storage::open(path, chain_id, ValidatorIndex(validator))
+        .and_then(|(_, reader, _)| find_intact_tip(&reader, false));
+    let (height, block_hash) = tip.with_context(|| format!("cannot audit {}", path.display()))?;
+    Ok(Event::DiskAtKill { validator, time_us, height, block_hash })
 }
 
 fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(u64, Hash), Error> {

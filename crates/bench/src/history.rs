@@ -5,7 +5,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     path::{Path, PathBuf},
     sync::mpsc::{self, Receiver, SyncSender, TryRecvError},
     thread::{self, JoinHandle},
@@ -22,8 +22,13 @@ use tiercert_types::{
     development::{BlockTrace, RoleAssignment, Statistics},
 };
 
-use crate::{Host, scenario::Scenario};
+use crate::{hosts::Host, scenario::Scenario};
 
+/// The default limit on the uncompressed size of all histories that one command reads.
+pub const DEFAULT_MAX_HISTORY_MIB: u64 = 256;
+const MAX_LINE_BYTES: u64 = 16 << 20;
+/// A shorter line counts as this long, which is about the memory of its event.
+pub(crate) const MIN_EVENT_BYTES: u64 = 64;
 const MAX_QUEUED_EVENTS: usize = 1 << 17;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -75,7 +80,9 @@ pub enum Event {
         fault: usize,
         time_us: i64,
     },
-    Probe(Probe),
+    Probe(Box<Probe>),
+    /// Why a submission had the outcome [`Outcome::Refused`].
+    Refusal(Box<Refusal>),
     Exit(Box<UnexpectedExit>),
     Trace(Box<BlockTrace>),
     Roles(Box<RoleAssignment>),
@@ -92,6 +99,15 @@ pub enum Event {
         height: Height,
         block_hash: Hash,
     },
+    /// The same for a validator that a fault killed at `time_us`, before the fault changed its disk.
+    DiskAtKill {
+        validator: u32,
+        time_us: i64,
+        height: Height,
+        block_hash: Hash,
+    },
+    /// A block on this host's longest disk.
+    StoredBlock(Height, Hash),
     /// One disk holds this transaction at both heights.
     RepeatedTransaction(Hash, [Height; 2]),
     /// The run reached its end on this host.
@@ -117,13 +133,88 @@ pub enum Outcome {
     TimedOut,
 }
 
-/// A request for the latest finality, sent while the faults leave no quorum.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The reason of a request that got no HTTP response. Every other reason is an error code of the API.
+pub const UNREACHABLE_REASON: &str = "unreachable";
+pub(crate) const TIMEOUT_REASON: &str = "timeout";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub ordinal: u64,
+    /// Whether it was the resubmission through another validator.
+    pub is_duplicate: bool,
+    /// When the last validator refused.
+    pub time_us: i64,
+    pub expires_us: i64,
+    /// Each validator that was tried, in order, with its reason.
+    pub reasons: Vec<(u32, String)>,
+}
+
+impl Refusal {
+    /// Returns the reason of the last validator that answered.
+    pub(crate) fn get_main_reason(&self) -> &str {
+        let mut reasons = self.reasons.iter().map(|(_, reason)| reason.as_str());
+        reasons.rfind(|&reason| reason != UNREACHABLE_REASON).unwrap_or(UNREACHABLE_REASON)
+    }
+}
+
+/// One request to one validator, and its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub validator: u32,
     pub sent_us: i64,
     pub ended_us: i64,
     pub answer: Answer,
+    #[serde(default)]
+    pub request: Request,
+    /// The block that a served request named, unverified.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block: Option<(Height, Hash)>,
+    /// Why the request was refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}
+
+impl Probe {
+    /// The time from the sending of a [`Request::Submission`] to its expiry.
+    pub(crate) const SUBMISSION_LIFETIME_US: i64 = 30_000_000;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Latest(Level),
+    Finality(Level, Height),
+    /// A new, valid transaction, without a wait.
+    Submission,
+    /// The proof of a transaction, by its id.
+    Lookup(FinalTransaction),
+    /// The same transaction once more, with a wait for its proof.
+    Resubmission(FinalTransaction),
+    /// It counts as served if a finality stream stayed open from `sent_us` to `ended_us`.
+    Stream,
+}
+
+impl Default for Request {
+    /// The only request in histories that name none.
+    fn default() -> Self {
+        Self::Latest(Level::Preliminary)
+    }
+}
+
+/// A transaction whose proof at level full the harness has verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalTransaction {
+    pub height: Height,
+    pub expires_us: i64,
+}
+
+impl FinalTransaction {
+    /// The API finds a transaction for 60 s after its expiry. This leaves 5 s for clock errors.
+    const RETENTION_US: i64 = 55_000_000;
+
+    pub(crate) fn is_retained_at(&self, time_us: i64) -> bool {
+        time_us < self.expires_us.saturating_add(Self::RETENTION_US)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,32 +254,79 @@ pub struct History {
 impl History {
     /// Whether the process that recorded it reached the end of the run.
     pub(crate) fn is_finished(&self) -> bool {
-        self.events.iter().any(|event| matches!(event, Event::Finished))
+        self.events.iter().rev().any(|event| matches!(event, Event::Finished))
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let read_history = || {
-            let (header, lines) = open_history(path)?;
-            let parse_event = |(index, line): (usize, Vec<u8>)| {
-                serde_json::from_slice(&line).with_context(|| format!("line {} is not an event", index + 2))
-            };
-            anyhow::Ok(Self { header, events: lines.enumerate().map(parse_event).collect::<Result<_, _>>()? })
+        Self::read_within(path, &mut SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
+    }
+
+    pub(crate) fn read_within(path: &Path, budget: &mut SizeBudget) -> anyhow::Result<Self> {
+        let mut read_history = || {
+            let (mut lines, mut events) = (Lines::open(path)?, Vec::new());
+            let header = lines.read_header(budget)?;
+            while let Some(line) = lines.read_line(budget)? {
+                let event = serde_json::from_slice(line);
+                events.push(event.with_context(|| format!("line {} is not an event", events.len() + 2))?);
+            }
+            anyhow::Ok(Self { header, events })
         };
         read_history().with_context(|| format!("cannot read the history {}", path.display()))
     }
 }
 
-/// Returns the header and the complete lines after it.
-pub(crate) fn open_history(path: &Path) -> anyhow::Result<(Header, impl Iterator<Item = Vec<u8>> + use<>)> {
-    let mut reader = BufReader::new(MultiGzDecoder::new(File::open(path)?));
-    let mut lines = std::iter::from_fn(move || {
-        let mut line = Vec::new();
-        reader.read_until(b'\n', &mut line).ok().filter(|_| line.ends_with(b"\n")).map(|_| line)
-    });
-    let header: Header = serde_json::from_slice(&lines.next().context("it has no header")?)?;
-    header.scenario.validate()?;
-    ensure!(header.host < header.hosts.len().max(1), "it names the unknown host {}", header.host);
-    Ok((header, lines))
+pub(crate) fn read_header(path: &Path) -> anyhow::Result<Header> {
+    Lines::open(path)?.read_header(&mut SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
+}
+
+/// What is left of the limit on the size of the histories.
+pub(crate) struct SizeBudget {
+    max_mib: u64,
+    used_bytes: u64,
+}
+
+impl SizeBudget {
+    pub fn new(max_mib: u64) -> Self {
+        Self { max_mib, used_bytes: 0 }
+    }
+
+    pub fn consume_bytes(&mut self, byte_count: u64) -> anyhow::Result<()> {
+        self.used_bytes = self.used_bytes.saturating_add(byte_count);
+        ensure!(
+            self.used_bytes <= self.max_mib.saturating_mul(1 << 20),
+            "the run exceeds the limit of {} MiB of uncompressed history, which --max-history-mib raises",
+            self.max_mib
+        );
+        Ok(())
+    }
+}
+
+struct Lines {
+    reader: BufReader<MultiGzDecoder<File>>,
+    line: Vec<u8>,
+}
+
+impl Lines {
+    fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { reader: BufReader::new(MultiGzDecoder::new(File::open(path)?)), line: Vec::new() })
+    }
+
+    /// Returns `None` after the last complete line.
+    fn read_line(&mut self, budget: &mut SizeBudget) -> anyhow::Result<Option<&[u8]>> {
+        self.line.clear();
+        let result = self.reader.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut self.line);
+        let byte_count = self.line.len() as u64;
+        ensure!(byte_count <= MAX_LINE_BYTES, "a line exceeds the limit of {} MiB", MAX_LINE_BYTES >> 20);
+        budget.consume_bytes(byte_count.max(MIN_EVENT_BYTES))?;
+        Ok((result.is_ok() && self.line.ends_with(b"\n")).then_some(&self.line[..]))
+    }
+
+    fn read_header(&mut self, budget: &mut SizeBudget) -> anyhow::Result<Header> {
+        let header: Header = serde_json::from_slice(self.read_line(budget)?.context("it has no header")?)?;
+        header.scenario.validate()?;
+        ensure!(header.host < header.hosts.len().max(1), "it names the unknown host {}", header.host);
+        Ok(header)
+    }
 }
 
 /// Returns `path` if it is a file, or else the histories in and below it, sorted.

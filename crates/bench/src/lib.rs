@@ -5,11 +5,16 @@
 //!
 //! Every `_us` time in this crate counts microseconds from the end of the warm-up, on host 0's clock.
 
+#![forbid(unsafe_code)]
+
 mod analysis;
 mod audit;
 mod check;
+mod connectivity;
+mod error;
 pub mod history;
 mod hosts;
+mod outages;
 mod output;
 mod plan;
 mod recording;
@@ -17,28 +22,13 @@ mod run;
 pub mod scenario;
 mod schedule;
 pub mod sweep;
+mod time;
 
 pub use analysis::summarize;
 pub use audit::audit_run;
-pub use check::check_promises;
-pub use hosts::{Host, read_hosts};
+pub use check::{check_promises, list_unverified_promises};
+pub use error::InputError;
+pub use hosts::{Distribution, Host, read_hosts, read_secret};
 pub use output::format_summary;
 pub use recording::Recording;
-pub use run::{Distribution, RunOptions, run_scenario};
-
-/// An error whose cause is in the user's arguments or files.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct InputError(String);
-
-fn convert_to_us(seconds: f64) -> i64 {
-    (seconds * 1e6).round() as i64
-}
-
-fn convert_to_seconds(microseconds: i64) -> f64 {
-    microseconds as f64 / 1e6
-}
-
-fn convert_to_ms(microseconds: i64) -> f64 {
-    microseconds as f64 / 1e3
-}
+pub use run::{RunOptions, run_scenario};

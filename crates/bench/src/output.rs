@@ -76,6 +76,10 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         summary.subscribers.count,
         summary.subscribers.events
     ));
+    if !transactions.refusal_reasons.is_empty() {
+        let counts = transactions.refusal_reasons.iter().map(|(reason, count)| format!("{count} {reason}"));
+        lines.push(format!("refusals: {}", Vec::from_iter(counts).join(", ")));
+    }
     let stages = summary.stages.iter().filter_map(|stage| {
         Some(format!("{} {:.0}/{:.0}", stage.name, stage.since_slot_ms.p50?, stage.since_slot_ms.p99?))
     });
@@ -154,6 +158,9 @@ fn list_fault_lines(summary: &Summary) -> Vec<String> {
     }
     lines.extend(
         summary.violations.iter().map(|entry| format!("VIOLATION of {}: {}", entry.promise, entry.message)),
+    );
+    lines.extend(
+        summary.unverified.iter().map(|entry| format!("UNVERIFIED {}: {}", entry.promise, entry.message)),
     );
     lines.push(format!(
         "{} violations, {} unexpected exits, {} incomplete hosts; the last saved block is on {} disks",

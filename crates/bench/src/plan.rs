@@ -2,21 +2,25 @@
 //!
 //! Every host and every later analysis computes the same plan, so hosts need not coordinate.
 
-use std::{collections::HashMap, ops::Range};
+use std::ops::Range;
 
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_types::{Hash, get_threshold};
+use tiercert_types::Hash;
 
 use crate::{
-    Host, InputError, convert_to_us,
+    error::InputError,
+    hosts::Host,
     scenario::{Fault, FaultKind, Role, Scenario},
+    time::convert_to_us,
 };
 
 const OBSERVERS_PER_REGION: usize = 2;
 /// The most validators of its own region, and of each other region, to which an observer fails over.
 const LOCAL_ENDPOINT_COUNT: usize = 16;
 const REMOTE_ENDPOINT_COUNT: usize = 3;
+/// With three groups, the first receives newer proofs twice without ever reaching a quorum.
+const MAX_STAGGERED_GROUP_COUNT: usize = 3;
 
 pub(crate) struct Plan {
     pub scenario: Scenario,
@@ -26,7 +30,7 @@ pub(crate) struct Plan {
     pub regions: Vec<Range<u32>>,
     pub placements: Vec<Placement>,
     pub observers: Vec<Observer>,
-    /// One for each of the scenario's faults.
+    /// One for each of the scenario's faults, followed by the inner cuts of each staggered partition.
     pub faults: Vec<PlannedFault>,
 }
 
@@ -45,8 +49,11 @@ pub(crate) struct Observer {
     pub validators: Vec<u32>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct PlannedFault {
+    pub spec: Fault,
+    /// Whether its targets are expected to catch up once it has ended.
+    pub has_catch_up: bool,
     /// `None` stands for the cluster's start.
     pub start_us: Option<i64>,
     pub end_us: Option<i64>,
@@ -74,6 +81,7 @@ impl Plan {
         plan.place_validators()?;
         plan.draw_observers();
         plan.draw_targets()?;
+        plan.split_staggered_partitions();
         Ok(plan)
     }
 
@@ -117,25 +125,6 @@ impl Plan {
     pub fn create_generator(&self, purpose: &str, index: usize) -> ChaCha8Rng {
         let (seed, index) = (self.scenario.seed.to_be_bytes(), (index as u64).to_be_bytes());
         ChaCha8Rng::from_seed(Hash::compute(&[&seed, &index, purpose.as_bytes()]).0)
-    }
-
-    /// Whether t validators run and can reach each other, given the `active` faults and their targets.
-    pub fn has_quorum<'a>(&self, active: impl IntoIterator<Item = (usize, &'a [u32])>) -> bool {
-        // A running validator has the list of the partitions that cut it off. Equal lists reach each other.
-        let mut sides = vec![Some(Vec::new()); self.scenario.validators];
-        for (fault, targets) in active {
-            let kind = self.scenario.faults[fault].kind;
-            for &target in targets {
-                match &mut sides[target as usize] {
-                    side if kind.halts_process() => *side = None,
-                    Some(side) if kind == FaultKind::Partition => side.push(fault),
-                    _ => {}
-                }
-            }
-        }
-        let mut side_sizes = HashMap::<Vec<usize>, usize>::new();
-        sides.into_iter().flatten().for_each(|side| *side_sizes.entry(side).or_default() += 1);
-        side_sizes.into_values().any(|size| size >= get_threshold(self.scenario.validators))
     }
 
     fn place_validators(&mut self) -> Result<(), InputError> {
@@ -232,6 +221,26 @@ impl Plan {
         Ok(())
     }
 
+    /// Turns each into nested partitions: of the first group, of the first two, and so on. They start a stagger
+    /// apart. The outermost lasts, and the others end from midway on, half a stagger apart.
+    fn split_staggered_partitions(&mut self) {
+        let mut inner_partitions = Vec::new();
+        for fault in self.faults.iter_mut().filter(|fault| fault.spec.kind == FaultKind::StaggeredPartition) {
+            let (Some(start_us), Some(end_us)) = (fault.start_us, fault.end_us) else { continue };
+            let (stagger_us, target_count) = (convert_to_us(fault.spec.get_stagger_s()), fault.targets.len());
+            let group_count = target_count.clamp(1, MAX_STAGGERED_GROUP_COUNT);
+            inner_partitions.extend((0..group_count - 1).map(|group| PlannedFault {
+                start_us: Some(start_us + group as i64 * stagger_us),
+                end_us: Some(start_us.midpoint(end_us) + group as i64 * stagger_us / 2),
+                targets: fault.targets[..target_count * (group + 1) / group_count].to_vec(),
+                has_catch_up: false,
+                ..fault.clone()
+            }));
+            fault.start_us = Some(start_us + (group_count as i64 - 1) * stagger_us);
+        }
+        self.faults.extend(inner_partitions);
+    }
+
     fn schedule_fault(&self, fault: &Fault) -> PlannedFault {
         let interval_us = self.scenario.block_interval_ms as i64 * 1000;
         let mut start_us = fault.at_s.map(convert_to_us);
@@ -242,13 +251,14 @@ impl Plan {
         }
         let origin_us = start_us.unwrap_or(-convert_to_us(self.scenario.warmup_s));
         let end_us = fault.duration_s.map(|duration_s| origin_us + convert_to_us(duration_s));
-        PlannedFault { start_us, end_us, targets: Vec::new() }
+        let has_catch_up = fault.kind.requires_catch_up() && end_us.is_some();
+        PlannedFault { spec: fault.clone(), has_catch_up, start_us, end_us, targets: Vec::new() }
     }
 
     /// Whether a fault with drawn targets keeps `validator` dead or paused at `time_us`.
     pub fn is_halted_at(&self, validator: u32, time_us: Option<i64>) -> bool {
-        self.faults.iter().zip(&self.scenario.faults).any(|(planned, fault)| {
-            fault.kind.halts_process()
+        self.faults.iter().any(|planned| {
+            planned.spec.kind.halts_process()
                 && planned.is_active_at(time_us)
                 && planned.targets.binary_search(&validator).is_ok()
         })
@@ -298,12 +308,15 @@ mod tests {
     }
 
     #[test]
-    fn quorum_needs_t_running_validators_on_one_side_of_every_partition() {
-        let text = r#"validators = 10
-            faults = [{ kind = "partition", target.count = 1 }, { kind = "kill", target.count = 1 }]"#;
-        let plan = create_plan(text, &[]).unwrap();
-        let has_quorum = |cut_off: &[u32], killed: &[u32]| plan.has_quorum([(0, cut_off), (1, killed)]);
-        assert!(has_quorum(&[0, 1, 2], &[2]) && has_quorum(&[0, 1, 2, 3, 4, 5, 6], &[9]));
-        assert!(!has_quorum(&[0, 1, 2], &[3]) && !has_quorum(&[0, 1, 2, 3], &[]));
+    fn staggered_partition_cuts_off_its_groups_in_turn_and_then_joins_them() {
+        let text = r#"validators = 19
+            faults = [{ kind = "staggered_partition", target.count = 6, at_s = 1, duration_s = 16 }]"#;
+        let faults = create_plan(text, &[]).unwrap().faults;
+        let expected = [(5, 17, 6), (1, 9, 2), (3, 10, 4)];
+        assert_eq!(faults.len(), expected.len());
+        for (fault, (start_s, end_s, target_count)) in faults.iter().zip(expected) {
+            assert_eq!((fault.start_us, fault.end_us), (Some(start_s * 1_000_000), Some(end_s * 1_000_000)));
+            assert_eq!(fault.targets, faults[0].targets[..target_count]);
+        }
     }
 }

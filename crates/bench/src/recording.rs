@@ -1,48 +1,31 @@
 //! The histories of all hosts of one run, and the facts that both the summary and the check derive from them.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use rayon::prelude::*;
+
 use tiercert_types::Slot;
 
 use crate::{
-    convert_to_us,
-    history::{Event, Header, History, Observation, Outcome, find_histories},
+    history::{
+        Event, Header, History, MIN_EVENT_BYTES, Observation, Outcome, Probe, SizeBudget, find_histories,
+    },
     plan::{Plan, PlannedFault},
     schedule::Schedule,
+    time::convert_to_us,
 };
-
-/// A block whose slot is this far into an outage cannot have had a vote before it, even on an early clock.
-const IN_FLIGHT_MARGIN_US: i64 = 250_000;
 
 pub struct Recording {
     pub(crate) plan: Plan,
     pub(crate) histories: Vec<History>,
-}
-
-/// An interval in which the faults certainly left no t validators able to reach each other.
-#[derive(Clone, Copy)]
-pub(crate) struct OutageSpan {
-    pub start_us: i64,
-    pub end_us: Option<i64>,
-}
-
-impl OutageSpan {
-    pub fn is_in_force_at(&self, time_us: i64) -> bool {
-        self.start_us <= time_us && self.end_us.is_none_or(|end_us| time_us < end_us)
-    }
-
-    /// Whether a block with this slot time can only become final after the outage.
-    pub fn precedes_slot(&self, slot_time_us: i64) -> bool {
-        slot_time_us > self.start_us.saturating_add(IN_FLIGHT_MARGIN_US)
-    }
+    faults: Vec<(usize, PlannedFault)>,
 }
 
 /// A transaction that was scheduled in the measured window.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct MeasuredTransaction {
     pub host: usize,
+    pub ordinal: u64,
     pub has_duplicate: bool,
     pub outcome: Option<Outcome>,
     pub outcome_count: u32,
@@ -50,7 +33,10 @@ pub(crate) struct MeasuredTransaction {
 
 impl Recording {
     /// Reads the histories at `paths`, each a file or a directory that is searched recursively.
-    pub fn read(paths: &[PathBuf]) -> anyhow::Result<Self> {
+    ///
+    /// It refuses more than `max_mib` of uncompressed lines, and a scenario whose rounds and transactions would
+    /// need more, since the analysis regenerates those.
+    pub fn read(paths: &[PathBuf], max_mib: u64) -> anyhow::Result<Self> {
         let mut files = Vec::new();
         for path in paths {
             let found =
@@ -59,7 +45,13 @@ impl Recording {
         }
         files.sort();
         files.dedup();
-        Self::new(files.par_iter().map(|path| History::read(path)).collect::<Result<_, _>>()?)
+        let mut budget = SizeBudget::new(max_mib);
+        let histories = files.iter().map(|path| History::read_within(path, &mut budget));
+        let recording = Self::new(histories.collect::<Result<_, _>>()?)?;
+        let scenario = &recording.plan.scenario;
+        let item_count = scenario.estimate_transaction_count() as u64 + 4 * scenario.get_round_count();
+        SizeBudget::new(max_mib).consume_bytes(item_count.saturating_mul(MIN_EVENT_BYTES))?;
+        Ok(recording)
     }
 
     pub fn new(histories: Vec<History>) -> anyhow::Result<Self> {
@@ -77,15 +69,22 @@ impl Recording {
                 Event::FaultStarted { targets, .. } => {
                     targets.iter().all(|&index| (index as usize) < validator_count)
                 }
+                Event::Exit(exit) => (exit.validator as usize) < validator_count,
+                Event::Disk { validator, .. } | Event::DiskAtKill { validator, .. } => {
+                    (*validator as usize) < validator_count
+                }
                 _ => true,
             };
             ensure!(
                 events.iter().all(is_valid),
-                "a fault of host {} targets an unknown validator",
+                "an event of host {} names an unknown validator",
                 header.host
             );
         }
-        Ok(Self { plan: Plan::new(first.scenario.clone(), first.hosts.clone())?, histories })
+        let plan = Plan::new(first.scenario.clone(), first.hosts.clone())?;
+        let mut recording = Self { plan, histories, faults: Vec::new() };
+        recording.faults = recording.collect_faults();
+        Ok(recording)
     }
 
     /// Returns the header of one history. Only its host's own fields differ from those of the others.
@@ -107,6 +106,18 @@ impl Recording {
         })
     }
 
+    pub(crate) fn iter_probes(&self) -> impl Iterator<Item = &Probe> {
+        self.iter_events().filter_map(|(_, event)| match event {
+            Event::Probe(probe) => Some(&**probe),
+            _ => None,
+        })
+    }
+
+    /// Returns the start of the warm-up.
+    pub(crate) fn get_start_us(&self) -> i64 {
+        -convert_to_us(self.plan.scenario.warmup_s)
+    }
+
     pub(crate) fn get_slot_time_us(&self, slot: Slot) -> i64 {
         let Header { genesis, first_slot, .. } = self.get_header();
         let slot_count = (slot as i64).saturating_sub(*first_slot as i64);
@@ -120,7 +131,11 @@ impl Recording {
     }
 
     /// Returns each fault that started, with its index. It spans the time in which all hosts had it in force.
-    pub(crate) fn list_faults(&self) -> Vec<(usize, PlannedFault)> {
+    pub(crate) fn get_faults(&self) -> &[(usize, PlannedFault)] {
+        &self.faults
+    }
+
+    fn collect_faults(&self) -> Vec<(usize, PlannedFault)> {
         let mut faults: Vec<Option<PlannedFault>> = vec![None; self.plan.faults.len()];
         for (host, event) in self.iter_events() {
             match event {
@@ -145,25 +160,24 @@ impl Recording {
         faults.into_iter().enumerate().filter_map(|(index, fault)| Some((index, fault?))).collect()
     }
 
-    pub(crate) fn list_outages(&self) -> Vec<OutageSpan> {
-        let faults = self.list_faults();
-        let mut times: Vec<Option<i64>> =
-            faults.iter().flat_map(|(_, fault)| [fault.start_us, fault.end_us]).collect();
-        times.sort_unstable();
-        let mut outages: Vec<OutageSpan> = Vec::new();
-        for time_us in times {
-            let active = faults.iter().filter(|(_, fault)| fault.is_active_at(time_us));
-            let has_quorum = self.plan.has_quorum(active.map(|(index, fault)| (*index, &fault.targets[..])));
-            match outages.last_mut().filter(|outage| outage.end_us.is_none()) {
-                Some(outage) if has_quorum => outage.end_us = time_us,
-                None if !has_quorum => {
-                    let start_us = time_us.unwrap_or(-convert_to_us(self.plan.scenario.warmup_s));
-                    outages.push(OutageSpan { start_us, end_us: None });
-                }
-                _ => {}
-            }
-        }
-        outages
+    /// Returns when a fault next restarted `validator` after `time_us`.
+    pub(crate) fn find_restart_us(&self, validator: u32, time_us: i64) -> Option<i64> {
+        let kills = self.get_faults().iter().map(|(_, fault)| fault);
+        let kills =
+            kills.filter(|fault| fault.spec.kind.kills_process() && fault.targets.contains(&validator));
+        kills.filter_map(|fault| fault.end_us).filter(|&end_us| end_us >= time_us).min()
+    }
+
+    /// Returns when the last of `targets` was at the tip after the fault with index `index`.
+    pub(crate) fn find_catch_up_us(&self, index: usize, targets: &[u32]) -> Option<i64> {
+        let hosts = BTreeSet::from_iter(targets.iter().map(|&target| self.plan.get_placement(target).host));
+        let times = hosts.into_iter().map(|target_host| {
+            self.iter_events().find_map(|(host, event)| match *event {
+                Event::CaughtUp { fault, time_us } if (fault, host) == (index, target_host) => Some(time_us),
+                _ => None,
+            })
+        });
+        times.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// Regenerates the schedule, and matches the recorded outcomes to it.
@@ -176,7 +190,12 @@ impl Recording {
                 *first_ordinal = scheduled.ordinal + 1;
             } else {
                 let (host, has_duplicate) = (scheduled.host, scheduled.duplicate.is_some());
-                transactions.push(MeasuredTransaction { host, has_duplicate, ..Default::default() });
+                transactions.push(MeasuredTransaction {
+                    host,
+                    ordinal: scheduled.ordinal,
+                    has_duplicate,
+                    ..Default::default()
+                });
             }
         }
         for (host, event) in self.iter_events() {

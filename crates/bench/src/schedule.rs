@@ -5,7 +5,10 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 
-use crate::{convert_to_seconds, convert_to_us, plan::Plan};
+use crate::{
+    plan::Plan,
+    time::{convert_to_seconds, convert_to_us},
+};
 
 pub(crate) struct ScheduledTransaction {
     pub time_us: i64,

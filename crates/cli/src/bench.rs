@@ -9,8 +9,9 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tiercert_bench::{
-    Distribution, InputError, Recording, RunOptions, audit_run, check_promises, format_summary, read_hosts,
-    run_scenario, scenario::Scenario, summarize,
+    Distribution, InputError, Recording, RunOptions, audit_run, check_promises, format_summary,
+    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, read_hosts, read_secret, run_scenario,
+    scenario::Scenario, summarize,
 };
 use tracing::info;
 
@@ -50,9 +51,18 @@ pub struct Histories {
     /// History files, or directories to search for them.
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// Refuse histories that are larger than this in all, uncompressed. Judging them takes up to five times that memory.
+    #[arg(long, value_name = "MIB", default_value_t = DEFAULT_MAX_HISTORY_MIB)]
+    max_history_mib: u64,
     /// Print JSON instead of text.
     #[arg(long)]
     json: bool,
+}
+
+impl Histories {
+    fn read_recording(&self) -> anyhow::Result<Recording> {
+        Recording::read(&self.paths, self.max_history_mib).map_err(BadInput::wrap)
+    }
 }
 
 #[derive(Args)]
@@ -99,7 +109,9 @@ pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
         BenchCommand::Run(arguments) => run_once(arguments),
         BenchCommand::Sweep(arguments) => run_sweep(arguments),
         BenchCommand::Report(arguments) => run_report(arguments),
-        BenchCommand::Merge { histories, out } => report_results(&histories.paths, &out, histories.json),
+        BenchCommand::Merge { histories, out } => {
+            report_results(&histories.read_recording()?, &out, histories.json)
+        }
         BenchCommand::Check(histories) => check_histories(&histories),
         BenchCommand::Audit { directory } => audit_run(&directory).and_then(|count| {
             print_line(format_args!("audited {count} disks; `bench check` judges the findings"))
@@ -121,6 +133,7 @@ fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
     let scenario = Scenario::read(&arguments.scenario, &arguments.overrides).map_err(BadInput::wrap)?;
     let hosts = arguments.hosts.as_deref().map(read_hosts).transpose()?;
     let distribution = hosts.zip(arguments.host).zip(arguments.start_at);
+    let secret = if distribution.is_some() { read_secret()? } else { None };
     let is_interrupted = register_interrupt_flag()?;
     let options = RunOptions {
         executable: &std::env::current_exe()?,
@@ -131,6 +144,7 @@ fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
             hosts,
             host,
             start_time_ms,
+            secret,
         }),
         is_interrupted: &is_interrupted,
     };
@@ -139,11 +153,11 @@ fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
         info!("collect the history files of all hosts, and pass them to `tiercert bench merge`");
         return print_line(history_path.display());
     }
-    report_results(&[history_path], &arguments.out, arguments.json)
+    report_results(&Recording::read(&[history_path], u64::MAX)?, &arguments.out, arguments.json)
 }
 
-fn report_results(paths: &[PathBuf], output_directory: &Path, json: bool) -> anyhow::Result<()> {
-    let summary = summarize(&Recording::read(paths).map_err(BadInput::wrap)?);
+fn report_results(recording: &Recording, output_directory: &Path, json: bool) -> anyhow::Result<()> {
+    let summary = summarize(recording);
     tiercert_report::write_run(output_directory, &summary)?;
     let printed = if json { print_json(&summary) } else { print_line(format_summary(&summary)) };
     ensure!(summary.violations.is_empty(), "a promise is broken");
@@ -152,14 +166,20 @@ fn report_results(paths: &[PathBuf], output_directory: &Path, json: bool) -> any
 }
 
 fn check_histories(histories: &Histories) -> anyhow::Result<()> {
-    let violations = check_promises(&Recording::read(&histories.paths).map_err(BadInput::wrap)?);
-    let printed = match &violations[..] {
-        _ if histories.json => print_json(&serde_json::json!({ "violations": violations })),
+    let recording = histories.read_recording()?;
+    let (violations, unverified) = (check_promises(&recording), list_unverified_promises(&recording));
+    let mut lines =
+        Vec::from_iter(violations.iter().map(|entry| format!("{}: {}", entry.promise, entry.message)));
+    lines
+        .extend(unverified.iter().map(|entry| format!("{} is unverified: {}", entry.promise, entry.message)));
+    let printed = match &lines[..] {
+        _ if histories.json => {
+            print_json(&serde_json::json!({ "violations": violations, "unverified": unverified }))
+        }
         [] => print_line("no violation of P1 to P5"),
-        _ => violations
-            .iter()
-            .try_for_each(|entry| print_line(format_args!("{}: {}", entry.promise, entry.message))),
+        _ => print_line(lines.join("\n")),
     };
     ensure!(violations.is_empty(), "a promise is broken");
+    ensure!(unverified.is_empty(), "a promise is unverified");
     printed
 }

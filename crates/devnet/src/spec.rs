@@ -22,8 +22,8 @@ pub struct ClusterSpec {
     pub parameters: Parameters,
     pub network: NetworkSpec,
     pub api_limits: Limits,
-    /// All keys and the dealing derive from it, so they are not secret. Without it they are random.
-    pub seed: Option<u64>,
+    /// All keys and the dealing derive from it, so they are only as secret as it is. Without it they are random.
+    pub seed: Option<u128>,
     /// In the order of their indices.
     pub validators: Vec<ValidatorSpec>,
 }

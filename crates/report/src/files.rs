@@ -23,6 +23,9 @@ const PAGE_FILE: &str = "report.html";
 const FAILURE_FILE: &str = "failure.json";
 /// The files that [`write_run`] writes.
 pub const RUN_FILES: [&str; 3] = [ROUNDS_FILE, PAGE_FILE, SUMMARY_FILE];
+const MAX_JSON_BYTES: u64 = 8 << 20;
+/// About 800,000 rounds, or four days.
+const MAX_ROUNDS_BYTES: u64 = 32 << 20;
 const ROUND_COLUMNS: [&str; 6] = ["slot", "height", "preliminary_ms", "full_ms", "saved_ms", "late_full_ms"];
 
 impl Failure {
@@ -93,9 +96,8 @@ pub(crate) fn write_file(directory: &Path, name: &str, content: impl AsRef<[u8]>
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let parse_file =
-        || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
-    parse_file().with_context(|| format!("cannot read {}", path.display()))
+    let text = tiercert_config::read_text(path, MAX_JSON_BYTES)?;
+    serde_json::from_str(&text).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn format_rounds(rounds: &[Round]) -> anyhow::Result<Vec<u8>> {
@@ -118,7 +120,8 @@ fn parse_latency(text: &str, absent: &str) -> anyhow::Result<Option<f64>> {
 }
 
 fn read_rounds(path: &Path, summary: &Summary) -> anyhow::Result<Vec<Round>> {
-    let mut reader = csv::Reader::from_path(path)?;
+    let text = tiercert_config::read_text(path, MAX_ROUNDS_BYTES)?;
+    let mut reader = csv::Reader::from_reader(text.as_bytes());
     ensure!(*reader.headers()? == ROUND_COLUMNS[..], "the columns must be {}", ROUND_COLUMNS.join(","));
     let mut rounds: Vec<Round> = Vec::new();
     for (index, record) in reader.into_records().enumerate() {

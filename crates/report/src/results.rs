@@ -31,6 +31,9 @@ pub struct Summary {
     pub saved_disk_count: usize,
     /// The broken promises.
     pub violations: Vec<Violation>,
+    /// The promises that an incomplete record shows to be neither kept nor broken.
+    #[serde(default)]
+    pub unverified: Vec<Violation>,
     /// One entry for each limit in the scenario's `[expect]` table.
     pub expectations: Vec<Expectation>,
     /// The stages of a block in order, as the observers' validators traced them.
@@ -127,6 +130,9 @@ pub struct Transactions {
     pub scheduled: u64,
     pub completed: u64,
     pub refused: u64,
+    /// `refused`, by the error code of the last validator that answered, or `unreachable`.
+    #[serde(default)]
+    pub refusal_reasons: BTreeMap<String, u64>,
     pub timed_out: u64,
     pub latency_ms: Percentiles,
     pub p99_without_timeouts_ms: Option<f64>,
@@ -204,7 +210,7 @@ pub struct Spread {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
-    /// `P1` to `P5`, `transactions` or `availability`.
+    /// `P1` to `P5`, `answers`, `transactions` or `availability`.
     pub promise: String,
     pub message: String,
 }
@@ -241,7 +247,7 @@ pub struct FaultOutcome {
     pub catch_up_s: Option<f64>,
 }
 
-/// An interval in which the injected faults left fewer than t validators able to reach each other.
+/// An interval in which faults and exits left fewer than t validators able to reach each other.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outage {
     pub start_s: f64,

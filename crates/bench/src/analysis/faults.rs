@@ -1,16 +1,18 @@
 //! How long the cluster took to refuse, to recover and to catch up around each fault.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tiercert_report::results::{FaultOutcome, Outage};
 use tiercert_types::Level;
 
-use super::{find_slowest, latency::Streams};
+use super::{latency::Streams, ranking::find_slowest};
 use crate::{
-    Recording, convert_to_seconds,
-    history::{Answer, Event},
+    history::{Answer, Request},
+    outages::{Phases, Span},
     plan::PlannedFault,
-    recording::OutageSpan,
+    recording::Recording,
+    scenario::FaultKind,
+    time::convert_to_seconds,
 };
 
 fn compute_elapsed_s(start_us: Option<i64>, end_us: Option<i64>) -> Option<f64> {
@@ -18,37 +20,35 @@ fn compute_elapsed_s(start_us: Option<i64>, end_us: Option<i64>) -> Option<f64> 
 }
 
 pub(super) fn summarize_faults(recording: &Recording) -> Vec<FaultOutcome> {
-    let describe_fault = |(index, actual): (usize, PlannedFault)| {
-        let find_catch_up_us = |target_host| {
-            recording.iter_events().find_map(|(host, event)| match *event {
-                Event::CaughtUp { fault, time_us } if (fault, host) == (index, target_host) => Some(time_us),
-                _ => None,
-            })
-        };
-        let hosts: BTreeSet<usize> =
-            actual.targets.iter().map(|&target| recording.plan.get_placement(target).host).collect();
-        FaultOutcome {
-            kind: recording.plan.scenario.faults[index].kind.to_string(),
-            target_count: actual.targets.len(),
-            start_s: actual.start_us.map(convert_to_seconds),
-            end_s: actual.end_us.map(convert_to_seconds),
-            catch_up_s: compute_elapsed_s(
-                actual.end_us,
-                find_slowest(hosts.into_iter().map(find_catch_up_us)),
-            ),
-        }
+    let describe_fault = |(index, actual): &(usize, PlannedFault)| FaultOutcome {
+        kind: actual.spec.kind.to_string(),
+        target_count: actual.targets.len(),
+        start_s: actual.start_us.map(convert_to_seconds),
+        end_s: actual.end_us.map(convert_to_seconds),
+        catch_up_s: compute_elapsed_s(actual.end_us, recording.find_catch_up_us(*index, &actual.targets)),
     };
-    recording.list_faults().into_iter().map(describe_fault).collect()
+    recording.get_faults().iter().map(describe_fault).collect()
+}
+
+/// Returns the blocks that became full while the targets of `fault` were away, or all blocks for an empty
+/// disk, for each slot that passed until they had caught up.
+pub(super) fn compute_catch_up_rate(recording: &Recording, fault: &PlannedFault, catch_up_s: f64) -> f64 {
+    let find_height = |time_us: Option<i64>| {
+        let full = recording.iter_observations().filter(|observation| observation.level == Level::Full);
+        let earlier = full.filter(|observation| Some(observation.time_us) <= time_us);
+        earlier.map(|observation| observation.finality.header.height).max().unwrap_or(0)
+    };
+    let kept_until_us = fault.start_us.filter(|_| fault.spec.kind != FaultKind::WipeDisk);
+    let block_count = find_height(fault.end_us).saturating_sub(find_height(kept_until_us));
+    block_count as f64 * recording.plan.scenario.block_interval_ms as f64 / (catch_up_s * 1e3).max(1.0)
 }
 
 pub(super) fn summarize_outages(recording: &Recording, streams: &Streams) -> Vec<Outage> {
-    let describe_outage = |outage: OutageSpan| {
+    let describe_outage = |outage: Span| {
         // For each probed validator, the start of the refusals that lasted until the end of the outage.
         let mut refusal_times = BTreeMap::new();
-        for (_, event) in recording.iter_events() {
-            if let Event::Probe(probe) = event
-                && outage.is_in_force_at(probe.ended_us)
-            {
+        for probe in recording.iter_probes().filter(|probe| matches!(probe.request, Request::Latest(_))) {
+            if outage.contains(probe.sent_us) && outage.contains(probe.ended_us) {
                 let time_us: &mut Option<i64> = refusal_times.entry(probe.validator).or_default();
                 *time_us = time_us.or(Some(probe.ended_us)).filter(|_| probe.answer == Answer::Refused);
             }
@@ -62,5 +62,5 @@ pub(super) fn summarize_outages(recording: &Recording, streams: &Streams) -> Vec
             recovery_s: compute_elapsed_s(outage.end_us, recovery_us),
         }
     };
-    recording.list_outages().into_iter().map(describe_outage).collect()
+    Phases::from_certain_faults(recording).list_outages().into_iter().map(describe_outage).collect()
 }

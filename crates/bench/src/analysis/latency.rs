@@ -9,11 +9,11 @@ use tiercert_client::Height;
 use tiercert_report::results::{PerLevel, Percentiles, Round, Stage, Transactions};
 use tiercert_types::{Level, development::BlockTrace};
 
-use super::{compute_p99_without_timeouts, find_slowest};
+use super::ranking::{compute_p99_without_timeouts, find_slowest};
 use crate::{
-    Recording, convert_to_ms, convert_to_seconds, convert_to_us,
     history::{Event, Outcome},
-    recording::MeasuredTransaction,
+    recording::{MeasuredTransaction, Recording},
+    time::{convert_to_ms, convert_to_seconds, convert_to_us},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,7 +144,19 @@ pub(super) fn summarize_transactions(recording: &Recording) -> Transactions {
         transactions.iter().filter(|transaction| is_counted(transaction)).count() as u64
     };
     let is_refused = |transaction: &MeasuredTransaction| transaction.outcome == Some(Outcome::Refused);
+    let reasons = recording.iter_events().filter_map(|(host, event)| match event {
+        Event::Refusal(refusal) if !refusal.is_duplicate => {
+            Some(((host, refusal.ordinal), refusal.get_main_reason()))
+        }
+        _ => None,
+    });
+    let (reasons, mut refusal_reasons) = (BTreeMap::from_iter(reasons), BTreeMap::new());
+    for transaction in transactions.iter().filter(|transaction| is_refused(transaction)) {
+        let reason = reasons.get(&(transaction.host, transaction.ordinal)).unwrap_or(&"unrecorded");
+        *refusal_reasons.entry(reason.to_string()).or_default() += 1;
+    }
     Transactions {
+        refusal_reasons,
         scheduled: transactions.len() as u64,
         completed: count_if(&|transaction| get_latency_ms(transaction).is_some()),
         refused: count_if(&is_refused),

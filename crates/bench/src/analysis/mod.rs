@@ -3,14 +3,16 @@
 mod expectations;
 mod faults;
 mod latency;
+mod ranking;
 mod resources;
 
 use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Subscribers, Summary};
 
+use self::ranking::compute_p99_without_timeouts;
 use crate::{
-    Recording,
-    check::{check_promises, find_saved_disks},
+    check::{SavedDisks, check_promises, list_unverified_promises},
     history::Event,
+    recording::Recording,
     scenario::Scenario,
 };
 
@@ -48,8 +50,9 @@ pub fn summarize(recording: &Recording) -> Summary {
         subscribers: Subscribers::default(),
         combine: usage.summarize_combining(streams.find_max_backlog()),
         resources: usage.summarize_resources(hosts.iter().any(|host| host.is_saturated)),
-        saved_disk_count: find_saved_disks(recording).1.into_values().filter(|&holds| holds).count(),
+        saved_disk_count: SavedDisks::new(recording).holder_count,
         violations: check_promises(recording),
+        unverified: list_unverified_promises(recording),
         expectations: Vec::new(),
         stages: latency::summarize_stages(recording),
         faults: faults::summarize_faults(recording),
@@ -76,16 +79,6 @@ pub fn summarize(recording: &Recording) -> Summary {
     }
     summary.expectations = expectations::evaluate_expectations(recording, &summary);
     summary
-}
-
-fn compute_p99_without_timeouts(latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {
-    Percentiles::compute(latencies.filter(Option::is_some)).p99
-}
-
-/// Returns the largest value, or `None` if one of them is `None` or there is none.
-fn find_slowest<T: PartialOrd>(values: impl IntoIterator<Item = Option<T>>) -> Option<T> {
-    let values: Vec<T> = values.into_iter().collect::<Option<_>>()?;
-    values.into_iter().reduce(|left, right| if left < right { right } else { left })
 }
 
 fn describe_layout(scenario: &Scenario) -> Layout {

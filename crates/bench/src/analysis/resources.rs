@@ -6,8 +6,9 @@ use tiercert_report::results::{Combine, HostSummary, Resources, Spread, Usage};
 use tiercert_types::development::RoleAssignment;
 
 use crate::{
-    Recording, convert_to_ms,
     history::{Event, HostUsage, ValidatorUsage},
+    recording::Recording,
+    time::convert_to_ms,
 };
 
 const SATURATED_UTILIZATION: f64 = 0.85;
@@ -74,8 +75,8 @@ impl<'a> ClusterUsage<'a> {
     pub fn summarize_combining(&self, observed_backlog: u64) -> Combine {
         let mut blamed: BTreeSet<u32> =
             self.validators.iter().flat_map(|(usage, _)| &usage.statistics.blamed).copied().collect();
-        for (index, actual) in self.recording.list_faults() {
-            let fault = &self.recording.plan.scenario.faults[index];
+        for (_, actual) in self.recording.get_faults() {
+            let fault = &actual.spec;
             if fault.kind.sends_invalid_input() && fault.probability != Some(0.0) {
                 blamed.retain(|validator| !actual.targets.contains(validator));
             }

@@ -1,14 +1,16 @@
 //! What all tasks of a run share.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tiercert_client::{Client, EndpointError, Failure, Options};
-use tiercert_types::Genesis;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tiercert_client::{Client, EndpointError, Failure, Height, Options};
+use tiercert_types::{Genesis, Transaction};
 use tokio::runtime::{Builder, Runtime};
 
 use super::clock::Clock;
 use crate::{
-    history::{Event, Recorder},
+    history::{Event, FinalTransaction, Recorder},
     plan::Plan,
 };
 
@@ -22,6 +24,8 @@ pub(super) struct Context {
     /// The Unix time of the end of the warm-up.
     pub origin_us: i64,
     pub recorder: Recorder,
+    /// One proven transaction of each recent height, for probes to ask about.
+    pub final_transactions: Mutex<BTreeMap<Height, (FinalTransaction, Transaction)>>,
 }
 
 impl Context {
@@ -53,6 +57,22 @@ impl Context {
     pub fn select_endpoints(&self, client: &Client, validators: &[u32]) -> Client {
         let addresses = validators.iter().map(|&validator| &self.api_addresses[validator as usize]);
         client.with_endpoints(addresses).expect("create_client has accepted every address")
+    }
+
+    pub fn get_expiry_us(&self, transaction: &Transaction) -> i64 {
+        transaction.expires_at_ms as i64 * 1000 - self.origin_us
+    }
+
+    pub fn add_final_transaction(&self, height: Height, transaction: &Transaction) {
+        let (known, time_us) =
+            (FinalTransaction { height, expires_us: self.get_expiry_us(transaction) }, self.get_time_us());
+        let mut transactions = self.final_transactions.lock();
+        transactions.retain(|_, (known, _)| known.is_retained_at(time_us));
+        transactions.entry(height).or_insert_with(|| (known, transaction.clone()));
+    }
+
+    pub fn draw_final_transaction(&self) -> Option<(FinalTransaction, Transaction)> {
+        self.final_transactions.lock().values().choose(&mut rand::rng()).cloned()
     }
 
     /// Records `error` if a validator sent an invalid answer. No injected fault makes an API do that.

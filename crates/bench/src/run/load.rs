@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::Rng;
-use tiercert_client::{Client, EndpointError, Error, Failure, Height, Options};
+use tiercert_client::{Client, Error, Failure, Height, Options};
 use tiercert_types::{Hash, Level, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
@@ -25,9 +25,9 @@ use tokio::{
 
 use super::context::{Context, start_runtime};
 use crate::{
-    convert_to_us,
-    history::{Event, Outcome},
+    history::{Event, Outcome, Refusal, TIMEOUT_REASON, UNREACHABLE_REASON},
     schedule::{Schedule, ScheduledTransaction},
+    time::convert_to_us,
 };
 
 /// The number of validators that a sender's client knows, its entry validator included.
@@ -40,8 +40,8 @@ pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
 
 struct Generator {
     context: Arc<Context>,
-    /// For each entry validator, the client of its senders.
-    clients: Vec<Client>,
+    /// For each entry validator, the client of its senders and the validators that it uses.
+    clients: Vec<(Client, Vec<u32>)>,
     proven_blocks: Mutex<HashSet<(Height, Hash)>>,
     /// The measured transactions without an outcome, plus one until the last of them is dispatched.
     pending_count: AtomicUsize,
@@ -84,7 +84,7 @@ impl Generator {
             let endpoint_count = ENDPOINT_COUNT.min(region_size);
             let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
             let validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
-            context.select_endpoints(&client, &validators)
+            (context.select_endpoints(&client, &validators), validators)
         });
         Ok(Self {
             context: context.clone(),
@@ -131,15 +131,24 @@ impl Generator {
             let (generator, transaction) = (self.clone(), transaction.clone());
             tokio::spawn(async move {
                 generator.context.sleep_until(time_us + delay_us).await;
-                let outcome = generator.resolve_outcome(&transaction, other_entry, time_us + delay_us).await;
+                let outcome = generator
+                    .resolve_outcome(&transaction, ordinal, other_entry, time_us + delay_us, true)
+                    .await;
                 generator.context.recorder.record(Event::Duplicate(ordinal, outcome));
             });
         }
-        let outcome = self.resolve_outcome(&transaction, entry, time_us).await;
+        let outcome = self.resolve_outcome(&transaction, ordinal, entry, time_us, false).await;
         context.recorder.record(Event::Transaction(ordinal, outcome));
     }
 
-    async fn resolve_outcome(&self, transaction: &Transaction, entry: u32, time_us: i64) -> Outcome {
+    async fn resolve_outcome(
+        &self,
+        transaction: &Transaction,
+        ordinal: u64,
+        entry: u32,
+        time_us: i64,
+        is_duplicate: bool,
+    ) -> Outcome {
         let context = &self.context;
         let time_left = context.get_duration_until(time_us + context.plan.scenario.deadline_ms as i64 * 1000);
         if time_left.is_zero() {
@@ -152,11 +161,14 @@ impl Generator {
                 let height = finality.header.height;
                 if self.proven_blocks.lock().insert((height, finality.block_hash)) {
                     context.recorder.record(Event::ProvenBlock(height, finality.block_hash));
+                    context.add_final_transaction(height, transaction);
                 }
                 Outcome::Proven(latency, height, index)
             }
-            Ok(Err(errors)) if !errors.iter().any(is_timeout) => {
-                tracing::debug!("a transaction was refused: {}", Error::Endpoints(errors));
+            Ok(Err(reasons)) if reasons.iter().all(|(_, reason)| reason != TIMEOUT_REASON) => {
+                let (time_us, expires_us) = (context.get_time_us(), context.get_expiry_us(transaction));
+                let refusal = Refusal { ordinal, is_duplicate, time_us, expires_us, reasons };
+                context.recorder.record(Event::Refusal(Box::new(refusal)));
                 Outcome::Refused
             }
             Ok(Err(_)) | Err(_) => Outcome::TimedOut,
@@ -164,19 +176,21 @@ impl Generator {
     }
 
     /// Tries the client of `entry`. While every validator tried is down or catching up, it moves on to other
-    /// validators of the region and then to the other regions, paying the link's delay each way.
+    /// validators of the region and then to the other regions, paying the link's delay each way. The error
+    /// lists each validator that was tried, with its reason.
     async fn submit_with_failover(
         &self,
         transaction: &Transaction,
         entry: u32,
-    ) -> Result<TransactionProof, Vec<EndpointError>> {
+    ) -> Result<TransactionProof, Vec<(u32, String)>> {
         let plan = &self.context.plan;
         let region = plan.get_placement(entry).region;
         let remote_entries = std::iter::once_with(|| plan.list_remote_regions(region))
             .flatten()
             .map(|other| plan.find_neighbor(plan.regions[other].start, entry as usize));
-        let mut last_errors = Vec::new();
+        let mut reasons = Vec::new();
         for validator in (0..3).map(|step| plan.find_neighbor(entry, step)).chain(remote_entries) {
+            let (client, endpoints) = &self.clients[validator as usize];
             let delay = Duration::from_micros(plan.get_client_delay_us(region, validator) as u64);
             let pay_delay = async || {
                 if !delay.is_zero() {
@@ -184,23 +198,32 @@ impl Generator {
                 }
             };
             pay_delay().await;
-            let result = self.clients[validator as usize].try_submit_and_wait(transaction, Level::Full).await;
+            let result = client.try_submit_and_wait(transaction, Level::Full).await;
             pay_delay().await;
-            last_errors = match result {
+            let errors = match result {
                 Ok(served) => return Ok(served.value),
                 Err(Error::Endpoints(errors)) => errors,
                 Err(error) => unreachable!("the scenario limits the payload size: {error}"),
             };
-            last_errors.iter().for_each(|error| self.context.record_invalid_response(error));
-            if last_errors.iter().any(|error| error.failure.get_code().is_some_and(|code| code != "syncing"))
-            {
+            errors.iter().for_each(|error| self.context.record_invalid_response(error));
+            reasons.extend(
+                errors
+                    .iter()
+                    .map(|error| (endpoints[error.endpoint_index], get_reason(&error.failure).into())),
+            );
+            let mut codes = errors.iter().filter_map(|error| error.failure.get_code());
+            if codes.any(|code| code != "syncing") {
                 break;
             }
         }
-        Err(last_errors)
+        Err(reasons)
     }
 }
 
-fn is_timeout(error: &EndpointError) -> bool {
-    error.failure == Failure::Timeout || error.failure.get_code() == Some("timeout")
+fn get_reason(failure: &Failure) -> &str {
+    match failure {
+        Failure::Timeout => TIMEOUT_REASON,
+        Failure::Invalid(_) => "invalid_response",
+        _ => failure.get_code().unwrap_or(UNREACHABLE_REASON),
+    }
 }

@@ -3,9 +3,12 @@
 mod clock;
 mod concurrency;
 mod context;
+mod control;
+mod disk_faults;
 mod load;
 mod monitor;
 mod observer;
+mod prober;
 mod sampler;
 mod setup;
 mod subscriber;
@@ -40,12 +43,13 @@ use self::{
     validators::Validators,
 };
 use crate::{
-    Host, InputError,
     audit::audit_disks,
-    convert_to_seconds, convert_to_us,
-    history::{Event, Header, Recorder, get_history_path, open_history},
+    error::InputError,
+    history::{Event, Header, Recorder, get_history_path, read_header},
+    hosts::{Distribution, Host},
     plan::Plan,
     scenario::Scenario,
+    time::{convert_to_seconds, convert_to_us},
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
@@ -68,14 +72,6 @@ pub struct RunOptions<'a> {
     pub is_interrupted: &'a AtomicBool,
 }
 
-/// This machine's part in a run over several hosts.
-pub struct Distribution {
-    pub hosts: Vec<Host>,
-    pub host: usize,
-    /// The Unix time at which the warm-up starts.
-    pub start_time_ms: u64,
-}
-
 /// Runs `scenario` on this host, and returns the path of its history. No process outlives the call.
 pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<PathBuf> {
     let distribution = options.distribution.as_ref();
@@ -84,10 +80,18 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
         check_distribution(scenario, &hosts, host)?;
     }
     let plan = Arc::new(Plan::new(scenario.clone(), hosts)?);
+    if distribution.is_some_and(|part| part.is_over(scenario)) {
+        return Err(InputError("--start-at is so far in the past that the run is over".into()).into());
+    }
+    let run_id = distribution.map_or_else(rand::random, |part| part.compute_run_id(scenario.seed));
+    let directory = ClusterDirectory::new(options.data_directory, run_id, host, options.keeps_data);
     let mut endpoints = match distribution {
         None => Endpoints::reserve_local(&plan)?,
-        Some(distribution) => Endpoints::assign_distributed(&plan, distribution)?,
+        Some(distribution) => {
+            Endpoints::assign_distributed(&plan, distribution, &directory, options.is_interrupted)?
+        }
     };
+    let secret = endpoints.secret;
     let (spec, clock) = (&mut endpoints.spec, endpoints.clock.clone());
     let warmup_us = convert_to_us(scenario.warmup_s);
     let find_first_slot = |start_time_us: i64, genesis_time_ms: u64| {
@@ -97,15 +101,11 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
     let fixed_start_us = distribution.map(|part| part.start_time_ms as i64 * 1000);
     let late_us =
         fixed_start_us.map(|start_us| clock.get_unix_time_us() - start_us).filter(|&late_us| late_us > 0);
-    if late_us.is_some_and(|late_us| late_us - warmup_us >= convert_to_us(scenario.duration_s)) {
-        return Err(InputError("--start-at is so far in the past that the run is over".into()).into());
-    }
 
-    let directory = ClusterDirectory::new(options.data_directory, spec, host, options.keeps_data);
     directory.check_capacity(&plan, host)?;
     let serial_share_cost_ms;
     (spec.share_width, serial_share_cost_ms) = calibrate_shares(scenario);
-    let layout = directory.open_layout(&plan, spec, host, late_us.is_some())?;
+    let layout = directory.open_layout(&plan, spec, secret, host, late_us.is_some())?;
     let genesis = strip_genesis(layout.genesis.clone());
     let history_path = clear_output(options.output_directory, host, &genesis)?;
     let data_directories =
@@ -150,6 +150,7 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
         clock,
         origin_us: header.genesis.get_slot_time_ms(header.first_slot) as i64 * 1000,
         recorder,
+        final_transactions: Default::default(),
     });
     let check_abort = || {
         ensure!(!options.is_interrupted.load(Ordering::Relaxed), "interrupted");
@@ -200,8 +201,7 @@ fn strip_genesis(mut genesis: Genesis) -> Genesis {
 fn clear_output(directory: &Path, host: usize, genesis: &Genesis) -> anyhow::Result<PathBuf> {
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let iter_histories = || (0..).map(|part| get_history_path(directory, host, part));
-    let is_of_this_run =
-        |path: &PathBuf| open_history(path).is_ok_and(|(header, _)| header.genesis == *genesis);
+    let is_of_this_run = |path: &PathBuf| read_header(path).is_ok_and(|header| header.genesis == *genesis);
     let stale_histories =
         iter_histories().take_while(|path| path.exists()).filter(|path| !is_of_this_run(path));
     for path in stale_histories.chain(RUN_FILES.map(|name| directory.join(name))).filter(|path| path.exists())
@@ -224,7 +224,7 @@ fn wait_until(clock: &Clock, unix_time_us: i64, is_interrupted: &AtomicBool) -> 
 }
 
 fn wait_until_ready(validators: &mut Validators, is_interrupted: &AtomicBool) -> anyhow::Result<()> {
-    if validators.has_quorum() {
+    if validators.compute_connectivity().has_quorum {
         let start_time = Instant::now();
         let unready = validators.cluster.wait_until_saving(STARTUP_TIMEOUT, is_interrupted);
         let unready_count = unready.context("the cluster did not start (--keep-data keeps its logs)")?.len();
@@ -244,7 +244,7 @@ fn measure_run(
     check_abort: impl Fn() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let scenario = &context.plan.scenario;
-    let last_slot_us = ((scenario.get_round_count() - 1) * scenario.block_interval_ms * 1000) as i64;
+    let last_slot_us = scenario.get_last_slot_us();
     let mut timeline = Timeline::new(context, validators, join_time_us)?;
     let observers = Observers::start(context)?;
     let load = Load::start(context, join_time_us.unwrap_or(i64::MIN))?;
@@ -272,6 +272,7 @@ fn measure_run(
     }
     timeline.supervise_validators()?;
     timeline.collect_traces(true);
+    timeline.wait_for_audits()?;
     report_progress(context, &observers);
     context.recorder.record(Event::Subscribers(subscribers.get_counts()));
     context.recorder.record(Event::Finished);

@@ -1,18 +1,31 @@
 //! Prepares this host's part of the cluster: addresses, the clock, the resource check and the files.
 
 use std::{
+    cell::Cell,
     fs::{self, File},
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resources, prepare};
 use tiercert_types::Hash;
 
-use super::{Distribution, clock::Clock};
-use crate::{Host, InputError, convert_to_seconds, plan::Plan};
+use super::{
+    clock::Clock,
+    control::{Channel, ControlPort},
+    disk_faults::empty_directory,
+};
+use crate::{
+    error::InputError,
+    hosts::{Distribution, Host},
+    plan::Plan,
+};
 
 /// On several hosts the genesis time is this long before the warm-up, and no validator starts earlier.
 const MAX_STARTUP_MS: u64 = 90_000;
@@ -24,11 +37,18 @@ const SPARE_DESCRIPTORS: usize = 512;
 /// Exists in the cluster's directory once its files are complete and durable.
 const PREPARED_FILE: &str = "prepared";
 
+/// Holds the secret that the hosts have shared, for a restart of this host.
+const SECRET_FILE: &str = "secret.json";
+/// How often host 0 asks the other hosts for the secret before it draws one.
+const SECRET_REQUEST_COUNT: u32 = 8;
+
 pub(super) struct Endpoints {
     pub spec: ClusterSpec,
     /// The `host:port` of each validator's API.
     pub api_addresses: Vec<String>,
     pub clock: Arc<Clock>,
+    /// The secret that the hosts have shared, unless the user gave one.
+    pub secret: Option<Hash>,
     _ports: Option<PortRange>,
 }
 
@@ -39,13 +59,18 @@ impl Endpoints {
             plan.scenario.configure_cluster(ClusterSpec::new_local(plan.scenario.assign_regions(), &ports));
         let api_addresses =
             spec.validators.iter().map(|validator| validator.api_address.to_string()).collect();
-        Ok(Self { spec, api_addresses, clock: Arc::default(), _ports: Some(ports) })
+        Ok(Self { spec, api_addresses, clock: Arc::default(), secret: None, _ports: Some(ports) })
     }
 
-    pub fn assign_distributed(plan: &Plan, distribution: &Distribution) -> anyhow::Result<Self> {
-        let Distribution { ref hosts, host: own_host, start_time_ms } = *distribution;
+    pub fn assign_distributed(
+        plan: &Plan,
+        distribution: &Distribution,
+        directory: &ClusterDirectory,
+        is_interrupted: &AtomicBool,
+    ) -> anyhow::Result<Self> {
+        let Distribution { ref hosts, host: own_host, start_time_ms, .. } = *distribution;
         let addresses: Vec<IpAddr> = hosts.iter().map(resolve_host).collect::<Result<_, _>>()?;
-        // Validators of a development network accept faults from anyone, so they stay on loopback if they can.
+        // A listed address may be translated and so not bindable, unless it is a loopback one.
         let is_loopback = addresses.iter().all(IpAddr::is_loopback);
         let get_bind_address =
             |host: usize| if is_loopback { addresses[host] } else { Ipv4Addr::UNSPECIFIED.into() };
@@ -66,8 +91,21 @@ impl Endpoints {
                 faults: Default::default(),
             });
         }
-        let digest = Hash::compute(&[&plan.scenario.seed.to_be_bytes(), &start_time_ms.to_be_bytes()]);
-        let seed = u64::from_be_bytes(digest.0.as_chunks().0[0]);
+        let run_id = distribution.compute_run_id(plan.scenario.seed);
+        let control_address = SocketAddr::new(get_bind_address(own_host), hosts[own_host].base_port);
+        let socket =
+            UdpSocket::bind(control_address).with_context(|| format!("cannot bind UDP {control_address}"))?;
+        let get_control_address = |host: usize| SocketAddr::new(addresses[host], hosts[host].base_port);
+        let peers = (0..hosts.len()).filter(|&host| host != own_host).map(get_control_address);
+        let port = ControlPort::new(socket, run_id, peers.collect())?;
+        let secret = match distribution.secret {
+            Some(secret) => secret,
+            None if directory.is_prepared() => tiercert_config::read_json(&directory.path.join(SECRET_FILE))?,
+            None => obtain_secret(&port, plan, distribution, is_interrupted)?,
+        };
+        let channel = Channel::new(port, secret, distribution.secret.is_none());
+        let clock = Clock::start(channel, (own_host != 0).then(|| get_control_address(0)));
+        let seed = u128::from_be_bytes(Hash::compute(&[&secret.0, &run_id.to_be_bytes()]).0.as_chunks().0[0]);
         let spec = ClusterSpec {
             genesis_time_ms: start_time_ms.saturating_sub(MAX_STARTUP_MS),
             block_interval_ms: plan.scenario.block_interval_ms,
@@ -78,15 +116,36 @@ impl Endpoints {
             seed: Some(seed),
             validators,
         };
-        let echo_address = SocketAddr::new(get_bind_address(own_host), hosts[own_host].base_port);
-        let socket =
-            UdpSocket::bind(echo_address).with_context(|| format!("cannot bind UDP {echo_address}"))?;
-        let clock = match own_host {
-            0 => Clock::serve(socket, seed as i64)?,
-            _ => Clock::follow(socket, SocketAddr::new(addresses[0], hosts[0].base_port), seed as i64)?,
-        };
-        Ok(Self { spec, api_addresses, clock, _ports: None })
+        let secret = Some(secret).filter(|_| distribution.secret.is_none());
+        Ok(Self { spec, api_addresses, clock, secret, _ports: None })
     }
+}
+
+/// Asks the other hosts for the secret. Host 0 draws it if none of them has it, as at the first start.
+fn obtain_secret(
+    port: &ControlPort,
+    plan: &Plan,
+    distribution: &Distribution,
+    is_interrupted: &AtomicBool,
+) -> anyhow::Result<Hash> {
+    for request_count in 1.. {
+        if let Some(secret) = port.fetch_secret() {
+            return Ok(secret);
+        }
+        ensure!(!is_interrupted.load(Ordering::Relaxed), "interrupted");
+        match request_count {
+            _ if distribution.is_over(&plan.scenario) => break,
+            SECRET_REQUEST_COUNT if distribution.host == 0 => {
+                return Ok(Hash::compute(&[&rand::random::<[u8; 32]>()]));
+            }
+            SECRET_REQUEST_COUNT => tracing::info!("waiting for host 0 to send the secret of the run"),
+            _ => {}
+        }
+    }
+    bail!(
+        "no host sent the secret of the run: host 0 must be running with the same seed and --start-at, and see this \
+         host's UDP datagrams come from its address in the hosts file. Otherwise set TIERCERT_RUN_SECRET on every host"
+    )
 }
 
 fn resolve_host(host: &Host) -> Result<IpAddr, InputError> {
@@ -99,13 +158,18 @@ fn resolve_host(host: &Host) -> Result<IpAddr, InputError> {
 pub(super) struct ClusterDirectory {
     path: PathBuf,
     is_kept: bool,
+    /// False until this process uses the files. A second start of a running host fails before that.
+    is_owned: Cell<bool>,
 }
 
 impl ClusterDirectory {
     /// The name is the same for each start of one host in one run, and differs between runs.
-    pub fn new(parent: &Path, spec: &ClusterSpec, host: usize, is_kept: bool) -> Self {
-        let run_id = spec.seed.unwrap_or_else(rand::random);
-        Self { path: parent.join(format!("cluster-{run_id:016x}-{host}")), is_kept }
+    pub fn new(parent: &Path, run_id: u64, host: usize, is_kept: bool) -> Self {
+        Self {
+            path: parent.join(format!("cluster-{run_id:016x}-{host}")),
+            is_kept,
+            is_owned: Cell::new(false),
+        }
     }
 
     pub fn is_prepared(&self) -> bool {
@@ -115,10 +179,7 @@ impl ClusterDirectory {
     /// Refuses a run that this machine cannot hold. Each validator stores every block.
     pub fn check_capacity(&self, plan: &Plan, host: usize) -> anyhow::Result<()> {
         let (scenario, load) = (&plan.scenario, &plan.scenario.load);
-        let run_s = scenario.warmup_s + convert_to_seconds(scenario.get_last_deadline_us());
-        let burst_counts =
-            load.bursts.iter().map(|burst| burst.transactions_per_second * burst.duration_s.min(run_s));
-        let transaction_count = load.transactions_per_second * run_s + burst_counts.sum::<f64>();
+        let (run_s, transaction_count) = (scenario.get_run_s(), scenario.estimate_transaction_count());
         let mean_bytes =
             load.transaction_bytes.iter().sum::<usize>() as f64 / 2.0 + TRANSACTION_OVERHEAD_BYTES;
         let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
@@ -131,7 +192,8 @@ impl ClusterDirectory {
 
         let client_count = plan.placements.iter().filter(|placement| placement.client_host == host).count();
         let subscriber_count = load.subscribers * client_count / scenario.validators;
-        let required_count = (subscriber_count + 2 * scenario.validators + SPARE_DESCRIPTORS) as u64;
+        let required_count =
+            (subscriber_count + 2 * scenario.validators + local_count + SPARE_DESCRIPTORS) as u64;
         let limit = tiercert_devnet::raise_descriptor_limit();
         ensure!(
             required_count <= limit,
@@ -148,9 +210,11 @@ impl ClusterDirectory {
         &self,
         plan: &Plan,
         spec: &ClusterSpec,
+        secret: Option<Hash>,
         host: usize,
         has_run_before: bool,
     ) -> anyhow::Result<Layout> {
+        self.is_owned.set(true);
         let validators = plan.list_host_validators(host);
         if self.is_prepared() {
             tracing::info!("resuming from {}", self.path.display());
@@ -163,10 +227,18 @@ impl ClusterDirectory {
         }
         let write_layout = || {
             fs::create_dir_all(&self.path)?;
-            super::timeline::empty_directory(&self.path)?;
+            empty_directory(&self.path)?;
             let layout = prepare(&self.path, spec, &validators)?;
             for local in layout.validators.values().filter(|_| has_run_before) {
-                super::timeline::empty_directory(&local.data_dir)?;
+                empty_directory(&local.data_dir)?;
+            }
+            if let Some(secret) = secret {
+                let file = File::options()
+                    .write(true)
+                    .create_new(true)
+                    .mode(0o600)
+                    .open(self.path.join(SECRET_FILE))?;
+                serde_json::to_writer(file, &secret)?;
             }
             let directory = File::open(&self.path)?;
             rustix::fs::syncfs(&directory)?;
@@ -180,6 +252,9 @@ impl ClusterDirectory {
 
 impl Drop for ClusterDirectory {
     fn drop(&mut self) {
+        if !self.is_owned.get() {
+            return;
+        }
         if self.is_kept {
             tracing::info!("the validators' data and logs are kept in {}", self.path.display());
         } else if let Some(error) = fs::remove_dir_all(&self.path).err().filter(|_| self.path.exists()) {

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use super::context::{Context, start_runtime};
-use crate::convert_to_us;
+use crate::time::convert_to_us;
 
 /// It occurs once in each finality object.
 const EVENT_MARKER: &[u8] = b"\"block_hash\"";

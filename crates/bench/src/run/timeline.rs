@@ -1,26 +1,35 @@
 //! The main loop of a run: it starts and ends faults and takes readings, each at its scheduled time.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
-    io::{self, ErrorKind},
-    path::{Path, PathBuf},
     sync::Arc,
+    thread::{self, JoinHandle},
     time::Duration,
 };
 
 use anyhow::Context as _;
+use rayon::prelude::*;
 use tiercert_client::Height;
 use tiercert_devnet::LocalValidator;
 use tiercert_report::results::UnexpectedExit;
 use tiercert_types::development::Diagnostics;
 
-use super::{context::Context, monitor::Monitor, system::HostReading, validators::Validators};
+use super::{
+    context::Context,
+    disk_faults::{create_backup, damage_recent_blocks, empty_directory, restore_backup},
+    monitor::Monitor,
+    prober::{ProbeMode, Prober},
+    system::HostReading,
+    validators::Validators,
+};
 use crate::{
-    convert_to_seconds, convert_to_us,
+    audit::audit_killed_disk,
+    connectivity::Reachability,
     history::Event,
     plan::Plan,
-    scenario::{FaultKind, Role},
+    scenario::{Fault, FaultKind, Role},
+    time::{convert_to_seconds, convert_to_us},
 };
 
 /// The time between the readings of two validators at each end of the window, which keeps them from
@@ -49,6 +58,10 @@ pub(super) struct Timeline<'a> {
     context: Arc<Context>,
     validators: &'a mut Validators,
     monitor: Monitor,
+    prober: Prober,
+    /// The validators that a fault has put behind the chain at some time.
+    lagging: BTreeSet<u32>,
+    audits: Vec<JoinHandle<anyhow::Result<()>>>,
     /// The remaining steps, the next one last.
     steps: Vec<(i64, Step)>,
     first_host_reading: HostReading,
@@ -74,7 +87,7 @@ impl<'a> Timeline<'a> {
             steps.extend(planned.start_us.map(|time_us| (time_us, Step::StartFault(fault))));
             let earliest_end_us = planned.start_us.map_or(i64::MIN, |time_us| time_us + 1);
             steps.extend(planned.end_us.map(|time_us| (time_us.max(earliest_end_us), Step::EndFault(fault))));
-            if scenario.faults[fault].kind == FaultKind::RollbackDisk {
+            if planned.spec.kind == FaultKind::RollbackDisk {
                 steps.extend(
                     planned.start_us.map(|time_us| (time_us - BACKUP_AGE_US, Step::BackUpDisks(fault))),
                 );
@@ -101,6 +114,9 @@ impl<'a> Timeline<'a> {
             context: context.clone(),
             validators,
             monitor: Monitor::start(context)?,
+            prober: Prober::start(context)?,
+            lagging: BTreeSet::new(),
+            audits: Vec::new(),
             steps,
             first_host_reading: HostReading::read(),
         };
@@ -127,9 +143,7 @@ impl<'a> Timeline<'a> {
                 Step::EndFault(fault) => self.end_fault(fault)?,
                 Step::BackUpDisks(fault) => {
                     let targets = &self.context.plan.faults[fault].targets;
-                    self.change_disks(targets, |local| {
-                        copy_files(&local.data_dir, &get_backup_path(local, fault))
-                    })?
+                    self.change_disks(targets, |_, local| Ok(create_backup(local, fault)?))?
                 }
                 Step::StartMeasuring => {
                     self.first_host_reading = self.read_all_validators();
@@ -152,6 +166,7 @@ impl<'a> Timeline<'a> {
     pub fn supervise_validators(&mut self) -> anyhow::Result<()> {
         while let Some(exit) = self.validators.cluster.poll_exit() {
             tracing::warn!("{exit}");
+            self.update_probes();
             let log = String::from_utf8_lossy(&fs::read(&exit.log).unwrap_or_default()).into_owned();
             let lines: Vec<&str> = log.lines().collect();
             self.context.recorder.record(Event::Exit(Box::new(UnexpectedExit {
@@ -205,56 +220,104 @@ impl<'a> Timeline<'a> {
 
     fn start_fault(&mut self, fault: usize) -> anyhow::Result<()> {
         let context = self.context.clone();
-        let (kind, target) =
-            (context.plan.scenario.faults[fault].kind, &context.plan.scenario.faults[fault].target);
+        let Fault { kind, target, .. } = &context.plan.faults[fault].spec;
         let targets = match target.role {
             None | Some(Role::Observer) => context.plan.faults[fault].targets.clone(),
             Some(role) => self.find_role_holders(role, target.get_size(0, context.plan.scenario.validators)),
         };
+        let mut killed = self.validators.cluster.get_running_indices();
+        killed.retain(|validator| kind.kills_process() && targets.contains(validator));
         self.validators.active_faults.insert(fault, targets.clone());
         self.validators.apply_faults()?;
+        self.update_probes();
         let time_us = context.get_time_us();
         tracing::info!("{:.1} s: {kind} starts on {} validators", convert_to_seconds(time_us), targets.len());
         context.recorder.record(Event::FaultStarted { fault, time_us: Some(time_us), targets });
-        self.update_probes();
+        self.start_audit(&killed, time_us);
         Ok(())
     }
 
     fn end_fault(&mut self, fault: usize) -> anyhow::Result<()> {
+        let context = self.context.clone();
         let mut targets = self.validators.active_faults.remove(&fault).unwrap_or_default();
-        let kind = self.context.plan.scenario.faults[fault].kind;
-        self.change_disks(&targets, |local| match (kind, get_backup_path(local, fault)) {
-            (FaultKind::WipeDisk, _) => empty_directory(&local.data_dir),
-            (FaultKind::RollbackDisk, backup_path) if backup_path.exists() => {
-                fs::remove_dir_all(&local.data_dir).and_then(|()| fs::rename(backup_path, &local.data_dir))
+        let (planned, kind) = (&context.plan.faults[fault], context.plan.faults[fault].spec.kind);
+        if kind.kills_process() {
+            self.wait_for_audits()?;
+        }
+        self.change_disks(&targets, |validator, local| match kind {
+            FaultKind::WipeDisk => Ok(empty_directory(&local.data_dir)?),
+            FaultKind::RollbackDisk => Ok(restore_backup(local, fault)?),
+            FaultKind::DamageDisk => {
+                damage_recent_blocks(&local.data_dir, context.genesis.chain_id, validator)
             }
             _ => Ok(()),
         })?;
-        let time_us = self.context.get_time_us();
+        let time_us = context.get_time_us();
         tracing::info!("{:.1} s: {kind} ends", convert_to_seconds(time_us));
-        self.context.recorder.record(Event::FaultEnded { fault, time_us });
+        context.recorder.record(Event::FaultEnded { fault, time_us });
         self.validators.apply_faults()?;
-        self.update_probes();
-        if kind.requires_catch_up() {
-            targets.retain(|&validator| self.validators.is_responsive(validator));
+        if planned.has_catch_up {
+            self.lagging.extend(&targets);
+            targets.retain(|&target| {
+                self.validators.is_responsive(target) && !self.validators.has_wrong_clock(target)
+            });
             self.monitor.await_catch_up(fault, &targets, time_us);
         }
+        self.update_probes();
         Ok(())
     }
 
+    /// Records in the background what the disks of `killed` hold, before a restart lets them catch up.
+    fn start_audit(&mut self, killed: &[u32], time_us: i64) {
+        let disks = killed.iter().filter_map(|&validator| {
+            Some((validator, self.validators.get_local(validator)?.data_dir.clone()))
+        });
+        let (disks, context) = (Vec::from_iter(disks), self.context.clone());
+        // While the chain runs, the audit takes only one core from it.
+        let batch_size =
+            if self.validators.compute_connectivity().has_quorum { disks.len().max(1) } else { 1 };
+        self.audits.push(thread::spawn(move || {
+            disks.par_iter().with_min_len(batch_size).try_for_each(|(validator, path)| {
+                context.recorder.record(audit_killed_disk(
+                    path,
+                    context.genesis.chain_id,
+                    *validator,
+                    time_us,
+                )?);
+                Ok(())
+            })
+        }));
+    }
+
+    /// An audit holds the lock on a data directory, so it must end before a restart.
+    pub fn wait_for_audits(&mut self) -> anyhow::Result<()> {
+        self.audits.drain(..).try_for_each(|audit| audit.join().expect("an audit does not panic"))
+    }
+
     fn update_probes(&mut self) {
-        let probed =
-            if self.validators.has_quorum() { Vec::new() } else { self.validators.list_responsive() };
-        self.monitor.probe_refusals(&probed);
+        let reachabilities = self.validators.compute_connectivity().reachabilities;
+        let modes = self.validators.list_responsive().into_iter().map(|validator| {
+            let is_cut_off = reachabilities[validator as usize] == Reachability::CutOff;
+            if is_cut_off || self.validators.has_wrong_clock(validator) {
+                self.lagging.insert(validator);
+                return (validator, ProbeMode::Complete);
+            }
+            (
+                validator,
+                if self.lagging.contains(&validator) { ProbeMode::Frequent } else { ProbeMode::Background },
+            )
+        });
+        self.prober.set_modes(&modes.collect());
     }
 
     fn change_disks(
         &self,
         targets: &[u32],
-        change_disk: impl Fn(&LocalValidator) -> io::Result<()>,
+        change_disk: impl Fn(u32, &LocalValidator) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        targets.iter().filter_map(|&validator| self.validators.get_local(validator)).try_for_each(|local| {
-            change_disk(local)
+        targets.iter().try_for_each(|&validator| {
+            let Some(local) = self.validators.get_local(validator) else { return Ok(()) };
+            change_disk(validator, local)
                 .with_context(|| format!("cannot apply a disk fault to {}", local.data_dir.display()))
         })
     }
@@ -301,24 +364,4 @@ impl<'a> Timeline<'a> {
 fn list_traced_validators(plan: &Plan) -> impl Iterator<Item = u32> {
     let is_running = |validator: &u32| !plan.is_halted_at(*validator, Some(0));
     plan.observers.iter().filter_map(move |observer| observer.validators.iter().copied().find(is_running))
-}
-
-fn get_backup_path(local: &LocalValidator, fault: usize) -> PathBuf {
-    local.data_dir.with_extension(format!("backup-{fault}"))
-}
-
-pub(super) fn empty_directory(path: &Path) -> io::Result<()> {
-    fs::remove_dir_all(path).and_then(|()| fs::create_dir(path))
-}
-
-/// Copies the files of a running validator, as a backup tool would. One that is renamed meanwhile is left out.
-fn copy_files(source: &Path, destination: &Path) -> io::Result<()> {
-    fs::create_dir_all(destination)?;
-    fs::read_dir(source)?.try_for_each(|entry| {
-        let entry = entry?;
-        match fs::copy(entry.path(), destination.join(entry.file_name())) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        }
-    })
 }

@@ -18,9 +18,13 @@ use tiercert_types::development::{Diagnostics, Faults};
 
 use super::{concurrency::map_concurrently, sampler::Sampler, system::read_process};
 use crate::{
+    connectivity::{Connectivity, Effect},
     plan::Plan,
     scenario::{Direction, Fault, FaultKind},
 };
+
+/// A validator whose clock is wrong by no more than this must serve as any other.
+const MAX_CLOCK_ERROR_US: i64 = 1_000_000;
 
 pub(super) struct Validators {
     pub cluster: Cluster,
@@ -67,8 +71,17 @@ impl Validators {
         self.select_local(|validator| self.is_responsive(validator))
     }
 
-    pub fn has_quorum(&self) -> bool {
-        self.plan.has_quorum(self.active_faults.iter().map(|(&fault, targets)| (fault, &targets[..])))
+    /// Applies the active faults, and the exits on this host.
+    pub fn compute_connectivity(&self) -> Connectivity {
+        let exited = self.select_local(|validator| self.cluster.get_pid(validator).is_none());
+        let effects =
+            self.iter_active().filter_map(|(fault, targets)| Some((Effect::from_fault(fault)?, targets)));
+        Connectivity::compute(self.plan.scenario.validators, effects.chain([(Effect::Halt, &exited[..])]))
+    }
+
+    /// Whether an injected clock error entitles `validator` to refuse requests.
+    pub fn has_wrong_clock(&self, validator: u32) -> bool {
+        (self.compute_faults(validator).clock_offset_us - self.clock_offset_us).abs() > MAX_CLOCK_ERROR_US
     }
 
     pub fn apply_faults(&mut self) -> anyhow::Result<()> {
@@ -156,7 +169,7 @@ impl Validators {
     }
 
     fn iter_active(&self) -> impl Iterator<Item = (&Fault, &[u32])> {
-        self.active_faults.iter().map(|(&fault, targets)| (&self.plan.scenario.faults[fault], &targets[..]))
+        self.active_faults.iter().map(|(&fault, targets)| (&self.plan.faults[fault].spec, &targets[..]))
     }
 
     fn has_fault(&self, validator: u32, has_kind: impl Fn(FaultKind) -> bool) -> bool {
@@ -171,10 +184,10 @@ impl Validators {
             let (direction, probability) =
                 (fault.direction.unwrap_or_default(), fault.probability.unwrap_or(1.0));
             match (fault.kind, is_target(&validator)) {
-                (FaultKind::Partition, false) if direction != Direction::Outbound => {
+                (kind, false) if kind.is_partition() && direction != Direction::Outbound => {
                     faults.blocked_peers.extend(targets)
                 }
-                (FaultKind::Partition, true) if direction != Direction::Inbound => {
+                (kind, true) if kind.is_partition() && direction != Direction::Inbound => {
                     faults.blocked_peers.extend(self.plan.iter_validators().filter(|peer| !is_target(peer)))
                 }
                 (FaultKind::Slow, true) => faults.delay_ms += fault.delay_ms.unwrap_or(0),

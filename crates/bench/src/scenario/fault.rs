@@ -20,6 +20,26 @@ pub struct Fault {
     pub offset_ms: Option<i64>,
     /// For `partition`.
     pub direction: Option<Direction>,
+    /// For `staggered_partition`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stagger_s: Option<f64>,
+}
+
+impl Fault {
+    /// Returns the time between the cuts of two groups of a staggered partition.
+    pub fn get_stagger_s(&self) -> f64 {
+        self.stagger_s.unwrap_or(2.0)
+    }
+
+    /// Whether a running, connected target may be too faulty to count towards a quorum.
+    pub fn may_prevent_votes(&self) -> bool {
+        match self.kind {
+            FaultKind::ForgeShares | FaultKind::StaleShares => {
+                self.probability.is_none_or(|probability| probability > 0.1)
+            }
+            kind => !kind.halts_process() && !kind.is_partition(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -29,8 +49,10 @@ pub enum FaultKind {
     Kill,
     Pause,
     Partition,
+    StaggeredPartition,
     WipeDisk,
     RollbackDisk,
+    DamageDisk,
     Slow,
     ForgeShares,
     StaleShares,
@@ -53,12 +75,16 @@ impl FaultKind {
 
     /// Whether the target falls behind the chain, so that its time to catch up is measured.
     pub fn requires_catch_up(self) -> bool {
-        self.halts_process() || matches!(self, Self::Partition | Self::ClockSkew)
+        self.halts_process() || self.is_partition() || self == Self::ClockSkew
+    }
+
+    pub fn is_partition(self) -> bool {
+        matches!(self, Self::Partition | Self::StaggeredPartition)
     }
 
     /// Whether the target loses blocks that it had stored.
     pub fn loses_data(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RollbackDisk)
+        matches!(self, Self::WipeDisk | Self::RollbackDisk | Self::DamageDisk)
     }
 
     /// Whether the target sends input for which other validators may rightly blame it.

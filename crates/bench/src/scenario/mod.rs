@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiercert_devnet::{ClusterSpec, Link, NetworkSpec};
 use tiercert_types::{Parameters, development::CombineMode};
 
-use crate::convert_to_us;
+use crate::time::{convert_to_seconds, convert_to_us};
 pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
 pub use source::ScenarioError;
 
@@ -119,6 +119,9 @@ pub struct Expect {
     // Omitted while unset, so that versions without this key can read the history.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_completed_transaction_fraction: Option<f64>,
+    /// The blocks that a fault's targets lacked, divided by the slots that passed until they were at the tip.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_catch_up_rate: Option<f64>,
 }
 
 impl Default for Scenario {
@@ -222,6 +225,24 @@ impl Scenario {
     /// Returns the time after the warm-up by which every round and transaction has met its deadline.
     pub fn get_last_deadline_us(&self) -> i64 {
         convert_to_us(self.duration_s) + self.deadline_ms as i64 * 1000
+    }
+
+    /// Returns the time of the last measured slot.
+    pub fn get_last_slot_us(&self) -> i64 {
+        ((self.get_round_count() - 1) * self.block_interval_ms * 1000) as i64
+    }
+
+    /// Returns the time from the start of the warm-up to the last deadline.
+    pub fn get_run_s(&self) -> f64 {
+        self.warmup_s + convert_to_seconds(self.get_last_deadline_us())
+    }
+
+    /// Returns an upper estimate of the number of transactions in the whole run.
+    pub fn estimate_transaction_count(&self) -> f64 {
+        let (load, run_s) = (&self.load, self.get_run_s());
+        let burst_counts =
+            load.bursts.iter().map(|burst| burst.transactions_per_second * burst.duration_s.min(run_s));
+        load.transactions_per_second * run_s + burst_counts.sum::<f64>()
     }
 
     pub fn find_region(&self, name: &str) -> Option<usize> {

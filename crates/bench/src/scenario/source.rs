@@ -13,8 +13,8 @@ pub struct ScenarioError(String);
 impl Scenario {
     /// Reads the file at `path` and applies `overrides`, each of the form `KEY=VALUE`.
     pub fn read(path: &Path, overrides: &[String]) -> Result<Self, ScenarioError> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| ScenarioError(format!("cannot read scenario {}: {error}", path.display())))?;
+        let text = tiercert_config::read_toml_text(path)
+            .map_err(|error| ScenarioError(format!("{:#}", anyhow::Error::from(error))))?;
         Self::parse(&text, overrides).map_err(|error| ScenarioError(format!("{}: {error}", path.display())))
     }
 

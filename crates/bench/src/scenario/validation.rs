@@ -11,6 +11,7 @@ const MIN_PAYLOAD_BYTES: usize = 16;
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 10_000.0;
 const MAX_RATE: f64 = 1e6;
+const MAX_ENTRY_COUNT: usize = 1000;
 
 #[derive(Debug, thiserror::Error)]
 #[error("key `{key}`: {message}")]
@@ -49,6 +50,13 @@ impl Scenario {
         check_range("combine.share_width", self.combine.share_width.map(|width| width as f64), 1.0..=64.0)?;
         let min_fraction = self.expect.min_completed_transaction_fraction;
         check_range("expect.min_completed_transaction_fraction", min_fraction, 0.0..=1.0)?;
+        for (key, count) in [("faults", self.faults.len()), ("load.bursts", self.load.bursts.len())] {
+            require(
+                count <= MAX_ENTRY_COUNT,
+                key,
+                &format!("may have {MAX_ENTRY_COUNT} entries, not {count}"),
+            )?;
+        }
         self.validate_network()?;
         self.validate_load()?;
         let mut faults = self.faults.iter().enumerate();
@@ -133,11 +141,14 @@ impl Scenario {
         check_range(&format!("{key}.probability"), fault.probability, 0.0..=1.0)?;
         check_range(&format!("{key}.delay_ms"), fault.delay_ms.map(|delay| delay as f64), 0.0..=600_000.0)?;
         check_range(&format!("{key}.offset_ms"), fault.offset_ms.map(|offset| offset as f64), -1e11..=1e11)?;
+        check_range(&format!("{key}.stagger_s"), fault.stagger_s, 0.001..=MAX_DURATION_S)?;
         let kind = fault.kind;
+        let is_staggered = kind == FaultKind::StaggeredPartition;
         let sends_bad_shares = matches!(kind, FaultKind::ForgeShares | FaultKind::StaleShares);
         for (name, is_set, applies, is_required) in [
             ("probability", fault.probability.is_some(), sends_bad_shares, false),
             ("direction", fault.direction.is_some(), kind == FaultKind::Partition, false),
+            ("stagger_s", fault.stagger_s.is_some(), is_staggered, false),
             ("delay_ms", fault.delay_ms.is_some(), kind == FaultKind::Slow, true),
             ("offset_ms", fault.offset_ms.is_some(), kind == FaultKind::ClockSkew, true),
         ] {
@@ -145,13 +156,21 @@ impl Scenario {
             require(applies || !is_set, &key, &format!("does not apply to kind `{kind}`"))?;
             require(is_set || !(applies && is_required), &key, &format!("is required for kind `{kind}`"))?;
         }
+        let is_timed = fault.at_s.is_some() && fault.duration_s > Some(4.0 * fault.get_stagger_s());
+        let message =
+            "of kind `staggered_partition` needs `at_s`, and a `duration_s` above four times `stagger_s`";
+        require(!is_staggered || is_timed, key, message)?;
         let target = &fault.target;
         let has_run_time = fault.at_s.is_some_and(|at_s| at_s + self.warmup_s >= 6.0);
         let message = "must be at least 6 s after the start of the warm-up, so that an old copy exists";
         require(kind != FaultKind::RollbackDisk || has_run_time, &format!("{key}.at_s"), message)?;
         let is_fixed = matches!(target.role, None | Some(Role::Observer));
-        let message = "must be known before the fault starts for kind `rollback_disk`";
-        require(kind != FaultKind::RollbackDisk || is_fixed, &format!("{key}.target.role"), message)?;
+        let message = format!("must be known before the fault starts for kind `{kind}`");
+        require(
+            !(kind == FaultKind::RollbackDisk || is_staggered) || is_fixed,
+            &format!("{key}.target.role"),
+            &message,
+        )?;
         let message = "is required for a target with a `role`";
         require(target.role.is_none() || fault.at_s.is_some(), &format!("{key}.at_s"), message)?;
 

@@ -20,14 +20,15 @@ use tiercert_types::Hash;
 use tracing::{info, warn};
 
 use crate::{
-    InputError, Recording, RunOptions,
-    run::{calibrate_shares, system::read_hardware},
-    run_scenario,
+    analysis::summarize,
+    error::InputError,
+    recording::Recording,
+    run::{RunOptions, calibrate_shares, run_scenario, system::read_hardware},
     scenario::Scenario,
-    summarize,
 };
 pub use plan::SweepRequest;
 
+const MAX_STATE_BYTES: u64 = 4 << 20;
 const STATE_FILE: &str = "sweep.json";
 
 pub struct SweepOptions<'a> {
@@ -124,7 +125,7 @@ fn run_point(scenario: &Scenario, options: &SweepOptions) -> anyhow::Result<Summ
         is_interrupted: options.is_interrupted,
     };
     let history_path = run_scenario(scenario, &run_options)?;
-    write_run(&directory, &summarize(&Recording::read(&[history_path])?))?;
+    write_run(&directory, &summarize(&Recording::read(&[history_path], u64::MAX)?))?;
     // The files round the latencies. Reading them back makes a resumed sweep report the same figures.
     read_run(&directory)
 }
@@ -152,8 +153,8 @@ fn open_state(options: &SweepOptions, scenario: &Scenario) -> anyhow::Result<usi
         fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
         return Ok(state.share_width);
     }
-    let read_state = || anyhow::Ok(serde_json::from_slice::<State>(&fs::read(&path)?)?);
-    let state = read_state().with_context(|| format!("cannot read {}", path.display()))?;
+    let state: State = serde_json::from_str(&tiercert_config::read_text(&path, MAX_STATE_BYTES)?)
+        .map_err(|error| InputError(format!("cannot read {}: {error}", path.display())))?;
     if let Some((key, _)) =
         common.as_object().into_iter().flatten().find(|(key, value)| state.scenario[key] != **value)
     {

@@ -6,7 +6,7 @@ use tiercert_report::{get_mode_name, results::Hardware};
 use tiercert_types::development::CombineMode;
 
 use crate::{
-    InputError,
+    error::InputError,
     scenario::{Scenario, ScenarioError},
 };
 

@@ -3,16 +3,18 @@
 use std::{
     fs,
     path::PathBuf,
+    process::Command,
     thread,
     time::{Duration, SystemTime},
 };
 
 use rustix::process::Signal;
-use tiercert_bench::history::{Event, History};
+use tiercert_bench::history::{Event, History, Request};
 use tiercert_devnet::{Manifest, PortRange};
 use tiercert_report::results::Summary;
+use tiercert_types::Level;
 
-use crate::support::{ClusterSlot, Process, Workspace, send_signal, wait_for};
+use crate::support::{ClusterSlot, EXECUTABLE, Process, Workspace, send_signal, wait_for};
 
 /// The deadline is long, so that a slow machine causes no timeout.
 const BASE_SCENARIO: &str = r#"
@@ -54,7 +56,7 @@ impl Bench {
     }
 
     /// Returns the summary, after checking that its counts add up and match `rounds.csv`.
-    fn read_summary(&self) -> Summary {
+    fn read_results(&self) -> Summary {
         let read_output = |name| fs::read_to_string(self.workspace.get_path("out").join(name)).unwrap();
         let summary = tiercert_report::read_run(&self.workspace.get_path("out")).unwrap();
         let (rounds, transactions, csv) = (&summary.rounds, &summary.transactions, read_output("rounds.csv"));
@@ -66,6 +68,11 @@ impl Bench {
             transactions.scheduled,
             transactions.completed + transactions.refused + transactions.timed_out
         );
+        summary
+    }
+
+    fn read_summary(&self) -> Summary {
+        let summary = self.read_results();
         assert_eq!(summary.violations, []);
         summary
     }
@@ -101,6 +108,13 @@ fn stall_past_the_end_yields_timeouts_and_misses_the_limit() {
     assert_eq!((summary.rounds.scheduled, summary.latency_ms.full.p99), (20, None));
     assert!(summary.rounds.timed_out >= 10 && summary.transactions.refused > 0, "{summary:?}");
     assert_eq!((summary.outages.len(), summary.outages[0].recovery_s), (1, None));
+    assert!(summary.transactions.refusal_reasons.keys().all(|reason| reason != "unrecorded"), "{summary:?}");
+    let events = bench.read_events("history-0-0.jsonl.gz");
+    assert_eq!(events.iter().filter(|event| matches!(event, Event::DiskAtKill { .. })).count(), 2);
+    for request in [Request::Latest(Level::Saved), Request::Submission, Request::Stream] {
+        let is_refusal = |event: &Event| matches!(event, Event::Probe(probe) if probe.request == request && probe.reason.is_some());
+        assert!(events.iter().any(is_refusal), "no probe of {request:?} was refused");
+    }
 }
 
 #[test]
@@ -138,15 +152,16 @@ fn pause_of_the_harness_counts_against_the_latency() {
 }
 
 #[test]
-fn validator_that_exits_by_itself_is_reported_with_its_log() {
+fn validator_that_is_killed_from_outside_is_a_violation_and_is_reported_with_its_log() {
     let bench = Bench::new("");
     let mut process = bench.start("--set duration_s=6");
     bench.wait_until_measuring("history-0-0.jsonl.gz");
     let manifest_path = bench.find_cluster_directory().unwrap().join("cluster.json");
     let manifest: Manifest = tiercert_config::read_json(&manifest_path).unwrap();
     send_signal(manifest.validators[2].pid.unwrap(), Signal::KILL);
-    process.assert_exit(0, "validator 2 exited");
-    let Summary { unexpected_exits, rounds, .. } = bench.read_summary();
+    process.assert_exit(1, "validator 2 exited");
+    let Summary { unexpected_exits, rounds, violations, .. } = bench.read_results();
+    assert_eq!(Vec::from_iter(violations.iter().map(|entry| &entry.promise)), ["availability"]);
     assert_eq!((unexpected_exits.len(), unexpected_exits[0].validator, rounds.timed_out), (1, 2, 0));
     assert!(!unexpected_exits[0].log_tail.is_empty());
 }
@@ -162,6 +177,7 @@ fn interrupt_deletes_the_data_and_leaves_a_valid_history() {
     bench.workspace.run("bench merge out --out out");
     let summary = bench.read_summary();
     assert_eq!((summary.rounds.scheduled, summary.incomplete_hosts), (400, vec![0]));
+    bench.workspace.spawn("bench check out").assert_exit(1, "a promise is unverified");
 }
 
 #[test]
@@ -226,4 +242,69 @@ fn bad_input_is_refused_before_anything_starts() {
     bench.start(&format!("--set duration_s=86400 --set {endless_burst}")).assert_exit(1, "MB of disk space");
     bench.workspace.spawn("bench check scenario.toml").assert_exit(2, "it has no header");
     assert!(!bench.workspace.get_path("out").exists());
+}
+
+#[test]
+fn oversized_files_are_refused_under_a_memory_limit() {
+    let bench = Bench::new("");
+    let create_file = |name: &str| {
+        let path = bench.workspace.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::File::create(path).unwrap().set_len(3 << 30).unwrap();
+    };
+    ["large.toml", "summary/summary.json", "rounds/rounds.csv", "sweep/sweep.json"]
+        .into_iter()
+        .for_each(create_file);
+    let summary = serde_json::to_string(&Summary::default()).unwrap();
+    fs::write(bench.workspace.get_path("rounds/summary.json"), summary).unwrap();
+    // 3 GiB of zeros, as concatenated gzip members.
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    std::io::Write::write_all(&mut encoder, &vec![0; 1 << 20]).unwrap();
+    fs::write(bench.workspace.get_path("history.gz"), encoder.finish().unwrap().repeat(3 << 10)).unwrap();
+    for arguments in [
+        "run large.toml --out out",
+        "run scenario.toml --out out --hosts large.toml --host 0 --start-at 0",
+        "sweep large.toml --out out",
+        "sweep scenario.toml --sizes 4 --out sweep",
+        "report summary --out out",
+        "report rounds --out out",
+        "check history.gz",
+        "merge history.gz --out out",
+        "audit history.gz",
+    ] {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("ulimit -v 2000000 && exec \"$0\" bench {arguments}"), EXECUTABLE]);
+        bench.workspace.spawn_command(command).assert_exit(2, "exceeds the limit");
+    }
+}
+
+#[test]
+fn keys_of_a_run_over_hosts_follow_only_from_its_secret() {
+    let (bench, ports) = (Bench::new(""), PortRange::reserve(9, None).unwrap());
+    let hosts =
+        format!("hosts = [{{ address = \"127.0.0.1\", region = \"a\", base_port = {} }}]", ports.get_port(0));
+    fs::write(bench.workspace.get_path("hosts.toml"), hosts).unwrap();
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1000;
+    let start_host = |secret: Option<&str>| {
+        let arguments =
+            format!("bench run scenario.toml --out out --hosts hosts.toml --host 0 --start-at {start_time}");
+        let mut command = Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).envs(secret.map(|secret| ("TIERCERT_RUN_SECRET", secret)));
+        bench.workspace.spawn_command(command)
+    };
+    let read_group_key = |secret: Option<&str>| {
+        let mut process = start_host(secret);
+        wait_for("the setup", || process.read_stderr().contains("the validators start in").then_some(()));
+        let path = bench.find_cluster_directory().unwrap().join("genesis.json");
+        let group_key = tiercert_config::read_genesis(&path).unwrap().group_key;
+        process.send_signal(Signal::INT);
+        process.assert_exit(1, "interrupted");
+        group_key
+    };
+    assert_ne!(read_group_key(None), read_group_key(None));
+    let [first, second] = ["1", "2"].map(|digit| digit.repeat(32));
+    let group_key = read_group_key(Some(&first));
+    assert_eq!(group_key, read_group_key(Some(&first)));
+    assert_ne!(group_key, read_group_key(Some(&second)));
+    start_host(Some("short")).assert_exit(2, "at least 32 bytes");
 }

@@ -2,6 +2,7 @@
 
 mod api;
 mod bench;
+mod development;
 mod devnet;
 mod disk_faults;
 mod operations;

@@ -3,7 +3,7 @@
 use maud::{Markup, html};
 use tiercert_types::development::CombineMode;
 
-use super::{get_mode_color, render_charts, render_table};
+use super::components::{describe_point, get_mode_color, render_charts, render_table};
 use crate::{
     bad_shares::{Comparison, Sample, Source},
     chart::{Chart, Series, Stroke},
@@ -50,7 +50,7 @@ pub fn render_usage(group: &Group, sizes: &[usize]) -> Markup {
     }
     let mut columns = vec!["Resource".to_owned()];
     for curve in &curves {
-        columns.extend(curve.iter().map(|point| super::describe_point(point).join(", ")));
+        columns.extend(curve.iter().map(|point| describe_point(point).join(", ")));
         columns.extend((curve.len() == 2).then(|| "Change".into()));
     }
     let describe_row = |label: String, get_value: &dyn Fn(&Summary) -> f64| {

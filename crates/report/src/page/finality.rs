@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use maud::{Markup, html};
 use tiercert_types::Level;
 
-use super::{
+use super::components::{
     NEUTRAL_COLOR, TARGET_COLOR, describe_point, get_mode_color, list_legend, render_charts, render_table,
 };
 use crate::{

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use maud::{Markup, html};
 
-use super::{NEUTRAL_COLOR, describe_point, get_mode_color, render_charts, render_table};
+use super::components::{NEUTRAL_COLOR, describe_point, get_mode_color, render_charts, render_table};
 use crate::{
     chart::{Chart, Series, Stroke},
     format::{format_count, format_latency, get_mode_name},

@@ -3,7 +3,7 @@
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::{describe_point, render_table};
+use super::components::{describe_point, render_table};
 use crate::{
     format::{
         format_count, format_latency, format_number, format_percent, format_range, format_ratio,

@@ -1,5 +1,6 @@
 //! The HTML pages. They have no script and load nothing, and `maud` escapes every interpolated text.
 
+mod components;
 mod cost;
 mod finality;
 mod latency;
@@ -8,25 +9,18 @@ mod quorum;
 mod run;
 mod verdict;
 
-use maud::{DOCTYPE, Markup, PreEscaped, html};
-use tiercert_types::{Level, development::CombineMode};
+use maud::{Markup, html};
+use tiercert_types::Level;
 
+use self::components::{render_charts, render_document};
 use crate::{
-    Failure, Verdict,
     bad_shares::find_comparisons,
-    chart::{Chart, Series},
-    format::{format_count, get_mode_name},
-    group::{Group, Point, describe_machines},
-    verdict::{Criteria, judge_group},
+    group::{Group, describe_machines},
+    results::Failure,
+    verdict::{Criteria, Verdict, judge_group},
 };
 pub use finality::render_curve;
 pub use run::render_run;
-
-const NEUTRAL_COLOR: &str = "#7d8590";
-const TARGET_COLOR: &str = "#1a9850";
-
-/// A heading, its anchor and its content. A section without content is left out.
-type Section = (&'static str, &'static str, Markup);
 
 pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) -> String {
     let (group, criteria) = (&groups[0], verdict.criteria);
@@ -93,93 +87,4 @@ fn render_other_groups(groups: &[Group], criteria: Criteria) -> Markup {
             }
         }
     }
-}
-
-fn render_document(title: &str, header: Markup, sections: &[Section]) -> String {
-    let sections = Vec::from_iter(sections.iter().filter(|(_, _, content)| !content.0.is_empty()));
-    let document = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                link rel="icon" href="data:,";
-                title { (title) }
-                style { (PreEscaped(include_str!("style.css"))) }
-            }
-            body {
-                header { p.kicker { "tiercert benchmark" } h1 { (title) } (header) }
-                nav { @for (heading, anchor, _) in &sections { a href={ "#" (anchor) } { (heading) } } }
-                main {
-                    @for (heading, anchor, content) in &sections {
-                        section id=(anchor) { h2 { (heading) } (content) }
-                    }
-                }
-            }
-        }
-    };
-    document.into_string() + "\n"
-}
-
-fn get_mode_color(mode: CombineMode) -> &'static str {
-    match mode {
-        CombineMode::Batch => "#2b7bd6",
-        CombineMode::Individual => "#d97a00",
-        CombineMode::Serial => "#d6405c",
-        CombineMode::NaiveRetry => "#9467d6",
-    }
-}
-
-/// Returns the cells that name a point in a table: its mode and its size.
-fn describe_point(point: &Point) -> Vec<String> {
-    vec![get_mode_name(point.mode).into(), format_count(point.validators)]
-}
-
-/// Renders a table whose first column holds the rows' names, or nothing if there is no row.
-fn render_table(columns: &[impl AsRef<str>], rows: impl IntoIterator<Item = Vec<String>>) -> Markup {
-    let rows = Vec::from_iter(rows);
-    let is_alert = |cell: &str| cell.ends_with("timeout") || cell.starts_with("halts") || cell == "missed";
-    html! {
-        @if !rows.is_empty() {
-            div.table tabindex="0" { table {
-                thead { tr { @for column in columns { th scope="col" { (column.as_ref()) } } } }
-                tbody { @for row in &rows { tr {
-                    th scope="row" { (row[0]) }
-                    @for cell in &row[1..] { td class=[is_alert(cell).then_some("alert")] { (cell) } }
-                } } }
-            } }
-        }
-    }
-}
-
-/// Returns the first series with each label.
-fn list_legend(charts: &[Chart]) -> Vec<&Series> {
-    let mut entries: Vec<&Series> = Vec::new();
-    for series in charts.iter().flat_map(|chart| &chart.series).filter(|series| !series.label.is_empty()) {
-        if entries.iter().all(|entry| entry.label != series.label) {
-            entries.push(series);
-        }
-    }
-    entries
-}
-
-/// Renders `charts` side by side, above one legend.
-fn render_charts(charts: &[Chart]) -> Markup {
-    html! {
-        @if !charts.is_empty() {
-            div.charts { @for chart in charts { figure {
-                figcaption { (chart.title) }
-                svg.plot viewBox="0 0 360 270" role="img" aria-label=(chart.title) {
-                    (chart.render_plot(360.0, 270.0))
-                }
-            } } }
-            ul.legend { @for series in list_legend(charts) {
-                li { svg width="22" height="12" aria-hidden="true" { (series.render_key()) } (series.label) }
-            } }
-        }
-    }
-}
-
-fn render_tile(label: &str, value: &str, detail: &str) -> Markup {
-    html! { div.tile { span { (label) } strong { (value) } small { (detail) } } }
 }

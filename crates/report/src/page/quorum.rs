@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 
-use super::render_table;
+use super::components::render_table;
 use crate::{format::format_count, group::Group, results::Summary};
 
 /// Returns the largest region, if fewer than t validators are outside it.

@@ -6,8 +6,8 @@ use maud::{Markup, html};
 use tiercert_types::Level;
 
 use super::{
-    cost, finality, latency, method, quorum, render_charts, render_document, render_table, render_tile,
-    verdict,
+    components::{render_charts, render_document, render_table, render_tile},
+    cost, finality, latency, method, quorum, verdict,
 };
 use crate::{
     chart::{Chart, Series, Stroke},

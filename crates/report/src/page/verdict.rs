@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 
-use super::{quorum::find_fatal_region, render_tile};
+use super::{components::render_tile, quorum::find_fatal_region};
 use crate::{
     Failure, Verdict,
     format::{format_count, format_latency, format_number, format_range, get_mode_name},

@@ -1,0 +1,100 @@
+//! Validators keep running, and the chain advances while t correct ones reach each other.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tiercert_report::results::UnexpectedExit;
+use tiercert_types::Level;
+
+use super::{
+    disks::find_final_heights,
+    violations::{Violations, format_time},
+};
+use crate::{history::Event, outages::Phases, recording::Recording};
+
+/// The exit statuses of a requested shutdown. A validator exits with 0 only after SIGINT or SIGTERM.
+const SHUTDOWN_STATUSES: [&str; 3] = ["exit status: 0", "signal: 2 (SIGINT)", "signal: 15 (SIGTERM)"];
+const KILL_STATUS: &str = "signal: 9 (SIGKILL)";
+const MIN_STALL_LIMIT_MS: u64 = 10_000;
+/// What a cluster may take in addition after it has regained its quorum, since validators may be restarting.
+const RECOVERY_ALLOWANCE_US: i64 = 5_000_000;
+/// The heights by which the disks may exceed the observers at the end of a run.
+const MAX_UNOBSERVED_HEIGHTS: u64 = 2;
+
+/// No validator exits by itself or is killed. An unfinished history is exempt: what ended it may be the cause.
+pub(super) fn check_exits(recording: &Recording, violations: &mut Violations) {
+    let finished = recording.histories.iter().filter(|history| history.is_finished());
+    for event in finished.flat_map(|history| &history.events) {
+        let Event::Exit(exit) = event else { continue };
+        let UnexpectedExit { validator, time_s, status, .. } = &**exit;
+        let cause = match status.as_str() {
+            status if SHUTDOWN_STATUSES.contains(&status) => continue,
+            KILL_STATUS => "was killed without an injected fault, possibly for lack of memory,",
+            _ => "exited by itself",
+        };
+        violations.add("availability", format!("validator {validator} {cause} at {time_s:.3} s ({status})"));
+    }
+}
+
+/// Returns the longest time between two blocks that is not a halt.
+pub(super) fn get_stall_limit_us(recording: &Recording) -> i64 {
+    let scenario = &recording.plan.scenario;
+    (scenario.deadline_ms.max(MIN_STALL_LIMIT_MS) + scenario.block_interval_ms) as i64 * 1000
+}
+
+/// Returns the times between the slots of consecutive blocks, which a pause of the harness does not affect.
+/// If the blocks end before the measured window does, the last gap lasts until the end of the run.
+pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<i64>> {
+    let (plan, mut sighting_times) = (&recording.plan, BTreeMap::new());
+    for observation in recording.iter_observations().filter(|observation| observation.level == level) {
+        let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
+        let first_us = sighting_times.entry(slot_time_us).or_insert(i64::MAX);
+        *first_us = observation.time_us.min(*first_us);
+    }
+    let start_us = recording.get_start_us();
+    let times = Vec::from_iter(
+        [start_us].into_iter().chain(sighting_times.range(start_us..).map(|(&time_us, _)| time_us)),
+    );
+    let mut gaps = Vec::from_iter(times.windows(2).map(|pair| pair[0]..pair[1]));
+
+    let observed_heights =
+        recording.iter_observations().map(|observation| observation.finality.header.height);
+    let observed_height = observed_heights.max().unwrap_or_default();
+    let is_observer_behind = find_final_heights(recording)
+        .values()
+        .any(|tip| tip.saturating_sub(observed_height) > MAX_UNOBSERVED_HEIGHTS);
+    let last_block = sighting_times.last_key_value();
+    if last_block.is_none_or(|(&slot_time_us, _)| slot_time_us < plan.scenario.get_last_slot_us())
+        && plan.observers.iter().any(|observer| recording.is_complete(observer.host))
+        && !is_observer_behind
+    {
+        let last_sighting_us = last_block.map_or(start_us, |(_, &time_us)| time_us.max(start_us));
+        gaps.push(last_sighting_us..plan.scenario.get_last_deadline_us());
+    }
+    gaps
+}
+
+/// Reports the halts of the lowest level that has one. A baseline's full level falls behind by design.
+pub(super) fn check_progress(recording: &Recording, violations: &mut Violations) {
+    let quorum_spans = Phases::from_possible_faults(recording).list_quorum_spans();
+    let level_count = if recording.plan.scenario.combine.mode.is_baseline() { 1 } else { Level::ALL.len() };
+    for &level in &Level::ALL[..level_count] {
+        for gap in list_block_gaps(recording, level) {
+            for span in &quorum_spans {
+                let (start_us, end_us) =
+                    (gap.start.max(span.start_us), gap.end.min(span.end_us.unwrap_or(i64::MAX)));
+                let allowance_us = if span.start_us > gap.start { RECOVERY_ALLOWANCE_US } else { 0 };
+                if end_us.saturating_sub(start_us) > get_stall_limit_us(recording) + allowance_us {
+                    let [start, end] = [start_us, end_us].map(format_time);
+                    let message = format!(
+                        "the chain halted: no block reached level {level} from {start} to {end}, although no \
+                         recorded fault prevented a quorum"
+                    );
+                    violations.add("availability", message);
+                }
+            }
+        }
+        if !violations.0.is_empty() {
+            break;
+        }
+    }
+}

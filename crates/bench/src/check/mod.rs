@@ -1,0 +1,44 @@
+//! Judges a recording against the promises P1 to P5. It shares the signature verifier with clients, and
+//! nothing with the protocol.
+
+mod answers;
+mod availability;
+mod chain;
+mod disks;
+mod refusals;
+mod transactions;
+mod violations;
+
+use tiercert_report::results::Violation;
+
+use self::violations::Violations;
+use crate::recording::Recording;
+pub(crate) use disks::SavedDisks;
+pub use disks::list_unverified_promises;
+
+/// Returns the first violations that each check finds.
+pub fn check_promises(recording: &Recording) -> Vec<Violation> {
+    let checks = [
+        chain::check_certificates,
+        chain::check_agreement,
+        chain::check_order,
+        disks::check_holders,
+        disks::check_store_votes,
+        refusals::check_outages,
+        refusals::check_cut_off_validators,
+        refusals::check_unplanned_outages,
+        answers::check_latest,
+        answers::check_negative_answers,
+        answers::check_rejections,
+        transactions::check_accounting,
+        transactions::check_uniqueness,
+        availability::check_exits,
+        availability::check_progress,
+    ];
+    let violations = checks.iter().flat_map(|check| {
+        let mut violations = Violations::default();
+        check(recording, &mut violations);
+        violations.0
+    });
+    violations.collect()
+}

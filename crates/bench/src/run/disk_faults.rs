@@ -1,0 +1,82 @@
+//! What faults do to the data directory of a validator.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use memchr::memmem;
+use tiercert_devnet::LocalValidator;
+use tiercert_types::{Hash, Height, ValidatorIndex};
+
+/// The number of blocks below the tip that `damage_disk` damages.
+const DAMAGED_BLOCK_COUNT: u64 = 100;
+
+fn get_backup_path(local: &LocalValidator, fault: usize) -> PathBuf {
+    local.data_dir.with_extension(format!("backup-{fault}"))
+}
+
+pub(super) fn empty_directory(path: &Path) -> io::Result<()> {
+    fs::remove_dir_all(path).and_then(|()| fs::create_dir(path))
+}
+
+/// Copies the files of a running validator, as a backup tool would. One that is renamed meanwhile is left out.
+pub(super) fn create_backup(local: &LocalValidator, fault: usize) -> io::Result<()> {
+    let destination = get_backup_path(local, fault);
+    fs::create_dir_all(&destination)?;
+    fs::read_dir(&local.data_dir)?.try_for_each(|entry| {
+        let entry = entry?;
+        match fs::copy(entry.path(), destination.join(entry.file_name())) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    })
+}
+
+/// Does nothing if this host joined the run too late to create the backup.
+pub(super) fn restore_backup(local: &LocalValidator, fault: usize) -> io::Result<()> {
+    let backup_path = get_backup_path(local, fault);
+    if !backup_path.exists() {
+        return Ok(());
+    }
+    fs::remove_dir_all(&local.data_dir).and_then(|()| fs::rename(backup_path, &local.data_dir))
+}
+
+/// Flips one bit in every stored copy of each recent block below the tip, whose damage would pass for a torn
+/// write. It finds the blocks by their content, so it does not depend on the log's format.
+pub(super) fn damage_recent_blocks(directory: &Path, chain_id: Hash, validator: u32) -> anyhow::Result<()> {
+    let (writer, reader, _) = tiercert_storage::open(directory, chain_id, ValidatorIndex(validator))?;
+    let tip_height = reader.get_tip_height();
+    let heights = tip_height
+        .saturating_sub(DAMAGED_BLOCK_COUNT)
+        .max(Height(1))
+        .iter_through(tip_height.saturating_sub(1));
+    // A payload is unique through its prefix. An empty block is damaged in its full certificate.
+    let patterns = heights.filter_map(|height| reader.read_final(height).ok()?).map(|stored| {
+        let first_payload = stored.block.iter_entries().next().map(|(payload, _)| payload.to_vec());
+        first_payload.unwrap_or_else(|| stored.full.signature.0.to_vec())
+    });
+    let mut patterns = Vec::from_iter(patterns);
+    drop((writer, reader));
+
+    let mut paths: Vec<PathBuf> =
+        fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
+    paths.sort();
+    // The newest segment sorts last.
+    while let Some(path) = paths.pop().filter(|_| !patterns.is_empty()) {
+        let (bytes, file) = (fs::read(&path)?, File::options().write(true).open(&path)?);
+        let mut offsets = Vec::new();
+        patterns.retain(|pattern| {
+            let earlier_count = offsets.len();
+            offsets.extend(memmem::find_iter(&bytes, pattern).map(|offset| offset + pattern.len() / 2));
+            offsets.len() == earlier_count
+        });
+        offsets.into_iter().try_for_each(|offset| file.write_all_at(&[bytes[offset] ^ 1], offset as u64))?;
+        file.sync_data()?;
+    }
+    anyhow::ensure!(patterns.is_empty(), "{} recent blocks are in no log segment", patterns.len());
+    Ok(())
+}

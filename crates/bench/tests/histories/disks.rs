@@ -1,0 +1,72 @@
+//! P4, and blocks that the disks lack. Validators 0 and 1 sign every saved certificate.
+
+use tiercert_bench::history::Event;
+use tiercert_types::Level;
+
+use crate::support::{FIRST_SLOT, Run, SLOT_US};
+
+fn add_kill_audit(run: &mut Run, time_us: i64, height: u64) {
+    let block_hash = run.get_observation(Level::Full, height).finality.block_hash;
+    run.add_event(Event::DiskAtKill { validator: 0, time_us, height, block_hash });
+}
+
+#[test]
+fn saved_block_with_f_votes_or_on_f_disks_breaks_p4() {
+    let mut run = Run::new();
+    (2..4).for_each(|index| run.shorten_disk(index, 3));
+    run.assert_no_violation();
+    run.shorten_disk(1, 3);
+    run.assert_violation("P4", "found on 1 disks");
+    run.get_observation(Level::Saved, 1).finality.saved.as_mut().unwrap().signers.remove(0);
+    run.assert_violation("P4", "does not verify");
+}
+
+#[test]
+fn unaudited_disks_are_not_holders() {
+    let mut run = Run::new();
+    run.history.events.retain(|event| !matches!(event, Event::Disk { validator: 1.., .. }));
+    run.assert_violation("P4", "found on 1 disks, not on 2, and 3 disks were not audited");
+    run.history.events.retain(|event| !matches!(event, Event::Finished));
+    let summary = run.summarize();
+    assert_eq!((summary.violations, summary.unverified.len()), (vec![], 1));
+}
+
+#[test]
+fn erased_disk_is_a_holder_only_if_it_held_the_block_at_its_kill() {
+    let mut run = Run::new();
+    run.inject_fault(r#"{ kind = "wipe_disk", target.count = 0 }"#, &[0], 2_000_000, Some(2_100_000));
+    [0, 2, 3].into_iter().for_each(|index| run.shorten_disk(index, 1));
+    run.assert_violation("P4", "found on 1 disks");
+    add_kill_audit(&mut run, 2_000_000, 4);
+    run.assert_no_violation();
+}
+
+#[test]
+fn store_vote_for_a_block_that_the_disk_lacks_at_the_kill_breaks_p4() {
+    let create_run = |audited_height| {
+        let mut run = Run::new();
+        run.inject_fault(r#"{ kind = "kill", target.count = 0 }"#, &[0], 900_000, Some(2 * SLOT_US));
+        add_kill_audit(&mut run, 900_000, audited_height);
+        run
+    };
+    create_run(2).assert_no_violation();
+    create_run(1)
+        .assert_violation("P4", "validator 0 signed height 2 as saved, but its disk ended at height 1");
+}
+
+#[test]
+fn store_vote_for_a_block_that_the_disk_lacks_at_the_end_breaks_p4() {
+    let mut run = Run::new();
+    run.shorten_disk(1, 3);
+    run.assert_violation("P4", "validator 1 signed height 4 as saved");
+}
+
+#[test]
+fn preliminary_block_that_is_replaced_unobserved_breaks_p1() {
+    let mut run = Run::new();
+    run.remove_observations(|other| other.finality.header.height > 1 || other.level > Level::Preliminary);
+    run.assert_no_violation();
+    let replacement = run.chain.build_final_block(None, FIRST_SLOT + 1, &[]);
+    run.add_event(Event::StoredBlock(1, replacement.block.hash));
+    run.assert_violation("P1", "height 1 has different blocks");
+}
