@@ -267,7 +267,11 @@ impl History {
             let header = lines.read_header(budget)?;
             while let Some(line) = lines.read_line(budget)? {
                 let event = serde_json::from_slice(line);
-                events.push(event.with_context(|| format!("line {} is not an event", events.len() + 2))?);
+                let event = event.with_context(|| format!("line {} is not an event", events.len() + 2))?;
+                if let Event::Refusal(refusal) = &event {
+                    budget.consume_entries(refusal.reasons.len())?;
+                }
+                events.push(event);
             }
             anyhow::Ok(Self { header, events })
         };
@@ -288,6 +292,11 @@ pub(crate) struct SizeBudget {
 impl SizeBudget {
     pub fn new(max_mib: u64) -> Self {
         Self { max_mib, used_bytes: 0 }
+    }
+
+    /// Accounts for list entries with a string each, whose memory far exceeds their text.
+    fn consume_entries(&mut self, entry_count: usize) -> anyhow::Result<()> {
+        self.consume_bytes(entry_count as u64 * MIN_EVENT_BYTES / 2)
     }
 
     pub fn consume_bytes(&mut self, byte_count: u64) -> anyhow::Result<()> {
@@ -323,6 +332,9 @@ impl Lines {
 
     fn read_header(&mut self, budget: &mut SizeBudget) -> anyhow::Result<Header> {
         let header: Header = serde_json::from_slice(self.read_line(budget)?.context("it has no header")?)?;
+        budget.consume_entries(
+            header.hosts.len() + header.data_directories.len() + header.genesis.validators.len(),
+        )?;
         header.scenario.validate()?;
         ensure!(header.host < header.hosts.len().max(1), "it names the unknown host {}", header.host);
         Ok(header)

@@ -1,8 +1,11 @@
 //! P1 to P3: the certificates verify, and name one chain in order.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    thread::available_parallelism,
+};
 
-use rayon::prelude::*;
+use rayon::{ThreadPoolBuilder, prelude::*};
 use tiercert_client::Height;
 use tiercert_crypto::{Verifier, VerifyError};
 use tiercert_types::{Hash, Level};
@@ -13,17 +16,25 @@ use crate::{
     recording::Recording,
 };
 
+/// The allocator reserves 64 MiB of address space for each thread, which a memory limit may count.
+const MAX_THREAD_COUNT: usize = 8;
+
 /// Every certificate verifies against the genesis, and proves the level of its stream.
-pub(super) fn check_certificates(recording: &Recording, violations: &mut Violations) {
+pub(super) fn check_certificates<'a>(recording: &'a Recording, violations: &mut Violations) {
     let verifier = match Verifier::new(&recording.get_header().genesis) {
         Ok(verifier) => verifier,
         Err(error) => return violations.add("P2", format!("the genesis is invalid: {error}")),
     };
     let observations: Vec<&Observation> = recording.iter_observations().collect();
-    let failures = observations.par_iter().filter_map(|observation| {
+    let find_failure = |&observation: &&'a Observation| {
         Some((observation, verifier.verify_finality(&observation.finality, observation.level).err()?))
-    });
-    for (observation, error) in failures.collect::<Vec<_>>() {
+    };
+    let thread_count = available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
+    let failures: Vec<_> = match ThreadPoolBuilder::new().num_threads(thread_count).build() {
+        Ok(pool) => pool.install(|| observations.par_iter().filter_map(find_failure).collect()),
+        Err(_) => observations.iter().filter_map(find_failure).collect(),
+    };
+    for (observation, error) in failures {
         let level = match error {
             VerifyError::InvalidSignature(level)
             | VerifyError::TooFewSigners { level, .. }
