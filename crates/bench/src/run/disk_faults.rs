@@ -80,3 +80,34 @@ pub(super) fn damage_recent_blocks(directory: &Path, chain_id: Hash, validator: 
     anyhow::ensure!(patterns.is_empty(), "{} recent blocks are in no log segment", patterns.len());
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use tiercert_crypto::testing::TestChain;
+    use tiercert_types::{FinalBlock, Record, Transaction};
+
+    use super::*;
+
+    #[test]
+    fn every_recent_block_below_the_tip_is_damaged_whether_or_not_it_is_empty() {
+        let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+        let (path, chain_id) = (directory.path(), chain.genesis.chain_id);
+        let (mut writer, ..) = tiercert_storage::open(path, chain_id, ValidatorIndex(0)).unwrap();
+        let mut parent: Option<FinalBlock> = None;
+        for slot in 1..=5 {
+            let transaction =
+                Transaction { payload: rand::random::<[u8; 16]>().to_vec().into(), expires_at_ms: 0 };
+            let block = chain.build_final_block(parent.as_ref(), slot, &[transaction][..slot as usize % 2]);
+            writer.append(&[Record::Final(parent.insert(block).clone())]).unwrap();
+        }
+        writer.sync().unwrap();
+        drop(writer);
+        damage_recent_blocks(path, chain_id, 0).unwrap();
+        let (_, reader, _) = tiercert_storage::open(path, chain_id, ValidatorIndex(0)).unwrap();
+        reader.scrub(Height(1), u64::MAX).unwrap();
+        assert_eq!(
+            (reader.get_damaged_heights(), reader.get_tip_height()),
+            ((1..5).map(Height).collect(), Height(5))
+        );
+    }
+}
