@@ -30,6 +30,12 @@ impl BlockId {
         Self { height: block.header.get_height(), block_hash: block.hash }
     }
 
+    /// Returns `None` unless `statement` is a commit statement.
+    pub fn from_statement(statement: &Statement) -> Option<Self> {
+        let Statement::Commit { height, block_hash } = *statement else { return None };
+        Some(Self { height, block_hash })
+    }
+
     pub fn to_statement(self) -> Statement {
         Statement::Commit { height: self.height, block_hash: self.block_hash }
     }
@@ -54,6 +60,8 @@ pub struct BlockTree {
     highest_view: View,
     unlogged_certificates: BTreeSet<Statement>,
     unlogged_blocks: BTreeSet<Hash>,
+    /// What was unlogged of the blocks that have become the root and are not stored yet, by height.
+    unlogged_below_root: Vec<(Height, Record)>,
 }
 
 fn get_block_hash(certificate: &Certificate) -> Option<Hash> {
@@ -80,6 +88,7 @@ impl BlockTree {
             final_hashes: BTreeMap::new(),
             unlogged_certificates: BTreeSet::new(),
             unlogged_blocks: BTreeSet::new(),
+            unlogged_below_root: Vec::new(),
         };
         blocks.into_iter().for_each(|block| tree.insert_block(block));
         certificates.into_iter().for_each(|certificate| tree.insert_certificate(certificate));
@@ -293,12 +302,23 @@ impl BlockTree {
         let block = self.blocks.get(&self.get_final_hash(height)?)?.clone();
         let certificate = self.committed.remove(&height)?;
         let view = block.header.get_view();
+        if self.unlogged_certificates.contains(&certificate.statement) {
+            self.unlogged_below_root.push((height, Record::Proof(Certificate::clone(&certificate))));
+        }
+        if self.unlogged_blocks.contains(&block.hash) {
+            self.unlogged_below_root.push((height, Record::Block(block.clone())));
+        }
         self.root = block.clone();
         self.final_hashes.remove(&height);
         self.prepared = self.prepared.split_off(&view);
         self.skipped = self.skipped.split_off(&(view + 1));
         self.retain_blocks(|header| header.get_height() > height && header.get_view() > view);
         Some((block, certificate))
+    }
+
+    /// Notes that the blocks up to `height` have been appended to the log with their certificates.
+    pub fn mark_stored(&mut self, height: Height) {
+        self.unlogged_below_root.retain(|(other, _)| *other > height);
     }
 
     /// Drops what lies between the root and `saved_height`, which bounds the tree while the validator catches
@@ -328,8 +348,9 @@ impl BlockTree {
     pub(crate) fn take_unlogged_records(&mut self, block_hash: Hash) -> Vec<Record> {
         let statements = std::mem::take(&mut self.unlogged_certificates);
         let certificates = statements.iter().filter_map(|statement| self.get_certificate(statement));
+        let proofs: Vec<_> = certificates.map(|proof| Record::Proof(Certificate::clone(proof))).collect();
         let mut records: Vec<_> =
-            certificates.map(|proof| Record::Proof(Certificate::clone(proof))).collect();
+            self.unlogged_below_root.drain(..).map(|(_, record)| record).chain(proofs).collect();
         let mut certified =
             self.committed.values().rev().filter_map(|certificate| get_block_hash(certificate));
         let highest_certified = certified.find(|hash| self.blocks.contains_key(hash));

@@ -363,9 +363,6 @@ fn get_statement(Vote { view, kind }: Vote, tree: &BlockTree) -> Option<Statemen
 
 /// A commit vote consists of a vote-key signature and a threshold share.
 fn permit_vote(statement: Statement) -> impl Iterator<Item = Action> {
-    let share = match statement {
-        Statement::Commit { height, block_hash } => Some(SharePermit(BlockId { height, block_hash })),
-        _ => None,
-    };
+    let share = BlockId::from_statement(&statement).map(SharePermit);
     [Action::SignVote(VotePermit(statement))].into_iter().chain(share.map(Action::SignShare))
 }

@@ -23,7 +23,7 @@ pub fn configure_allocator() -> Result<()> {
             release_free_memory();
         }
     };
-    crate::spawn_thread("allocator", release_periodically).map(drop)
+    crate::threads::spawn_thread("allocator", release_periodically).map(drop)
 }
 
 /// By itself glibc shrinks a heap only from its end, so one live allocation keeps all free pages below it.

@@ -1,41 +1,29 @@
 //! The event loop that feeds the protocol and executes its outputs.
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
+
 use tiercert_api::{Command, Ledger};
+use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Network, Priority};
-use tiercert_protocol::{Input, Message, Output, Validator};
-use tiercert_types::{
-    Health, NotReadyReason, State, ValidatorIndex,
-    development::{Diagnostics, Faults},
-};
+use tiercert_protocol::{Input, Output, Validator};
+use tiercert_types::development::{Diagnostics, Faults};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
 };
 
-use crate::{clock::Clock, contention::Contention, history::History, log_writer::LogWriter, worker::Worker};
+use crate::{clock::Clock, completion::Completion, history::History, log_writer::LogWriter, worker::Worker};
 
 /// The most network events, and the most commands, that are handled before the protocol advances.
 const MAX_BATCH_LENGTH: usize = 64;
-
-/// What the `combine` and `history` threads report.
-pub enum Completion {
-    Input(Input),
-    /// An encoded [`Message::Final`].
-    FinalBlock {
-        recipient: ValidatorIndex,
-        bytes: Bytes,
-    },
-}
 
 pub struct Driver {
     pub validator: Validator,
     pub network: Network,
     pub ledger: std::sync::Arc<Ledger>,
     pub clock: Clock,
-    pub priority: crate::priority::Priority,
-    pub contention: Contention,
+    /// Present only on a development network.
+    pub faults: Option<FaultInjector>,
     pub log: LogWriter,
     pub worker: Worker,
     pub history: History,
@@ -86,22 +74,12 @@ impl Driver {
     }
 
     fn advance(&mut self) {
-        if let Some(fraction) = self.contention.take_sample() {
-            self.handle_input(Input::Contention(fraction));
-        }
-        self.handle_input(Input::Demand(true));
         while self.validator.advance(self.clock.read()) {
             self.execute_outputs();
         }
         self.log.flush();
-        self.priority.set_raised(self.validator.has_role());
-        let not_ready_reason = match self.validator.get_state() {
-            State::Ready => None,
-            State::Syncing => Some(NotReadyReason::CatchingUp),
-            State::NoQuorum => Some(NotReadyReason::NoQuorum),
-        };
-        let health = Health { not_ready_reason, is_voting: self.validator.is_voting(), ..Health::default() };
-        self.ledger.set_health(&health, self.clock.get_instant(self.validator.get_quorum_expiry_us()));
+        let ready_until = self.clock.get_instant(self.validator.get_ready_until_us());
+        self.ledger.set_health(self.validator.get_health(), ready_until);
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -111,10 +89,12 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Message { from: sender, bytes } => match Message::decode(&bytes) {
-                Ok(message) => self.handle_input(Input::Message { sender, message }),
-                Err(error) => tracing::debug!(%sender, %error, "dropped a malformed message"),
-            },
+            Event::Message { from: sender, bytes } => {
+                if let Some(injector) = &mut self.faults {
+                    injector.observe_message(&bytes);
+                }
+                self.handle_input(Input::Message { sender, bytes })
+            }
             Event::Unreachable(peer) => self.handle_input(Input::Reachability { peer, is_reachable: false }),
             Event::Reachable(peer) => self.handle_input(Input::Reachability { peer, is_reachable: true }),
         }
@@ -136,7 +116,9 @@ impl Driver {
         self.clock.offset_us = faults.clock_offset_us;
         self.ledger.set_clock_offset_us(faults.clock_offset_us);
         self.network.set_faults(&faults);
-        self.handle_input(Input::Faults(faults));
+        if let Some(injector) = &mut self.faults {
+            injector.set_faults(faults);
+        }
     }
 
     fn get_diagnostics(&self) -> Diagnostics {
@@ -145,17 +127,27 @@ impl Driver {
         statistics.connections = network.connections;
         statistics.bytes_sent = network.bytes_sent;
         statistics.cross_region_bytes_sent = network.cross_region_bytes_sent;
+        statistics.foreign_chain_handshakes = network.foreign_chain_handshakes;
+        statistics.duplicate_key_validators =
+            network.duplicate_key_validators.iter().map(|index| index.0).collect();
+        statistics.bad_shares_sent = self.faults.as_ref().map_or(0, FaultInjector::get_bad_share_count);
         statistics.combine_cpu_us = self.worker.get_combine_cpu_us();
         self.log.fill_statistics(statistics);
         diagnostics
     }
 
+    fn take_output(&mut self) -> Option<Output> {
+        match &mut self.faults {
+            Some(injector) => injector.take_output(&mut self.validator),
+            None => self.validator.take_output(),
+        }
+    }
+
     fn execute_outputs(&mut self) {
-        while let Some(output) = self.validator.take_output() {
+        while let Some(output) = self.take_output() {
             match output {
-                Output::Send { recipients, message } => {
-                    let priority = if message.is_bulk() { Priority::Bulk } else { Priority::Control };
-                    let bytes = message.encode();
+                Output::Send { recipients, bytes, is_bulk } => {
+                    let priority = if is_bulk { Priority::Bulk } else { Priority::Control };
                     recipients
                         .into_iter()
                         .for_each(|recipient| self.network.enqueue(recipient, bytes.clone(), priority));

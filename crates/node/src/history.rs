@@ -6,35 +6,39 @@ use std::{
 };
 
 use anyhow::Result;
-use tiercert_protocol::{Input, Message};
+use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{Error, Reader};
 use tiercert_types::{Genesis, Height, TransactionIndex, ValidatorIndex};
 use tokio::sync::mpsc;
 
-use crate::driver::Completion;
+use crate::completion::Completion;
 
 /// Further requests are dropped, and their senders ask other peers.
 const QUEUE_LENGTH: usize = 8;
-/// An answer ends after this many bytes, so that it fits into the peer's send queue.
-const MAX_ANSWER_BYTES: usize = 4 << 20;
+
 const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 const SCRUB_BYTES: u64 = 2 << 20;
 /// The pause between two passes over the history. The first pass begins at the start.
 const SCRUB_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
-/// Indexes the blocks within the horizon of the tip. The protocol indexes a damaged one on its repair.
-pub fn rebuild_transaction_index(genesis: &Genesis, reader: &Reader) -> Result<TransactionIndex> {
+/// Indexes the blocks within the horizon of the tip. Also returns the damaged ones among them.
+pub fn rebuild_transaction_index(
+    genesis: &Genesis,
+    reader: &Reader,
+) -> Result<(TransactionIndex, Vec<Height>)> {
     let (mut index, tip_height) = (TransactionIndex::default(), reader.get_tip_height());
+    let mut unindexed_heights = Vec::new();
     for height in TransactionIndex::get_first_height(genesis, tip_height).iter_through(tip_height) {
         match reader.read_final(height) {
             Ok(Some(stored)) => {
                 index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot))
             }
-            Ok(None) | Err(Error::Damaged { .. }) => {}
+            Ok(None) => {}
+            Err(Error::Damaged { .. }) => unindexed_heights.push(height),
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(index)
+    Ok((index, unindexed_heights))
 }
 
 struct Request {
@@ -50,7 +54,7 @@ pub struct History {
 impl History {
     pub fn start(reader: Reader, completions: mpsc::Sender<Completion>) -> Result<Self> {
         let (requests, receiver) = sync_channel(QUEUE_LENGTH);
-        crate::spawn_thread("history", move || serve_requests(&reader, &receiver, &completions))?;
+        crate::threads::spawn_thread("history", move || serve_requests(&reader, &receiver, &completions))?;
         Ok(Self { requests })
     }
 
@@ -65,7 +69,7 @@ fn serve_requests(
     requests: &Receiver<Request>,
     completions: &mpsc::Sender<Completion>,
 ) -> Option<()> {
-    let (mut scrub_height, mut scrub_at) = (1, Instant::now() + SCRUB_INTERVAL);
+    let (mut scrub_height, mut scrub_at) = (Height(1), Instant::now() + SCRUB_INTERVAL);
     let mut had_damage = true;
     loop {
         match requests.recv_timeout(SCRUB_INTERVAL) {
@@ -74,12 +78,12 @@ fn serve_requests(
             Err(RecvTimeoutError::Disconnected) => return None,
         }
         if Instant::now() >= scrub_at {
-            let next_height = reader.scrub(Height(scrub_height), SCRUB_BYTES);
+            let next_height = reader.scrub(scrub_height, SCRUB_BYTES);
             let next_height = next_height
                 .inspect_err(|error| tracing::warn!(%error, "the scrub failed"))
-                .unwrap_or(Height(scrub_height));
+                .unwrap_or(scrub_height);
             let is_pass_complete = next_height > reader.get_tip_height();
-            scrub_height = if is_pass_complete { 1 } else { next_height.0 };
+            scrub_height = if is_pass_complete { Height(1) } else { next_height };
             scrub_at = Instant::now() + if is_pass_complete { SCRUB_PAUSE } else { SCRUB_INTERVAL };
         }
         let heights = reader.get_damaged_heights();
@@ -101,7 +105,7 @@ fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Co
     let mut sent_bytes = 0;
     for height in request.from_height.iter_through(Height::MAX).take(request.block_count as usize) {
         let Ok(Some(encoded)) = reader.read_final_encoded(height) else { break };
-        let bytes = [&[Message::FINAL_TAG], &encoded[..]].concat().into();
+        let Ok(bytes) = Message::encode_stored(&encoded) else { break };
         completions.blocking_send(Completion::FinalBlock { recipient: request.recipient, bytes }).ok()?;
         sent_bytes += encoded.len();
         if sent_bytes >= MAX_ANSWER_BYTES {

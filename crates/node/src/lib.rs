@@ -12,28 +12,31 @@
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod clock;
-mod contention;
+
+mod completion;
 mod driver;
 mod history;
 mod log_writer;
-mod priority;
+
+mod threads;
 mod worker;
 
-use std::{net::TcpListener, path::Path, sync::Arc, thread};
+use std::{net::TcpListener, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use tiercert_api::Ledger;
 use tiercert_config::{ValidatorSetup, load_validator};
+use tiercert_faults::FaultInjector;
 use tiercert_network::{Network, NetworkConfig};
-use tiercert_protocol::{Input, Message, Setup, Validator};
+use tiercert_protocol::{Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::ValidatorIndex;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::{mpsc, oneshot},
 };
 
-use crate::{clock::Clock, driver::Driver, log_writer::LogWriter};
+use crate::{clock::Clock, driver::Driver, log_writer::LogWriter, threads::spawn_thread};
 
 const COMMAND_QUEUE_LENGTH: usize = 1024;
 const COMPLETION_QUEUE_LENGTH: usize = 16;
@@ -42,33 +45,22 @@ fn build_runtime() -> Result<Runtime> {
     Builder::new_current_thread().enable_all().build().context("cannot create a runtime")
 }
 
-fn spawn_thread<T: Send + 'static>(
-    name: &str,
-    body: impl FnOnce() -> T + Send + 'static,
-) -> Result<thread::JoinHandle<T>> {
-    thread::Builder::new()
-        .name(name.into())
-        .spawn(body)
-        .with_context(|| format!("cannot start the {name} thread"))
-}
-
 /// Runs the validator of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
 pub fn run(config_path: &Path) -> Result<()> {
     #[cfg(target_env = "gnu")]
     allocator::configure_allocator()?;
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
-    let (index, scheme) = (config.index, Arc::new(scheme));
-    let (writer, reader, durable_state) =
-        tiercert_storage::open(&config.data_dir, genesis.chain_id, ValidatorIndex(index))?;
+    let (index, scheme) = (ValidatorIndex(config.index), Arc::new(scheme));
+    let (writer, reader, durable_state) = tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
     if durable_state.is_lost {
         tracing::warn!(
             "the vote log is missing or damaged: this validator votes once t running peers have answered"
         );
     }
-    let transaction_index = Arc::new(RwLock::new(history::rebuild_transaction_index(&genesis, &reader)?));
+    let (transaction_index, unindexed_heights) = history::rebuild_transaction_index(&genesis, &reader)?;
+    let transaction_index = Arc::new(RwLock::new(transaction_index));
     let saved = durable_state.saved.clone();
-    let ledger =
-        Ledger::new(genesis.clone(), ValidatorIndex(index), reader.clone(), transaction_index.clone(), saved);
+    let ledger = Ledger::new(genesis.clone(), index, reader.clone(), transaction_index.clone(), saved);
     let api_listener = TcpListener::bind(config.api.address)
         .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;
 
@@ -76,14 +68,14 @@ pub fn run(config_path: &Path) -> Result<()> {
     let _guard = runtime.enter();
     let network = Network::start(NetworkConfig {
         genesis: genesis.clone(),
-        index: ValidatorIndex(index),
+        index,
         transport_seed,
         listen_address: config.listen_address,
-        max_message_bytes: tiercert_types::MAX_BLOCK_BYTES + (256 << 10),
-        usual_message_bytes: Message::get_max_size(&genesis),
+        max_message_bytes: Message::MAX_SIZE,
+        usual_message_bytes: Message::get_max_size(genesis.parameters.max_block_bytes),
         shaping: config.development.shaping,
     })?;
-    tracing::info!(index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
+    tracing::info!(%index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
 
     let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
     let (api_stop, api_stopped) = oneshot::channel::<()>();
@@ -92,13 +84,14 @@ pub fn run(config_path: &Path) -> Result<()> {
     let api_runtime = build_runtime()?;
     let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
 
-    let (clock, priority) = (Clock::new(), priority::Priority::new(&genesis, ValidatorIndex(index)));
+    let clock = Clock::new();
     let setup = Setup {
-        genesis: genesis.clone(),
-        index: ValidatorIndex(index),
-        scheme: scheme.clone(),
+        chain: (&*genesis).into(),
+        validators: (&*genesis).into(),
+        node: NodeIdentity { index, scheme: scheme.clone() },
         durable_state,
         transaction_index,
+        unindexed_heights,
         seed: rand::random(),
     };
     let mut validator = Validator::new(setup, clock.read());
@@ -109,10 +102,11 @@ pub fn run(config_path: &Path) -> Result<()> {
         network,
         ledger,
         clock,
-        priority: priority.clone(),
-        contention: contention::Contention::new(),
+        faults: genesis
+            .development
+            .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
         log: LogWriter::start(writer)?,
-        worker: worker::Worker::start(genesis, scheme, priority, completion_sender.clone())?,
+        worker: worker::Worker::start(scheme, completion_sender.clone())?,
         history: history::History::start(reader, completion_sender)?,
     };
     driver.set_faults(config.development.faults);

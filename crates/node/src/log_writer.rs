@@ -70,8 +70,9 @@ impl LogWriter {
         let (sender, synced) = watch::channel(0);
         let counters = Arc::new(Counters::default());
         let thread_counters = counters.clone();
-        let thread =
-            crate::spawn_thread("log", move || write_batches(writer, &receiver, &sender, &thread_counters))?;
+        let thread = crate::threads::spawn_thread("log", move || {
+            write_batches(writer, &receiver, &sender, &thread_counters)
+        })?;
         Ok(Self { records: Vec::new(), batches, synced, counters, thread })
     }
 

@@ -9,10 +9,10 @@ use std::sync::{
 use anyhow::Result;
 use tiercert_crypto::{BlsScheme, get_thread_cpu_time};
 use tiercert_protocol::{Input, Job};
-use tiercert_types::Genesis;
+
 use tokio::sync::mpsc;
 
-use crate::{driver::Completion, priority::Priority};
+use crate::completion::Completion;
 
 pub struct Worker {
     jobs: SyncSender<Job>,
@@ -20,20 +20,14 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(
-        genesis: Arc<Genesis>,
-        scheme: Arc<BlsScheme>,
-        mut priority: Priority,
-        completions: mpsc::Sender<Completion>,
-    ) -> Result<Self> {
+    pub fn start(scheme: Arc<BlsScheme>, completions: mpsc::Sender<Completion>) -> Result<Self> {
         let (jobs, receiver) = sync_channel::<Job>(1);
         let combine_cpu_us = Arc::new(AtomicU64::new(0));
         let counter = combine_cpu_us.clone();
-        crate::spawn_thread("combine", move || {
-            priority.set_raised(true);
+        crate::threads::spawn_thread("combine", move || {
             for job in receiver {
                 let start = get_thread_cpu_time();
-                let result = job.run(&genesis, &*scheme);
+                let result = job.run(&*scheme);
                 counter.fetch_add((get_thread_cpu_time() - start).as_micros() as u64, Relaxed);
                 if completions.blocking_send(Completion::Input(Input::JobFinished(result))).is_err() {
                     return;

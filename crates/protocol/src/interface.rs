@@ -2,42 +2,40 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::RwLock;
-use tiercert_crypto::Scheme;
 use tiercert_types::{
-    Aggregate, Block, DurableState, FullCertificate, Genesis, Height, Record, SavedCertificate,
-    TransactionIndex, ValidatorIndex, development::Faults,
+    Aggregate, Block, DurableState, FullCertificate, Height, Record, SavedCertificate, TransactionIndex,
+    ValidatorIndex,
 };
 
-use crate::{Job, JobResult, Message};
+use crate::{
+    identity::{ChainIdentity, NodeIdentity, ValidatorSet},
+    job::{Job, JobResult},
+};
 
 /// Numbers the syncs of one process in ascending order.
 pub type SyncId = u64;
 
-/// Timers follow `monotonic_us`. Only slots follow `wall_us`, which may be wrong and may jump.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Time {
-    pub monotonic_us: u64,
-    /// Microseconds since the Unix epoch.
-    pub wall_us: u64,
-}
-
 pub struct Setup {
-    pub genesis: Arc<Genesis>,
-    pub index: ValidatorIndex,
-    pub scheme: Arc<dyn Scheme>,
+    pub chain: ChainIdentity,
+    pub validators: ValidatorSet,
+    pub node: NodeIdentity,
     pub durable_state: DurableState,
     /// Holds the stored blocks from `TransactionIndex::get_first_height` on. The validator adds to it.
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
-    /// Must differ at every start, because the nonce of the recovery request derives from it.
+    /// The heights that `transaction_index` should hold and lacks, because they are damaged.
+    pub unindexed_heights: Vec<Height>,
+    /// Must differ at every start, because the nonces of the recovery requests derive from it.
     pub seed: u64,
 }
 
 #[derive(Debug)]
 pub enum Input {
+    /// What `sender` claims to be an encoded [`Message`](crate::Message).
     Message {
         sender: ValidatorIndex,
-        message: Message,
+        bytes: Bytes,
     },
     /// This sync and all earlier ones have completed.
     Synced(SyncId),
@@ -49,26 +47,24 @@ pub enum Input {
     },
     /// The stored heights that fail their checksum. They are fetched again, and store votes pause meanwhile.
     DamagedHeights(Vec<Height>),
-    /// Whether clients are waiting for certificates, which is assumed at the start.
-    Demand(bool),
-    /// The fraction of the last moments for which the validator waited for a core. Optional.
-    Contention(f64),
-    Faults(Faults),
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
 }
 
 #[derive(Debug)]
 pub enum Output {
+    /// An encoded [`Message`](crate::Message). One that `is_bulk` may be overtaken by the others.
     Send {
         recipients: Vec<ValidatorIndex>,
-        message: Message,
+        bytes: Bytes,
+        is_bulk: bool,
     },
     Append(Record),
     Sync(SyncId),
     /// Run on another thread, and answer with [`Input::JobFinished`]. At most one job is outstanding.
     Job(Job),
-    /// Send the stored blocks from `from_height` on as [`Message::Final`], as far as they exist.
+    /// Send the stored blocks from `from_height` on with [`Message::encode_stored`](crate::Message::encode_stored),
+    /// as far as they exist, and stop once their encodings have reached [`MAX_ANSWER_BYTES`](crate::MAX_ANSWER_BYTES).
     SendFinalBlocks {
         recipient: ValidatorIndex,
         from_height: Height,

@@ -6,35 +6,42 @@
 //!
 //! The driver guarantees that the sender of each message is authenticated, and that it reports
 //! [`Input::Synced`] only after every record appended before that [`Output::Sync`] is durable. Messages may
-//! be lost, repeated and reordered. The voting rules are numbered in `consensus.rs`.
+//! be lost, repeated and reordered.
+//!
+//! The safety rules are in `tiercert-consensus`. `docs/architecture.md` describes the parts of this crate.
 
-mod ballots;
-mod certificates;
+#![forbid(unsafe_code)]
+
+mod agreement;
 mod chain;
-mod combine;
-mod consensus;
-mod context;
-mod deferral;
-mod faults;
-mod finality;
-mod freshness;
+mod config;
+mod data;
+mod identity;
+mod ingress;
 mod interface;
+mod job;
+mod keys;
+mod log;
 mod message;
 mod overlay;
-mod pool;
-mod presigning;
-mod proposer;
-mod pull;
-mod quorum_watch;
+mod readiness;
 mod recovery;
-mod reputation;
 mod schedule;
+mod sync;
+mod threshold;
+mod time;
 mod timeouts;
+mod topology;
+mod traces;
 mod validator;
 
-pub use combine::job::{Job, JobResult};
-pub use interface::{Input, Output, Setup, SyncId, Time};
+pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
+pub use interface::{Input, Output, Setup, SyncId};
+pub use job::{Job, JobResult};
 pub use message::{
-    Answer, Attestation, Condition, Hop, MergeRequest, Message, Progress, Proposal, RecoveryResponse, Subject,
+    Answer, Attestation, BlockParts, Condition, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
+    Progress, Proposal, RecoveryResponse,
 };
+pub use tiercert_consensus::BlockId;
+pub use time::Time;
 pub use validator::Validator;

@@ -1,44 +1,73 @@
 //! The messages between validators. The wire encoding is Borsh.
+//!
+//! ```text
+//! bytes --decode--> Message --ingress--> VerifiedMessage --encode--> bytes
+//! ```
+//!
+//! The parts of a validator receive and send only [`VerifiedMessage`], so none can trust or relay a
+//! certificate or a block that was not verified.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckedShare, Share};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, FinalBlock, FullCertificate, Genesis, Hash, Header, Height,
-    Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
+    Aggregate, Bitmap, Block, Certificate, FinalBlock, FullCertificate, Hash, Header, Height,
+    MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
-/// The block on which threshold shares are signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Subject {
-    pub height: Height,
-    pub block_hash: Hash,
+/// An answer with blocks ends once it has reached this size, so that it fits into the peer's send queue.
+pub const MAX_ANSWER_BYTES: usize = 3 << 20;
+/// The most blocks in one answer.
+pub const MAX_ANSWER_BLOCKS: u32 = 64;
+/// The size of any message apart from the block body or the stripe in it.
+const MAX_OVERHEAD_BYTES: usize = 256 << 10;
+
+/// A block whose body has not been checked against its header. It is encoded like a [`Block`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockParts {
+    pub header: Header,
+    pub metadata: Vec<u8>,
+    pub body: Vec<u8>,
 }
 
-impl Subject {
-    pub fn new(block: &Block) -> Self {
-        Self { height: block.header.get_height(), block_hash: block.hash }
+impl From<&Block> for BlockParts {
+    fn from(block: &Block) -> Self {
+        Self { header: block.header.clone(), metadata: block.metadata.to_vec(), body: block.body.to_vec() }
     }
+}
 
-    pub fn to_statement(self) -> Statement {
-        Statement::Commit { height: self.height, block_hash: self.block_hash }
+/// Both certificates of a block. A full one never travels alone, because it does not show vote keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullProof {
+    pub preliminary: Aggregate,
+    pub full: FullCertificate,
+    pub block_id: BlockId,
+}
+
+impl From<&FinalBlock> for FullProof {
+    fn from(FinalBlock { block, preliminary, full }: &FinalBlock) -> Self {
+        Self { preliminary: preliminary.clone(), full: full.clone(), block_id: BlockId::new(block) }
     }
 }
 
 /// The part of a proposal that accompanies each stripe of its body.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
+pub struct Proposal<C = Certificate> {
     pub header: Header,
     pub metadata: Bytes,
     pub stripe_hashes: Vec<Hash>,
     pub signature: TransportSignature,
-    /// The most recent proofs that justify the parent. They prove themselves, so they are not signed.
-    pub proofs: Vec<Certificate>,
+    /// The most recent proofs that justify the parent. They are not signed: each relay answers for them.
+    pub proofs: Vec<C>,
 }
 
-impl Proposal {
+impl<C> Proposal<C> {
+    /// The most views whose proofs accompany a proposal. Older proofs are pulled.
+    pub const MAX_ATTACHED_VIEWS: usize = 8;
+
     /// Returns the digest that the proposer signs.
     pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
         let block_hash = self.header.compute_hash();
@@ -63,7 +92,6 @@ pub enum Hop {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MergeRequest {
-    pub subject: Subject,
     pub attempt: u32,
     pub contributors: Bitmap,
     /// The contributors whose shares the recipient merges.
@@ -98,13 +126,14 @@ pub struct Answer {
     pub condition: Condition,
     /// The highest view that the peer knows to be prepared or skipped.
     pub highest_view: View,
+    /// Random for each start of the peer.
+    pub incarnation: u64,
 }
 
 impl Answer {
     /// Returns the digest that the peer signs. `challenge` commits to the requesters' nonces.
     pub fn compute_digest(&self, chain_id: &Hash, challenge: &Hash) -> Hash {
-        let view = self.highest_view.0.to_be_bytes();
-        Hash::compute(&[b"tiercert/v1/answer", &chain_id.0, &challenge.0, &[self.condition as u8], &view])
+        Hash::compute(&[b"tiercert/v2/answer", &chain_id.0, &challenge.0, &encode(self)])
     }
 }
 
@@ -116,33 +145,38 @@ pub struct Attestation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RecoveryResponse {
+pub struct RecoveryResponse<C = Certificate> {
     pub nonce: u64,
     pub answer: Answer,
-    pub highest_proof: Option<Certificate>,
-    /// The highest preliminary certificate, which stands for the proofs that were pruned below it.
-    pub highest_final: Option<(Header, Aggregate)>,
-    /// The latest prepare or skip aggregate that lists the requester.
-    pub evidence: Option<Certificate>,
+    /// The highest proof, preliminary certificate and saved certificate.
+    pub certificates: Vec<C>,
+    /// The latest aggregates of each kind that list the requester. Those of a view may lack a quorum.
+    pub evidence: Vec<Certificate>,
 }
 
+/// `C` is a certificate, `F` a [`FullProof`] and `B` a block. The defaults are their unverified forms.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    /// First, so that its tag is [`Message::FINAL_TAG`].
-    Final(FinalBlock),
+pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
+    // The first three tags are the only ones of messages that may be large.
+    Final {
+        block: B,
+        proof: F,
+    },
+    Block(B),
+    Stripe {
+        proposal: Arc<Proposal<C>>,
+        index: u8,
+        bytes: Bytes,
+        hop: Hop,
+    },
     FinalRequest {
         from_height: Height,
         block_count: u32,
     },
-    Block(Arc<Block>),
+    /// For a block that is not yet stored, and as many of its ancestors.
     BlockRequest {
         block_hash: Hash,
-    },
-    Stripe {
-        proposal: Arc<Proposal>,
-        index: u8,
-        bytes: Bytes,
-        hop: Hop,
+        ancestor_count: u32,
     },
     StripeRequest {
         view: View,
@@ -161,12 +195,13 @@ pub enum Message {
         statement: Statement,
         is_share: bool,
     },
-    /// The aggregate of one shard, from one of its members or relayed by an aggregator.
+    /// The aggregate of one shard, from one of its members or relayed by an aggregator. It proves nothing by
+    /// itself, and is verified as part of a quorum.
     ShardVotes {
         votes: Certificate,
         is_relayed: bool,
     },
-    Certificate(Certificate),
+    Certificate(C),
     /// Validators that voted recently.
     Activity {
         voters: Bitmap,
@@ -174,31 +209,32 @@ pub enum Message {
     },
     /// To a checker, or with `is_direct` to a fallback merger that checks it too.
     Share {
-        subject: Subject,
+        block_id: BlockId,
         share: Share,
         attempt: u32,
         is_direct: bool,
     },
     CheckedShares {
-        subject: Subject,
+        block_id: BlockId,
         shares: Vec<(ValidatorIndex, CheckedShare)>,
     },
     /// The validators whose shares the sender can merge.
-    Holdings {
-        subject: Subject,
+    HeldShares {
+        block_id: BlockId,
         owners: Bitmap,
     },
-    MergeRequest(MergeRequest),
+    /// The preliminary certificate names the block, and shows that its merge may start.
+    MergeRequest {
+        preliminary: C,
+        request: MergeRequest,
+    },
     /// `sum` is `None` if the sender no longer holds all shares of its part.
     PartialSum {
-        subject: Subject,
+        block_id: BlockId,
         attempt: u32,
         sum: Option<Signature>,
     },
-    Full {
-        subject: Subject,
-        certificate: FullCertificate,
-    },
+    Full(F),
     Transactions {
         transactions: Vec<Transaction>,
         attempt: u32,
@@ -210,7 +246,7 @@ pub enum Message {
         nonce: u64,
         is_delegated: bool,
     },
-    RecoveryResponse(Box<RecoveryResponse>),
+    RecoveryResponse(RecoveryResponse<C>),
     AttestationRequest {
         challenge: Hash,
     },
@@ -224,25 +260,91 @@ pub enum Message {
     },
 }
 
-impl Message {
-    /// Precedes an encoded `FinalBlock`, so that stored blocks are served without being decoded.
-    pub const FINAL_TAG: u8 = 0;
+pub type VerifiedProposal = Proposal<Verified<Certificate>>;
+pub type VerifiedMessage = Message<Verified<Certificate>, Verified<FullProof>, Arc<Block>>;
 
-    /// The size of the largest message that a correct validator sends.
-    pub fn get_max_size(genesis: &Genesis) -> usize {
-        genesis.parameters.max_block_bytes + (256 << 10)
-    }
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into a vector cannot fail")
+}
 
+impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C, F, B> {
     pub fn encode(&self) -> Bytes {
-        borsh::to_vec(self).expect("encoding into a vector cannot fail").into()
-    }
-
-    pub fn decode(bytes: &[u8]) -> std::io::Result<Self> {
-        borsh::from_slice(bytes)
+        encode(self).into()
     }
 
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Final(_) | Self::Block(_) | Self::Stripe { .. } | Self::Transactions { .. })
+        matches!(self, Self::Final { .. } | Self::Block(_) | Self::Stripe { .. } | Self::Transactions { .. })
+    }
+}
+
+impl Message {
+    const FINAL_TAG: u8 = 0;
+    const STRIPE_TAG: u8 = 2;
+
+    /// The size of the largest message. A stored block may exceed the present `max_block_bytes`.
+    pub const MAX_SIZE: usize = Self::get_max_size(MAX_BLOCK_BYTES);
+
+    /// The size of the largest message while no block exceeds `max_block_bytes`.
+    pub const fn get_max_size(max_block_bytes: usize) -> usize {
+        max_block_bytes + MAX_OVERHEAD_BYTES
+    }
+
+    /// Takes time linear in the length of `bytes`, which is limited for each kind, and hashes nothing.
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let is_large = bytes.first().is_some_and(|&tag| tag <= Self::STRIPE_TAG);
+        let max_size = if is_large { Self::MAX_SIZE } else { MAX_OVERHEAD_BYTES };
+        if bytes.len() > max_size {
+            let message =
+                format!("the message has {} bytes, and the limit of its kind is {max_size}", bytes.len());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        borsh::from_slice(bytes)
+    }
+
+    /// Turns an encoded [`FinalBlock`] into an encoded [`Message::Final`], without decoding its body.
+    pub fn encode_stored(final_block: &[u8]) -> io::Result<Bytes> {
+        let header = Header::deserialize(&mut &final_block[..])?;
+        let block_id = BlockId { height: header.get_height(), block_hash: header.compute_hash() };
+        Ok([&[Self::FINAL_TAG], final_block, &encode(&block_id)].concat().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_block_is_served_as_a_final_message() {
+        let transaction = Transaction { payload: vec![7; 100].into(), expires_at_ms: 5 };
+        let stored = FinalBlock {
+            block: Arc::new(Block::seal(
+                Header { height: 3, ..Header::default() },
+                Bytes::new(),
+                [&transaction],
+            )),
+            preliminary: Aggregate { signers: Bitmap::full(4), signature: Default::default() },
+            full: FullCertificate { contributors: Bitmap::full(3), signature: Default::default() },
+        };
+        let expected =
+            Message::Final { block: BlockParts::from(&*stored.block), proof: FullProof::from(&stored) };
+        assert_eq!(Message::decode(&Message::encode_stored(&encode(&stored)).unwrap()).unwrap(), expected);
+    }
+
+    #[test]
+    fn only_blocks_and_stripes_may_be_large() {
+        let bytes = vec![0; MAX_OVERHEAD_BYTES];
+        let proposal = Arc::new(Proposal {
+            header: Header::default(),
+            metadata: Bytes::new(),
+            stripe_hashes: Vec::new(),
+            signature: Default::default(),
+            proofs: Vec::new(),
+        });
+        let stripe: Message =
+            Message::Stripe { proposal, index: 0, bytes: bytes.clone().into(), hop: Hop::Direct };
+        let request: Message =
+            Message::StripeRequest { view: View(1), proposer: ValidatorIndex(0), indices: bytes };
+        assert!(Message::decode(&stripe.encode()).is_ok() && Message::decode(&request.encode()).is_err());
     }
 }

@@ -1,35 +1,38 @@
 //! Who proposes, as a function of the parent block and the view.
 //!
-//! A cursor moves through a fixed permutation of the validators, and passes over those that the latest
-//! block does not list as voting. It passes over at most f in one cycle. So each cycle has at least t
-//! distinct proposers whatever the reports say, and faulty proposers cannot capture the schedule.
+//! A cursor moves through a fixed permutation of the validators, and passes over those that the parent does not
+//! list as voting. Each validator passed over adds one to a debt, each view removes one, and the debt is
+//! capped. Offline validators need at most half a pass per view. Faulty proposers that hand the turn to each
+//! other need at least two, so they reach the cap after about as many views as it allows passes.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Bitmap, Genesis, ValidatorIndex, get_fault_bound};
+use tiercert_types::{Bitmap, Block, Header, MAX_SUBMISSION_EXPIRY_MS, ValidatorIndex, View};
 
-use crate::overlay::topology::Topology;
+use crate::{config::Config, topology::Topology};
 
 /// After this many views without a block, the reports are ignored.
 const MAX_FAILED_VIEWS: u64 = 6;
+/// With f validators offline, about one view in 2^16 reaches this debt, and gets an offline proposer.
+const MAX_DEBT: u64 = 16;
+
+/// With long views the cap is lower, so that faulty proposers lose the turn well within the longest expiry. A
+/// timeout is then short beside a view, so an offline proposer costs little.
+fn get_max_debt(config: &Config) -> u32 {
+    let view_ms = config.slots.interval_ms.max(2 * config.parameters.max_delay_ms);
+    (MAX_SUBMISSION_EXPIRY_MS / (8 * view_ms)).min(MAX_DEBT).min(config.get_fault_bound() as u64) as u32
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     position: u64,
-    /// The validators passed over in the current cycle.
-    passed_over: u32,
+    debt: u32,
 }
 
 impl Cursor {
     pub fn get_proposer(self, topology: &Topology) -> ValidatorIndex {
         topology.proposer_order[(self.position % topology.validator_count as u64) as usize]
-    }
-
-    fn move_by(&mut self, distance: u64, validator_count: u64) {
-        let position = self.position.wrapping_add(distance);
-        if position / validator_count != self.position / validator_count {
-            self.passed_over = 0;
-        }
-        self.position = position;
     }
 }
 
@@ -47,18 +50,22 @@ pub struct Metadata {
 }
 
 impl Metadata {
-    pub fn for_genesis(validator_count: usize) -> Self {
+    fn for_genesis(validator_count: usize) -> Self {
         let report = Bitmap::full(validator_count);
         Self { cursor: Cursor::default(), parent_report: report.clone(), proposers: report.clone(), report }
     }
 
-    pub fn decode(bytes: &[u8], genesis: &Genesis) -> Option<Self> {
+    pub fn decode(bytes: &[u8], config: &Config) -> Option<Self> {
         let is_valid = |report: &Bitmap| {
-            report.is_valid_for(genesis.validators.len()) && report.count() >= genesis.threshold
+            report.is_valid_for(config.validator_count) && report.count() >= config.threshold
         };
         borsh::from_slice(bytes).ok().filter(|metadata: &Self| {
             [&metadata.report, &metadata.parent_report, &metadata.proposers].into_iter().all(is_valid)
         })
+    }
+
+    pub fn encode(&self) -> bytes::Bytes {
+        borsh::to_vec(self).expect("encoding into a vector cannot fail").into()
     }
 
     /// The validators from which roles are drawn.
@@ -69,20 +76,107 @@ impl Metadata {
     }
 
     /// Returns the cursor of a child that is proposed `view_distance` views after this block.
-    pub fn get_child_cursor(&self, topology: &Topology, view_distance: u64) -> Cursor {
-        let validator_count = topology.validator_count as u64;
-
+    fn get_child_cursor(&self, config: &Config, view_distance: u64) -> Cursor {
+        let (topology, max_debt) = (&config.topology, get_max_debt(config));
         let mut cursor = self.cursor;
         for _ in 0..view_distance.min(MAX_FAILED_VIEWS) {
-            cursor.move_by(1, validator_count);
-            while !self.proposers.contains(cursor.get_proposer(topology))
-                && (cursor.passed_over as usize) < get_fault_bound(topology.validator_count)
-            {
-                cursor.passed_over += 1;
-                cursor.move_by(1, validator_count);
+            cursor =
+                Cursor { position: cursor.position + 1, debt: cursor.debt.min(max_debt).saturating_sub(1) };
+            while !self.proposers.contains(cursor.get_proposer(topology)) && cursor.debt < max_debt {
+                cursor = Cursor { position: cursor.position + 1, debt: cursor.debt + 1 };
             }
         }
-        cursor.move_by(view_distance.saturating_sub(MAX_FAILED_VIEWS), validator_count);
+        cursor.position = cursor.position.wrapping_add(view_distance.saturating_sub(MAX_FAILED_VIEWS));
         cursor
+    }
+}
+
+/// Stands for the genesis as the parent of the first block.
+pub fn build_genesis_block(config: &Config) -> Arc<Block> {
+    let mut block =
+        Block::seal(Header::default(), Metadata::for_genesis(config.validator_count).encode(), []);
+    block.hash = config.chain_id;
+    Arc::new(block)
+}
+
+/// A block of the tree with its decoded metadata, as the parent of later blocks.
+pub struct Parent {
+    pub block: Arc<Block>,
+    pub metadata: Metadata,
+}
+
+impl Parent {
+    /// Panics unless a correct validator has found `block` valid.
+    pub fn new(block: &Arc<Block>, config: &Config) -> Self {
+        let metadata = Metadata::decode(&block.metadata, config).expect("a valid block has valid metadata");
+        Self { block: block.clone(), metadata }
+    }
+
+    pub fn get_child_cursor(&self, config: &Config, view: View) -> Cursor {
+        self.metadata.get_child_cursor(config, view.distance_from(self.block.header.get_view()))
+    }
+
+    /// The proposer of a child in `view`.
+    pub fn get_proposer(&self, config: &Config, view: View) -> ValidatorIndex {
+        self.get_child_cursor(config, view).get_proposer(&config.topology)
+    }
+
+    /// Whether `child` comes from the scheduled proposer, and continues the schedule.
+    pub fn is_scheduled_child(&self, child: &Block, config: &Config) -> bool {
+        let cursor = self.get_child_cursor(config, child.header.get_view());
+        child.header.get_proposer() == cursor.get_proposer(&config.topology)
+            && Metadata::decode(&child.metadata, config).is_some_and(|metadata| {
+                metadata.cursor == cursor && metadata.parent_report == self.metadata.report
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, seq::SliceRandom};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Returns, for 10 cycles at 1,000 validators, whether each proposer is among f random ones.
+    fn list_turns(seed: u64, choose_list: impl Fn(&Topology, &Bitmap, Cursor) -> Bitmap) -> Vec<bool> {
+        let config = Config::for_test(1000);
+        let topology = &config.topology;
+        let mut indices = topology.proposer_order.clone();
+        indices.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let faulty = Bitmap::from_indices(1000, indices[..333].iter().copied());
+        let mut metadata = Metadata::for_genesis(1000);
+        let take_turn = |_| {
+            metadata.proposers = choose_list(topology, &faulty, metadata.cursor);
+            metadata.cursor = metadata.get_child_cursor(&config, 1);
+            faulty.contains(metadata.cursor.get_proposer(topology))
+        };
+        (0..10_000).map(take_turn).collect()
+    }
+
+    #[test]
+    fn faulty_proposers_cannot_keep_the_turn_for_half_of_the_longest_expiry() {
+        for seed in 0..40 {
+            let turns = list_turns(seed, |topology, faulty, cursor| {
+                if faulty.contains(cursor.get_proposer(topology)) {
+                    faulty.clone()
+                } else {
+                    Bitmap::full(1000)
+                }
+            });
+            let longest_run = turns.split(|is_faulty| !is_faulty).map(<[bool]>::len).max().unwrap();
+            assert!(longest_run < 120, "seed {seed}: {longest_run} slots");
+        }
+    }
+
+    #[test]
+    fn f_offline_validators_almost_never_get_a_turn() {
+        let list_online = |_: &Topology, offline: &Bitmap, _| {
+            let mut online = Bitmap::full(1000);
+            online.subtract(offline);
+            online
+        };
+        let turns = (0..40).flat_map(|seed| list_turns(seed, list_online));
+        assert!(turns.filter(|is_offline| *is_offline).count() < 40);
     }
 }

@@ -1,392 +1,481 @@
-//! Routes inputs to the parts of the validator, and advances them in the order of the critical path.
+//! Owns the parts of the validator, and passes inputs and results between them.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{
-    Height, State, Statement, ValidatorIndex, View,
-    development::{Diagnostics, RoleAssignment},
+    Certificate, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction, ValidatorIndex,
+    development::{Diagnostics, Statistics},
 };
 
 use crate::{
-    Input, Message, Output, Setup, Subject, Time,
-    ballots::Ballots,
-    chain::Chain,
-    combine::Combine,
-    consensus::Consensus,
-    context::Context,
-    deferral::Deferral,
-    finality::Finality,
-    freshness::Freshness,
-    overlay::{activity::Activity, aggregation::Aggregation, stripes::Stripes},
-    pool::Pool,
-    pull::Pull,
-    quorum_watch::QuorumWatch,
-    recovery::Recovery,
+    agreement::{Agreement, Permit},
+    chain::{Chain, Damage},
+    config::Config,
+    data::{Arrival, Proposals, Transactions, seal_block},
+    ingress::Ingress,
+    interface::{Input, Output, Setup},
+    keys::{Signer, Verifier, get_preliminary},
+    log::Log,
+    message::{Condition, FullProof, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
+    overlay::{Overlay, router::Router},
+    readiness::Readiness,
+    recovery::{ClusterStatus, PeerQueries, Responder},
+    sync::{Fetcher, ViewStatus, serve_blocks},
+    threshold::Threshold,
+    time::{Time, Timers},
+    traces::{TRACE_COUNT, Traces},
 };
 
-/// How many views ahead connections are opened for a role.
-const CONNECT_AHEAD_VIEWS: u64 = 5;
-/// The relays of a shard that carry the stripes of an ordinary block.
-const BUSY_RELAY_COUNT: usize = 3;
-/// With more final heights undelivered, the validator reports that it is syncing.
-const MAX_READY_LAG: u64 = 4;
-
 pub struct Validator {
-    pub(crate) context: Context,
-    pub(crate) chain: Chain,
-    pub(crate) consensus: Consensus,
-    pub(crate) recovery: Recovery,
-    pub(crate) ballots: Ballots,
-    pub(crate) aggregation: Aggregation,
-    pub(crate) stripes: Stripes,
-    pub(crate) activity: Activity,
-    pub(crate) combine: Combine,
-    pub(crate) deferral: Deferral,
-    pub(crate) finality: Finality,
-    pub(crate) pool: Pool,
-    pub(crate) pull: Pull,
-    pub(crate) proposed_view: View,
-    pub(crate) completed_proposals: Vec<(View, ValidatorIndex)>,
-    pub(crate) quorum_watch: QuorumWatch,
-    pub(crate) needs_view_upkeep: bool,
-    peers: BTreeSet<ValidatorIndex>,
-    has_role: bool,
-    freshness: Freshness,
+    config: Arc<Config>,
+    signer: Signer,
+    verifier: Verifier,
+    router: Router,
+    log: Log,
+    chain: Chain,
+    agreement: Agreement,
+    overlay: Overlay,
+    threshold: Threshold,
+    proposals: Proposals,
+    transactions: Transactions,
+    fetcher: Fetcher,
+    queries: PeerQueries,
+    responder: Responder,
+    readiness: Readiness,
+    traces: Traces,
+    deadline_us: u64,
+    max_backlog: u64,
 }
 
-/// In order of urgency. Their outputs are executed before any later step runs.
-const STEPS: &[fn(&mut Validator)] = &[
-    Validator::handle_loopback,
-    Validator::assemble_blocks,
-    Validator::verify_deferred,
-    Validator::deliver_preliminary,
-    Validator::deliver_full,
-    Validator::deliver_saved,
-    Validator::propagate_finality,
-    Validator::enter_view,
+/// Each step reads the chain afresh, and any change starts the list again. So the order sets only the urgency.
+const STEPS: [fn(&mut Validator, &mut Timers); 8] = [
+    Validator::advance_chain,
+    Validator::advance_agreement,
+    Validator::advance_overlay,
+    Validator::advance_threshold,
+    Validator::advance_data,
+    Validator::advance_sync,
     Validator::advance_recovery,
-    Validator::try_propose,
-    Validator::try_commit,
-    Validator::try_prepare,
-    Validator::try_skip,
-    Validator::cast_store_votes,
-    Validator::send_ballots,
-    Validator::form_certificates,
-    Validator::advance_combine,
-    Validator::forward_transactions,
-    Validator::perform_view_upkeep,
-    |validator| validator.stripes.advance(&mut validator.context, validator.chain.get_view()),
-    Validator::pull_missing,
-    |validator| validator.context.presign(),
+    Validator::advance_readiness,
 ];
 
 impl Validator {
     pub fn new(setup: Setup, now: Time) -> Self {
-        let mut context = Context::new(&setup, now);
-        let state = setup.durable_state;
-        let recovery = Recovery::new(&mut context, &state);
-        let mut finality = Finality::default();
-        finality.saved_height = state.saved.as_ref().map_or(Height::ZERO, |saved| saved.get_height());
-        let mut chain = Chain::new(&setup.genesis, state.tip, state.saved, setup.transaction_index);
-        for block in state.blocks.into_values() {
-            if let Some(pending) = chain.insert_block(&setup.genesis, block) {
-                pending.is_logged = true;
-            }
-        }
-        state.proofs.into_values().for_each(|proof| chain.insert_certificate(proof));
-        let mut validator = Self {
-            context,
+        let Setup { chain, validators, node, durable_state, transaction_index, unindexed_heights, seed } =
+            setup;
+        let config = Arc::new(Config::new(chain, validators, node.index));
+        let signer = Signer::new(config.chain_id, node.scheme.clone());
+        let verifier = Verifier::new(config.clone(), node.scheme);
+        let chain =
+            Chain::restore(config.clone(), &durable_state, transaction_index, Damage::new(unindexed_heights));
+        let (mut rng, mut log) = (ChaCha8Rng::seed_from_u64(seed), Log::default());
+        let mut router = Router::new(config.clone(), rng.random());
+        router.set_time(now);
+        Self {
+            agreement: Agreement::restore(config.clone(), &durable_state, &chain, &mut log),
+            overlay: Overlay::new(config.clone(), signer.clone(), verifier.clone()),
+            threshold: Threshold::new(config.clone(), signer.clone(), verifier.clone()),
+            proposals: Proposals::default(),
+            transactions: Transactions::new(config.clone()),
+            fetcher: Fetcher::default(),
+            queries: PeerQueries::new(verifier.clone(), rng.random()),
+            responder: Responder::new(signer.clone(), rng.random()),
+            readiness: Readiness::new(config.clone(), &chain),
+            traces: Traces::new(config.slots),
+            deadline_us: now.monotonic_us,
+            max_backlog: 0,
+            config,
+            signer,
+            verifier,
+            router,
+            log,
             chain,
-            consensus: Consensus::default(),
-            recovery,
-            ballots: Ballots::default(),
-            aggregation: Aggregation::default(),
-            stripes: Stripes::default(),
-            activity: Activity::default(),
-            combine: Combine::default(),
-            deferral: Deferral::default(),
-            finality,
-            pool: Pool::default(),
-            pull: Pull::default(),
-            proposed_view: View::ZERO,
-            completed_proposals: Vec::new(),
-            quorum_watch: QuorumWatch::default(),
-            needs_view_upkeep: true,
-            peers: BTreeSet::new(),
-            has_role: false,
-            freshness: Freshness::default(),
-        };
-        // Logged votes may never have arrived, and repeating them is always safe.
-        state.votes.into_iter().for_each(|vote| validator.queue_vote(vote, 0));
-        validator
+        }
     }
 
     pub fn handle(&mut self, input: Input, now: Time) {
-        self.context.now = now;
+        self.router.set_time(now);
         match input {
-            Input::Message { sender, message } => {
-                let context = &mut self.context;
-                if sender.as_usize() < context.topology.validator_count
-                    && !context.reputation.failures.is_exhausted(sender, now.monotonic_us)
-                {
-                    context.unreachable.remove(sender);
-                    self.handle_message(sender, message);
-                }
+            Input::Message { sender, bytes } => self.handle_bytes(sender, &bytes),
+            Input::Synced(sync_id) => self.log.handle_synced(sync_id),
+            Input::JobFinished(result) => self.threshold.handle_job_result(result, &mut self.router),
+            Input::Reachability { peer, is_reachable } => {
+                self.router.health.set_reachable(peer, is_reachable)
             }
-            Input::Synced(sync_id) => self.context.completed_sync = self.context.completed_sync.max(sync_id),
-            Input::JobFinished(result) => self.handle_job_result(result),
-            Input::Reachability { peer, is_reachable: true } => self.context.unreachable.remove(peer),
-            Input::Reachability { peer, is_reachable: false } => self.context.unreachable.insert(peer),
-            Input::DamagedHeights(heights) => self.pull.damaged_heights = heights.into_iter().collect(),
-            Input::Demand(has_demand) => self.deferral.is_enabled = !has_demand,
-            Input::Contention(fraction) => self.context.timeouts.observe_contention(fraction),
-            Input::ResetMaxima => self.context.statistics.reset_maxima(),
-            Input::Faults(faults) => self.context.injector.faults = faults,
+            Input::DamagedHeights(heights) => self.chain.damage.set_heights(heights),
+            Input::ResetMaxima => {
+                (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
+                self.threshold.reset_maxima();
+            }
         }
     }
 
-    /// Runs steps until one produces output. Returns `false` when nothing is left to do before the deadline.
+    /// Runs steps until one has an effect. Returns `false` when nothing is left to do before the deadline.
     pub fn advance(&mut self, now: Time) -> bool {
-        (self.context.now, self.context.deadline_us) = (now, u64::MAX);
-        let output_count = self.context.outputs.len();
-        for step in STEPS {
-            step(self);
-            let context = &self.context;
-            if context.outputs.len() > output_count
-                || !context.loopback.is_empty()
-                || context.deadline_us <= now.monotonic_us
-            {
-                return true;
-            }
+        self.router.set_time(now);
+        if let Some(bytes) = self.router.take_loopback() {
+            self.handle_bytes(self.config.index, &bytes);
+            return true;
         }
-        self.freshness.update(&self.context, &self.chain);
-        self.context.is_due(self.freshness.get_expiry_us());
-        self.context.is_due(self.quorum_watch.expires_at_us);
-        false
+        let (mut timers, revision) = (Timers::new(now), self.chain.get_revision());
+        let has_effect = STEPS.iter().any(|step| {
+            step(self, &mut timers);
+            self.log.has_output()
+                || self.router.has_output()
+                || self.threshold.has_job()
+                || self.chain.get_revision() != revision
+                || timers.get_deadline_us() <= now.monotonic_us
+        });
+        self.deadline_us = timers.get_deadline_us();
+        has_effect
     }
 
     pub fn take_output(&mut self) -> Option<Output> {
-        self.context.outputs.pop_front()
+        self.chain
+            .take_output()
+            .or_else(|| self.log.take_output())
+            .or_else(|| self.threshold.take_job().map(Output::Job))
+            .or_else(|| self.router.take_output())
     }
 
     /// The monotonic time by which to advance again, valid after [`Validator::advance`] returned `false`.
     pub fn get_deadline_us(&self) -> u64 {
-        self.context.deadline_us
+        self.deadline_us
     }
 
-    /// Whether other validators depend on this one in the current view.
-    pub fn has_role(&self) -> bool {
-        self.has_role
+    /// Accepts a client's transaction, whose size and expiry the caller has checked.
+    pub fn submit(&mut self, id: Hash, transaction: Transaction) -> Result<(), Refusal> {
+        match self.get_state() {
+            State::Ready => self.transactions.submit(id, transaction, &self.chain, &self.router),
+            State::Syncing => Err(Refusal::Syncing),
+            State::NoQuorum => Err(Refusal::NoQuorum),
+        }
     }
 
-    pub fn is_voting(&self) -> bool {
-        self.recovery.allows_vote(self.chain.get_view())
-    }
-
-    /// The monotonic time at which [`State::Ready`] ends unless a new proof arrives.
-    pub fn get_quorum_expiry_us(&self) -> u64 {
-        self.quorum_watch.expires_at_us
+    /// As of the last time that [`Validator::advance`] returned `false`.
+    pub fn get_health(&self) -> &Health {
+        self.readiness.get_health()
     }
 
     pub fn get_state(&self) -> State {
-        let known_height = self.chain.highest_preliminary.max(self.chain.highest_full);
-        // A validator that cannot pull may still hear the proofs of new views, and no certificate of a height.
-        let view_lag = self.chain.highest_view.distance_from(self.chain.anchor.header.get_view());
-        let is_behind = known_height > self.chain.anchor.header.get_height() + MAX_READY_LAG
-            || view_lag > self.chain.skipped.len() as u64 + MAX_READY_LAG + 1;
-        if !self.is_voting() || is_behind {
-            State::Syncing
-        } else if self.context.now.monotonic_us >= self.quorum_watch.expires_at_us {
-            State::NoQuorum
-        } else if self.context.now.monotonic_us >= self.freshness.get_expiry_us() {
-            State::Syncing
-        } else {
-            State::Ready
-        }
+        self.get_health().not_ready_reason.map_or(State::Ready, NotReadyReason::get_state)
+    }
+
+    /// The monotonic time at which [`State::Ready`] ends unless a new certificate arrives.
+    pub fn get_ready_until_us(&self) -> u64 {
+        self.readiness.get_ready_until_us()
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.agreement.is_voting(&self.chain)
     }
 
     /// The driver adds the statistics of the network, the disk and the worker.
     pub fn get_diagnostics(&self) -> Diagnostics {
-        let (view, roles) = (self.chain.get_view(), self.context.roles.get_current());
-        let mut statistics = self.context.statistics.clone();
-        statistics.pool_transactions = self.pool.get_length() as u64;
-        let roles = RoleAssignment {
-            view: view.0,
-            proposers: self.get_proposers(view, CONNECT_AHEAD_VIEWS).iter().map(|peer| peer.0).collect(),
-            aggregators: roles.iter_all_aggregators().map(|peer| peer.0).collect(),
-            combiners: roles.iter_all_combiners().map(|peer| peer.0).collect(),
-            mergers: roles
-                .regions
-                .iter()
-                .flat_map(|region| region.mergers.iter().map(|peer| peer.0))
-                .collect(),
+        let mut statistics = Statistics {
+            view: self.chain.get_view().0,
+            view_timeouts: self.agreement.get_timeout_count(),
+            max_backlog: self.max_backlog,
+            pool_transactions: self.transactions.get_count() as u64,
+            max_block_amplification: self.proposals.max_amplification,
+            ..Statistics::default()
         };
-        Diagnostics { statistics, roles, traces: self.finality.traces.values().cloned().collect() }
+        self.router.health.fill_statistics(&mut statistics);
+        self.overlay.fill_statistics(&mut statistics);
+        self.threshold.fill_statistics(&mut statistics);
+        self.readiness.fill_statistics(&mut statistics);
+        let roles = self.overlay.get_role_assignment(&self.chain, &self.router);
+        Diagnostics { statistics, roles, traces: self.traces.to_vec() }
     }
 
-    fn handle_loopback(&mut self) {
-        if let Some(message) = self.context.loopback.pop_front() {
-            self.handle_message(self.context.index, message);
+    fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) {
+        let Self { config, verifier, chain, proposals, fetcher, queries, router, .. } = self;
+        if let Some(message) =
+            (Ingress { config, verifier, chain, proposals, fetcher, queries }).admit(sender, bytes, router)
+        {
+            self.handle_message(sender, message);
         }
     }
 
-    fn handle_message(&mut self, sender: ValidatorIndex, message: Message) {
-        let is_shard_member = self.context.topology.get_shard(sender) == self.context.get_shard();
+    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
+        let condition = self.get_condition();
+        let Self { chain, router, overlay, threshold, proposals, responder, .. } = self;
         match message {
-            Message::Final(final_block) => self.handle_final(sender, final_block),
-            Message::FinalRequest { from_height, block_count } => {
-                self.handle_final_request(sender, from_height, block_count)
+            Message::Final { block, proof } => {
+                self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, router)
             }
-            Message::Block(block) => self.handle_block(block),
-            Message::BlockRequest { block_hash } => self.handle_block_request(sender, block_hash),
+            Message::Block(block) => _ = chain.insert_block(&block),
             Message::Stripe { proposal, index, bytes, hop } => {
-                self.handle_stripe(sender, proposal, (index, bytes), hop)
+                proposal.proofs.iter().for_each(|proof| self.accept_certificate(proof, sender));
+                self.proposals.handle_stripe(
+                    sender,
+                    proposal,
+                    (index, bytes, hop),
+                    &self.chain,
+                    &mut self.router,
+                );
+            }
+            Message::FinalRequest { from_height, block_count } => {
+                if from_height.0 > 0 && from_height <= chain.get_full_height() {
+                    router.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
+                }
+            }
+            Message::BlockRequest { block_hash, ancestor_count } => {
+                serve_blocks(sender, block_hash, ancestor_count, chain, router)
             }
             Message::StripeRequest { view, proposer, indices } => {
-                self.stripes.handle_request(&mut self.context, sender, (view, proposer), &indices);
+                proposals.handle_request(sender, (view, proposer), &indices, router)
             }
-            Message::Vote { statement, signature, attempt, is_direct } => {
-                if is_shard_member
-                    && !is_direct
-                    && !self.get_roles(&statement).is_combiner(self.context.index)
-                {
-                    self.subscribe_peer(sender);
-                }
-                if is_shard_member && !is_direct && !matches!(statement, Statement::Store { .. }) {
-                    self.activity.record_vote(sender, self.chain.get_view());
-                }
-                if self.is_open(&statement) {
-                    let (vote, roles) = ((statement, signature), self.get_roles(&statement));
-                    if is_direct {
-                        self.aggregation.handle_direct_vote(&self.context, sender, vote, roles);
-                    } else if is_shard_member {
-                        self.aggregation.handle_member_vote(
-                            &mut self.context,
-                            sender,
-                            vote,
-                            attempt > 0,
-                            roles,
-                        );
-                    }
-                }
+            Message::Vote { statement, signature, is_direct: true, .. } => {
+                overlay.handle_direct_vote(sender, (statement, signature), chain, router)
+            }
+            Message::Vote { statement, signature, attempt, .. } => {
+                overlay.handle_member_vote(sender, (statement, signature), attempt, chain, router)
             }
             Message::ResendRequest { statement, is_share: false } => {
-                self.ballots.handle_resend_request(&mut self.context, sender, statement);
+                overlay.handle_resend_request(sender, statement, router)
             }
             Message::ResendRequest { statement, is_share: true } => {
-                self.combine.own_shares.handle_resend_request(&mut self.context, sender, statement);
+                threshold.handle_resend_request(sender, statement, router)
             }
             Message::ShardVotes { votes, is_relayed } => {
-                let roles = self.get_roles(&votes.statement);
-                if !is_relayed
-                    && !roles.is_combiner(sender)
-                    && roles.get_aggregator_rank(self.context.index).is_some()
-                {
-                    self.subscribe_peer(sender);
-                }
-                if self.is_open(&votes.statement) {
-                    self.aggregation.handle_shard_votes(&mut self.context, sender, votes, is_relayed, roles);
-                }
+                overlay.handle_shard_votes(sender, votes, is_relayed, chain, router)
             }
-            Message::Certificate(certificate) => self.handle_certificate(sender, certificate),
+            Message::Certificate(certificate) => {
+                overlay.observe_certificate_sender(sender, router);
+                self.accept_certificate(&certificate, sender);
+            }
             Message::Activity { voters, hop } => {
-                self.activity.handle_voters(&self.context, sender, voters, hop, self.chain.get_view());
+                overlay.handle_activity(sender, voters, hop, chain.get_view(), router)
             }
-            Message::Share { subject, .. }
-            | Message::CheckedShares { subject, .. }
-            | Message::Holdings { subject, .. }
-            | Message::MergeRequest(crate::MergeRequest { subject, .. })
-            | Message::PartialSum { subject, .. } => self.handle_combine_message(sender, subject, message),
-            Message::Full { subject, certificate } => self.handle_full(sender, subject, certificate),
-            Message::Transactions { transactions, attempt, hop } => {
-                self.handle_transactions(sender, transactions, attempt, hop)
+            Message::Share { block_id, .. }
+            | Message::CheckedShares { block_id, .. }
+            | Message::HeldShares { block_id, .. }
+            | Message::PartialSum { block_id, .. } => {
+                threshold.handle_message(sender, block_id, message, chain, router)
             }
-            Message::Progress(progress) => self.handle_progress(sender, progress),
-            Message::RecoveryRequest { nonce, is_delegated } => {
-                self.handle_recovery_request(sender, nonce, is_delegated)
-            }
-            Message::AttestationRequest { challenge } if is_shard_member => {
-                self.handle_attestation_request(sender, challenge)
-            }
-            Message::Attestation { challenge, attestation } if is_shard_member => {
-                self.recovery.delegate.handle_attestation(sender, challenge, attestation)
-            }
-            Message::AttestationRequest { .. } | Message::Attestation { .. } => {}
-            Message::Attestations { nonces, attestations } => {
-                self.handle_attestations(sender, &nonces, &attestations)
-            }
-            Message::RecoveryResponse(response) => self.handle_recovery_response(sender, *response),
-        }
-    }
-
-    fn send_ballots(&mut self) {
-        match self.ballots.advance(&mut self.context, &self.chain) {
-            Some(Statement::Prepare { block_hash, .. }) => {
-                if let Some(pending) = self.chain.blocks.get(&block_hash) {
-                    self.context.plan_presigning(Subject::new(&pending.block));
+            Message::MergeRequest { ref preliminary, .. } => {
+                self.accept_certificate(preliminary, sender);
+                if let Some(block_id) = BlockId::from_statement(&preliminary.statement) {
+                    self.threshold.handle_message(sender, block_id, message, &self.chain, &mut self.router);
                 }
-                self.trace_block(&block_hash, |trace| &mut trace.prepare_sent_us)
             }
-            Some(Statement::Commit { height, .. }) => {
-                self.trace_height(height, |trace| &mut trace.commit_sent_us)
+            Message::Full(proof) => self.accept_full(proof, sender),
+            Message::Transactions { transactions, attempt, hop } => {
+                self.transactions.handle_transactions(sender, transactions, (attempt, hop), chain, router)
             }
-            Some(Statement::Store { height }) => self.trace_height(height, |trace| &mut trace.store_sent_us),
-            Some(Statement::Skip { .. }) => {}
-            None => return,
+            Message::Progress(progress) => {
+                chain
+                    .collect_certificates(&progress)
+                    .into_iter()
+                    .for_each(|message| router.send([sender], message));
+                if (progress.view, progress.has_proposal) <= (chain.get_view(), false) {
+                    proposals.announce(sender, chain.get_view(), router);
+                }
+            }
+            Message::RecoveryRequest { nonce, is_delegated } => {
+                if is_delegated {
+                    responder.delegate.handle_request(sender, nonce);
+                }
+                responder.send_response(
+                    (sender, nonce),
+                    condition,
+                    overlay.iter_verified_votes(),
+                    chain,
+                    router,
+                );
+            }
+            Message::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
+            Message::AttestationRequest { challenge } => {
+                responder.send_attestation(sender, challenge, condition, chain, router)
+            }
+            Message::Attestation { challenge, attestation } => {
+                responder.delegate.handle_attestation(sender, challenge, attestation)
+            }
+            Message::Attestations { nonces, attestations } => {
+                self.queries.handle_attestations(&nonces, &attestations, router)
+            }
         }
-        // Other ballots may be due as well, also if this one was withheld.
-        self.context.start_timer(0);
     }
 
-    fn form_certificates(&mut self) {
-        if let Some(certificate) = self.aggregation.advance(&mut self.context) {
-            if self.is_needed(&certificate.statement) {
-                self.accept_certificate(certificate, self.context.index, self.context.now.monotonic_us);
-            } else {
-                self.aggregation.close_tally(&certificate.statement);
-            }
-            self.context.start_timer(0);
+    fn has_recent_progress(&self) -> bool {
+        self.readiness.get_progress_expiry_us(&self.router) > self.router.get_time().monotonic_us
+    }
+
+    fn get_condition(&self) -> Condition {
+        match self.agreement.get_voter().get_recovery().allows_vote(self.chain.get_view()) {
+            false => Condition::Recovering,
+            true if self.has_recent_progress() => Condition::Running,
+            true => Condition::Stalled,
         }
     }
 
-    /// The work of a new view that is not on the critical path.
-    fn perform_view_upkeep(&mut self) {
-        if !std::mem::take(&mut self.needs_view_upkeep) {
+    fn handle_recovery_response(
+        &mut self,
+        sender: ValidatorIndex,
+        response: RecoveryResponse<Verified<Certificate>>,
+    ) {
+        for votes in response.evidence {
+            if votes.aggregate.signers.contains(self.config.index)
+                && self.agreement.get_voter().lacks_vote(&votes.statement, self.chain.get_tree())
+            {
+                if !self.verifier.verify_evidence(&votes) {
+                    return self.router.health.blame_relay(sender);
+                }
+                self.agreement.handle_own_vote(votes.statement, &mut self.chain, &mut self.log);
+            }
+        }
+        response.certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
+        self.queries.handle_response(sender, response.nonce, response.answer, &self.router);
+    }
+
+    /// Every certificate passes through here before the chain holds it, since any may show that the log is old.
+    fn check_own_vote(&mut self, certificate: &Verified<Certificate>) {
+        if certificate.aggregate.signers.contains(self.config.index) {
+            self.agreement.handle_own_vote(certificate.statement, &mut self.chain, &mut self.log);
+        }
+    }
+
+    fn accept_certificate(&mut self, certificate: &Verified<Certificate>, sender: ValidatorIndex) {
+        let statement = certificate.statement;
+        if !self.chain.needs_certificate(&statement) {
             return;
         }
-        let mut aggregation = std::mem::take(&mut self.aggregation);
-        aggregation.retain(|statement| self.is_open(statement));
-        self.aggregation = aggregation;
+        self.check_own_vote(certificate);
+        if sender != self.config.index {
+            self.fetcher.record_source(sender);
+        }
+        if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
+            let may_be_slow = sender != self.config.index && matches!(statement, Statement::Prepare { .. });
+            self.readiness.record_proof(may_be_slow, &self.router);
+        }
+        self.overlay.forward_certificate(certificate, sender, &self.chain, &mut self.router);
+        self.chain.insert_certificate(certificate.clone());
+        self.update_roles();
+        if let Statement::Prepare { block_hash, .. } = statement
+            && let Some(block) = self.chain.get_block(&block_hash)
+        {
+            self.traces.record_block(&block.header, |trace| &mut trace.prepared_us, self.router.get_time());
+        }
+    }
 
-        let (view, index) = (self.chain.get_view(), self.context.index);
-        let proposers = self.get_proposers(view, CONNECT_AHEAD_VIEWS);
-        self.activity.forward(&mut self.context, view, &proposers[..2]);
+    fn accept_full(&mut self, proof: Verified<FullProof>, sender: ValidatorIndex) {
+        self.accept_certificate(&get_preliminary(&proof), sender);
+        let waiters = self.threshold.get_waiters(proof.block_id);
+        self.overlay.forward_full(&proof, (sender, waiters), &self.chain, &mut self.router);
+        self.chain.insert_full(proof);
+    }
 
-        // Late votes and shares still follow the roles of the last views.
-        let mut peers = BTreeSet::new();
-        let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
-            .map(|view| self.context.roles.get(view))
-            .to_vec();
-        role_sets.dedup_by(|first, second| std::sync::Arc::ptr_eq(first, second));
-        for roles in role_sets {
-            peers.extend(roles.get_peers(index));
-            if proposers.contains(&index) {
-                peers.extend(roles.iter_all_aggregators());
-                peers.extend(roles.regions.iter().flat_map(|region| &region.relays));
+    fn update_roles(&mut self) {
+        self.router.update_roles(self.chain.get_view(), self.chain.get_latest().metadata.get_active());
+    }
+
+    /// Adds the blocks that have arrived, and delivers each level as far as it is complete.
+    fn advance_chain(&mut self, timers: &mut Timers) {
+        let now = timers.now;
+        self.proposals.assemble_blocks(&mut self.chain, &mut self.router);
+        if let Some((block, proof)) = self.fetcher.take_next_block(&self.chain, &self.log) {
+            self.check_own_vote(&get_preliminary(&proof));
+            self.chain.insert_full(proof);
+            self.chain.insert_block(&block);
+        }
+        let Self { chain, log, traces, .. } = self;
+        while let Some(height) = chain.find_next_preliminary() {
+            self.agreement.handle_preliminary(height, chain, log);
+            if let Some(block) = chain.deliver_preliminary() {
+                self.transactions.remove_final(&block, &self.router);
+                traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);
             }
         }
-        let (roles, shard) = (self.context.roles.get_current(), self.context.get_shard());
-        self.has_role = proposers[..2].contains(&index)
-            || roles.shards[shard].relays[..BUSY_RELAY_COUNT].contains(&index)
-            || roles.regions[self.context.get_region()].relays.contains(&index)
-            || roles.regions[self.context.get_region()].mergers.contains(&index)
-            || roles.get_checkers(index)[0] == index
-            || roles.is_combiner(index)
-            || roles.is_aggregator(index);
-        peers.remove(&index);
-        if peers != self.peers {
-            self.context.outputs.push_back(Output::Peers(peers.iter().copied().collect()));
-            self.peers = peers;
+        while let Some(height) = chain.deliver_full(log) {
+            traces.record_height(height, |trace| &mut trace.full_us, now);
         }
+        let previous_height = chain.get_saved_height();
+        chain.deliver_saved(log);
+        for height in (previous_height + 1).iter_through(chain.get_saved_height()).rev().take(TRACE_COUNT) {
+            traces.record_height(height, |trace| &mut trace.saved_us, now);
+        }
+        self.max_backlog =
+            self.max_backlog.max(chain.get_preliminary_height().distance_from(chain.get_highest_full()));
+        self.update_roles();
+    }
+
+    fn advance_agreement(&mut self, timers: &mut Timers) {
+        let Self { chain, router, overlay, traces, .. } = self;
+        self.agreement.poll(&self.proposals, chain, &mut self.log, router, timers);
+        if let Some(block) = self.agreement.get_valid_block(chain) {
+            traces.record_block(&block.header, |trace| &mut trace.received_us, timers.now);
+        }
+        while let Some(permit) = self.agreement.take_permit() {
+            timers.start(0);
+            match permit {
+                Permit::Proposal(permit) => {
+                    let block = seal_block(&permit, &self.transactions, overlay, chain, router);
+                    self.proposals.publish(block, permit, &self.signer, chain, router);
+                }
+                Permit::Vote(permit) => {
+                    overlay.cast_vote(permit, chain, router);
+                    traces.record_vote(&permit.get_statement(), chain, timers.now);
+                }
+                Permit::Share(permit) => self.threshold.cast_share(permit),
+            }
+        }
+    }
+
+    fn advance_overlay(&mut self, timers: &mut Timers) {
+        if let Some(certificate) = self.overlay.poll(&self.chain, &mut self.router, timers) {
+            self.accept_certificate(&certificate, self.config.index);
+        }
+    }
+
+    fn advance_threshold(&mut self, timers: &mut Timers) {
+        if let Some(proof) = self.threshold.poll(&self.chain, &mut self.router, timers) {
+            self.accept_full(proof, self.config.index);
+        }
+    }
+
+    fn advance_data(&mut self, timers: &mut Timers) {
+        let Self { chain, router, .. } = self;
+        self.transactions.poll(self.agreement.get_valid_block(chain), chain, router, timers);
+        self.proposals.pull_missing(chain.get_view(), router, timers);
+        self.overlay.prepare_next_views(chain, router);
+    }
+
+    fn advance_sync(&mut self, timers: &mut Timers) {
+        let status = ViewStatus {
+            has_proposal: self.proposals.get_arrival(self.chain.get_view()) != Arrival::Nothing,
+            proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.router),
+            missing: self.agreement.get_missing(),
+        };
+        if self.fetcher.poll(status, &self.chain, &self.log, &mut self.router, timers) {
+            self.overlay.enable_standby();
+        }
+    }
+
+    fn advance_recovery(&mut self, timers: &mut Timers) {
+        self.responder.delegate.poll(&mut self.router, timers);
+        let cluster = ClusterStatus {
+            highest_view: self.chain.get_tree().get_highest_view(),
+            has_recent_progress: !timers.poll(self.readiness.get_progress_expiry_us(&self.router)),
+            has_started: self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
+        };
+        let recovery = self.agreement.get_voter().get_recovery();
+        if let Some(event) = self.queries.poll(recovery, cluster, &mut self.router, timers) {
+            self.agreement.handle_recovery(event, &mut self.chain, &mut self.log);
+            timers.start(0);
+        }
+    }
+
+    fn advance_readiness(&mut self, timers: &mut Timers) {
+        self.readiness.update(
+            self.is_voting(),
+            self.queries.get_responsive_peers(),
+            &self.chain,
+            &self.router,
+            timers,
+        );
     }
 }

@@ -158,3 +158,13 @@ fn store_vote_needs_a_delivered_block_and_a_sync() {
     assert_eq!(node.voter.handle(Event::Stored(Height(1)), &mut node.tree), [Action::Persist(Vec::new())]);
     assert_eq!(node.handle(Event::Synced), [Statement::Store { height: Height(1) }]);
 }
+
+#[test]
+fn vote_is_logged_with_the_unstored_root_that_opened_its_view() {
+    let (mut node, block) = (Node::start_voting(), build_child(&build_genesis(), 1, &[]));
+    node.insert_certificate(build_commit(&block));
+    node.tree.insert_proven_block(&block);
+    node.tree.advance_root().unwrap();
+    assert_eq!(node.handle(Event::Timeout(View(2))), [build_skip(2)]);
+    assert_eq!(Node::restart(node.log).tree.get_view(), View(2));
+}

@@ -6,7 +6,11 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
-use crate::{Hop, Message, context::Context};
+use super::router::Router;
+use crate::{
+    config::Config,
+    message::{Hop, Message},
+};
 
 /// The number of views for which a vote or a forwarded set counts.
 const MEMORY_VIEWS: u64 = 2;
@@ -38,46 +42,38 @@ impl Activity {
 
     pub fn handle_voters(
         &mut self,
-        context: &Context,
         sender: ValidatorIndex,
         voters: Bitmap,
         hop: Hop,
         view: View,
+        router: &Router,
     ) {
-        let topology = &context.topology;
-        if !voters.is_valid_for(topology.validator_count) {
-            return;
-        }
-        if hop == Hop::Region
-            && voters
-                .iter()
-                .all(|voter| topology.get_shard(ValidatorIndex(voter)) == topology.get_shard(sender))
-        {
+        if hop == Hop::Region {
             self.from_combiners.0.insert(sender, (view, voters));
-        } else if hop == Hop::Direct && context.roles.get_current().get_aggregator_rank(sender).is_some() {
+        } else if hop == Hop::Direct && router.get_current_roles().get_aggregator_rank(sender).is_some() {
             self.from_aggregators.0.insert(sender, (view, voters));
         }
     }
 
     /// Passes on what is known, once for each view that is entered.
-    pub fn forward(&mut self, context: &mut Context, view: View, next_proposers: &[ValidatorIndex]) {
-        let validator_count = context.topology.validator_count;
+    pub fn forward(&mut self, view: View, next_proposers: &[ValidatorIndex], router: &mut Router) {
+        let validator_count = router.get_config().validator_count;
         self.last_vote_views.retain(|_, vote_view| *vote_view + MEMORY_VIEWS >= view);
         if !self.last_vote_views.is_empty() {
             let voters = Bitmap::from_indices(validator_count, self.last_vote_views.keys().copied());
-            let aggregators = context.select_aggregators(&context.roles.get_current(), false);
-            context.send(aggregators, Message::Activity { voters, hop: Hop::Region });
+            let aggregators = router.select_aggregators(&router.get_current_roles(), false);
+            router.send(aggregators, Message::Activity { voters, hop: Hop::Region });
         }
         let voters = self.from_combiners.compute_union(view, validator_count);
         if !voters.is_empty() {
-            context.send(next_proposers.iter().copied(), Message::Activity { voters, hop: Hop::Direct });
+            router.send(next_proposers.iter().copied(), Message::Activity { voters, hop: Hop::Direct });
         }
     }
 
     /// Returns the report for a new block. With too little information, it adds the t or more of `fallback`.
-    pub fn build_report(&mut self, context: &Context, view: View, fallback: &Bitmap) -> Bitmap {
-        let mut report = self.from_aggregators.compute_union(view, context.topology.validator_count);
-        if report.count() < context.genesis.threshold {
+    pub fn build_report(&mut self, view: View, fallback: &Bitmap, config: &Config) -> Bitmap {
+        let mut report = self.from_aggregators.compute_union(view, config.validator_count);
+        if report.count() < config.threshold {
             report.union_with(fallback);
         }
         report

@@ -1,4 +1,4 @@
-//! The tree along which proposals and certificates go down and votes go up.
+//! The tree along which votes go up and certificates go down.
 //!
 //! ```text
 //! validator -> shard combiners -> aggregators of every region -> shard combiners -> validator
@@ -7,9 +7,296 @@
 //! No role is trusted or holds durable state. A validator acts in whatever role a message addresses, so
 //! disagreement about roles costs only time.
 
-pub mod activity;
-pub mod aggregation;
+mod activity;
+mod aggregation;
+mod health;
+mod own_votes;
+pub mod retry;
 pub mod roles;
-pub mod standby;
-pub mod stripes;
-pub mod topology;
+pub mod router;
+mod tally;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tiercert_consensus::{Verified, VotePermit};
+use tiercert_types::{
+    Bitmap, Certificate, Signature, Statement, ValidatorIndex, View,
+    development::{RoleAssignment, Statistics},
+};
+
+use self::{activity::Activity, aggregation::Aggregation, own_votes::OwnVotes, roles::Roles, router::Router};
+use crate::{
+    chain::Chain,
+    config::Config,
+    keys::{Signer, Verifier},
+    message::{FullProof, Hop, Message, Progress},
+    time::Timers,
+};
+
+/// How many views ahead connections are opened for a role.
+const CONNECT_AHEAD_VIEWS: u64 = 5;
+/// How long a peer gets certificates after its last vote or aggregate on a standby path, beyond one block interval.
+const SUBSCRIPTION_US: u64 = 3_500_000;
+
+pub struct Overlay {
+    config: Arc<Config>,
+    own_votes: OwnVotes,
+    aggregation: Aggregation,
+    activity: Activity,
+    /// The peers that get every certificate although the roles do not say so, each with its expiry time.
+    subscribers: BTreeMap<ValidatorIndex, u64>,
+    /// The view for which activity was forwarded and `peers` was computed.
+    view: View,
+    peers: BTreeSet<ValidatorIndex>,
+}
+
+impl Overlay {
+    pub fn new(config: Arc<Config>, signer: Signer, verifier: Verifier) -> Self {
+        Self {
+            config,
+            own_votes: OwnVotes::new(signer),
+            aggregation: Aggregation::new(verifier),
+            activity: Activity::default(),
+            subscribers: BTreeMap::new(),
+            view: View::ZERO,
+            peers: BTreeSet::new(),
+        }
+    }
+
+    pub fn cast_vote(&mut self, permit: VotePermit, chain: &Chain, router: &Router) {
+        self.own_votes.insert(permit, chain, router);
+    }
+
+    /// Sends new votes to the standby combiners too, until a regular one delivers a certificate.
+    pub fn enable_standby(&mut self) {
+        self.own_votes.uses_standby = true;
+    }
+
+    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, router: &mut Router) {
+        self.own_votes.handle_resend_request(sender, statement, router);
+    }
+
+    /// The roles that carry `statement`, or the current ones if its view is distant.
+    fn get_roles(statement: &Statement, chain: &Chain, router: &Router) -> Arc<Roles> {
+        let view = chain.get_statement_view(statement);
+        let is_near = view.0.abs_diff(chain.get_view().0) < roles::TERM_VIEWS;
+        router.get_roles(if is_near { view } else { chain.get_view() })
+    }
+
+    pub fn handle_direct_vote(
+        &mut self,
+        voter: ValidatorIndex,
+        vote: (Statement, Signature),
+        chain: &Chain,
+        router: &Router,
+    ) {
+        self.aggregation.handle_direct_vote(voter, vote, chain, router);
+    }
+
+    pub fn handle_member_vote(
+        &mut self,
+        voter: ValidatorIndex,
+        vote @ (statement, _): (Statement, Signature),
+        attempt: u32,
+        chain: &Chain,
+        router: &mut Router,
+    ) {
+        if !Self::get_roles(&statement, chain, router).is_combiner(self.config.index) {
+            self.subscribe_peer(voter, chain, router);
+        }
+        if !matches!(statement, Statement::Store { .. }) {
+            self.activity.record_vote(voter, chain.get_view());
+        }
+        self.aggregation.handle_member_vote(voter, vote, attempt > 0, chain, router);
+    }
+
+    pub fn handle_shard_votes(
+        &mut self,
+        sender: ValidatorIndex,
+        votes: Certificate,
+        is_relayed: bool,
+        chain: &Chain,
+        router: &mut Router,
+    ) {
+        let roles = Self::get_roles(&votes.statement, chain, router);
+        if !is_relayed && !roles.is_combiner(sender) && roles.get_aggregator_rank(self.config.index).is_some()
+        {
+            self.subscribe_peer(sender, chain, router);
+        }
+        self.aggregation.handle_shard_votes(sender, votes, is_relayed, chain, router);
+    }
+
+    pub fn handle_activity(
+        &mut self,
+        sender: ValidatorIndex,
+        voters: Bitmap,
+        hop: Hop,
+        view: View,
+        router: &Router,
+    ) {
+        self.activity.handle_voters(sender, voters, hop, view, router);
+    }
+
+    /// Returns the validators that voted recently, for a block of `view`.
+    pub fn build_report(&mut self, view: View, fallback: &Bitmap) -> Bitmap {
+        self.activity.build_report(view, fallback, &self.config)
+    }
+
+    pub fn iter_verified_votes(&self) -> impl Iterator<Item = Certificate> {
+        self.aggregation.iter_verified_votes()
+    }
+
+    /// A new subscriber also gets the latest certificates, since its hedge may have come after the quorum.
+    fn subscribe_peer(&mut self, peer: ValidatorIndex, chain: &Chain, router: &mut Router) {
+        let expiry_us = router.get_deadline_us(router.get_timeouts().block_interval_us + SUBSCRIPTION_US);
+        let previous_expiry_us = self.subscribers.insert(peer, expiry_us);
+        if previous_expiry_us.is_none_or(|expiry_us| expiry_us <= router.get_time().monotonic_us)
+            && peer != self.config.index
+        {
+            let height = chain.get_full_height().saturating_sub(1);
+            let progress = Progress {
+                view: chain.get_tree().get_highest_view(),
+                has_proposal: true,
+                missing_proof: None,
+                preliminary_height: height,
+                full_height: height,
+                saved_height: chain.get_highest_saved(),
+            };
+            chain
+                .collect_certificates(&progress)
+                .into_iter()
+                .for_each(|message| router.send([peer], message));
+        }
+    }
+
+    /// A certificate from a combiner of this shard shows that the primary path works.
+    pub fn observe_certificate_sender(&mut self, sender: ValidatorIndex, router: &Router) {
+        let is_combiner =
+            || self.config.is_shard_member(sender) && router.get_current_roles().is_combiner(sender);
+        if self.own_votes.uses_standby && !router.health.is_suspected(sender) && is_combiner() {
+            self.own_votes.uses_standby = false;
+        }
+    }
+
+    /// The peers that get a new certificate from `sender`: those down the tree, and the subscribers.
+    fn list_recipients(&self, sender: ValidatorIndex, roles: &Roles, router: &Router) -> Vec<ValidatorIndex> {
+        let mut recipients = roles.get_downstream(self.config.index);
+        if sender == self.config.index {
+            recipients.extend(roles.iter_all_aggregators());
+        }
+        let now_us = router.get_time().monotonic_us;
+        recipients.extend(
+            self.subscribers.iter().filter(|(_, expiry_us)| **expiry_us > now_us).map(|(&peer, _)| peer),
+        );
+        recipients
+    }
+
+    /// Passes on a `certificate` that `chain` does not hold yet.
+    pub fn forward_certificate(
+        &mut self,
+        certificate: &Verified<Certificate>,
+        sender: ValidatorIndex,
+        chain: &Chain,
+        router: &mut Router,
+    ) {
+        let statement = &certificate.statement;
+        let roles = Self::get_roles(statement, chain, router);
+        router.observe_certificate(certificate, self.own_votes.is_hedged(statement));
+        let mut recipients = self.list_recipients(sender, &roles, router);
+        if roles.is_aggregator(self.config.index) && statement.get_view().is_some() {
+            recipients.insert(0, chain.get_latest().get_proposer(&self.config, chain.get_view() + 1));
+        }
+        recipients.extend(self.aggregation.close_tally(statement));
+        recipients.retain(|recipient| ![sender, self.config.index].contains(recipient));
+        router.send(recipients, Message::Certificate(certificate.clone()));
+
+        let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
+        if let Some(sent_at_us) = self.own_votes.get_first_sent_at_us(statement).filter(|_| is_primary) {
+            router.observe_latency(router.get_time().monotonic_us - sent_at_us);
+        }
+    }
+
+    /// Passes on a new full certificate, also to the `waiters` that hedged to this validator.
+    pub fn forward_full(
+        &self,
+        proof: &Verified<FullProof>,
+        (sender, waiters): (ValidatorIndex, Vec<ValidatorIndex>),
+        chain: &Chain,
+        router: &mut Router,
+    ) {
+        let roles = Self::get_roles(&proof.block_id.to_statement(), chain, router);
+        let recipients = self.list_recipients(sender, &roles, router).into_iter().chain(waiters);
+        router.send(
+            recipients.filter(|recipient| ![sender, self.config.index].contains(recipient)),
+            Message::Full(proof.clone()),
+        );
+    }
+
+    /// Returns a certificate if this validator has formed one.
+    pub fn poll(
+        &mut self,
+        chain: &Chain,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> Option<Verified<Certificate>> {
+        self.own_votes.poll(chain, router, timers);
+        if router.has_output() {
+            return None;
+        }
+        self.aggregation.prune(chain);
+        self.aggregation.poll(router, timers)
+    }
+
+    fn list_proposers(&self, chain: &Chain) -> Vec<ValidatorIndex> {
+        let views = chain.get_view().iter_through(chain.get_view() + (CONNECT_AHEAD_VIEWS - 1));
+        views.map(|view| chain.get_latest().get_proposer(&self.config, view)).collect()
+    }
+
+    /// Forwards activity and opens connections, once in each view. Neither is on the critical path.
+    pub fn prepare_next_views(&mut self, chain: &Chain, router: &mut Router) {
+        let (view, index) = (chain.get_view(), self.config.index);
+        if std::mem::replace(&mut self.view, view) == view {
+            return;
+        }
+        let proposers = self.list_proposers(chain);
+        self.activity.forward(view, &proposers[..2], router);
+
+        // Late votes and shares still follow the roles of the last views.
+        let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
+            .map(|view| router.get_roles(view))
+            .to_vec();
+        role_sets.dedup_by(|first, second| Arc::ptr_eq(first, second));
+        let mut peers = BTreeSet::new();
+        for roles in role_sets {
+            peers.extend(roles.get_peers(index));
+            if proposers.contains(&index) {
+                peers.extend(roles.iter_all_aggregators());
+                peers.extend(roles.regions.iter().flat_map(|region| &region.relays));
+            }
+        }
+        peers.remove(&index);
+        if peers != self.peers {
+            router.set_persistent_peers(peers.iter().copied().collect());
+            self.peers = peers;
+        }
+    }
+
+    pub fn get_role_assignment(&self, chain: &Chain, router: &Router) -> RoleAssignment {
+        let roles = router.get_current_roles();
+        RoleAssignment {
+            view: chain.get_view().0,
+            proposers: self.list_proposers(chain).into_iter().map(|index| index.0).collect(),
+            aggregators: roles.iter_all_aggregators().map(|index| index.0).collect(),
+            combiners: roles.iter_all_combiners().map(|index| index.0).collect(),
+            mergers: roles.regions.iter().flat_map(|region| &region.mergers).map(|index| index.0).collect(),
+        }
+    }
+
+    pub fn fill_statistics(&self, statistics: &mut Statistics) {
+        statistics.hedges += self.own_votes.hedge_count;
+        statistics.bad_signatures_rejected = self.aggregation.invalid_vote_count;
+    }
+}

@@ -11,9 +11,10 @@ use std::{
 
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
-use super::topology::{Topology, interleave};
+use crate::topology::{Topology, interleave};
 
 pub const TERM_VIEWS: u64 = 256;
+/// The most stripes of one proposal. Each has its own relays.
 pub const MAX_STRIPE_COUNT: usize = 8;
 pub const MERGER_COUNT: usize = 12;
 const STANDBY_AGGREGATOR_COUNT: usize = 2;

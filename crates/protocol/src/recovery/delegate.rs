@@ -6,7 +6,11 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Hash, ValidatorIndex};
 
-use crate::{Attestation, Message, context::Context};
+use crate::{
+    message::{Attestation, Message},
+    overlay::router::Router,
+    time::Timers,
+};
 
 /// The least time between two rounds, and the most that a round waits for a silent member.
 const ROUND_US: u64 = 150_000;
@@ -39,37 +43,35 @@ impl Delegate {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn poll(&mut self, router: &mut Router, timers: &mut Timers) {
         if self.round.is_none() && self.waiting.is_empty() {
             return;
         }
-        let mut members = context.topology.shards[context.get_shard()].members.clone();
-        members.retain(|&member| member != context.index);
-        let is_time_up = context.is_due(self.round_end_us);
+        let config = router.get_config();
+        let members: Vec<_> =
+            config.get_shard_members().iter().copied().filter(|&member| member != config.index).collect();
+        let has_round_ended = timers.poll(self.round_end_us);
         let is_complete = |round: &Round| {
             members.iter().all(|member| {
-                round.attestations.contains_key(member) || context.unreachable.contains(*member)
+                round.attestations.contains_key(member) || router.health.is_unreachable(*member)
             })
         };
         // On a busy host the answers take longer than a round, which then lasts until most have come.
-        let is_overdue = |round: &Round| {
-            is_time_up
-                && (2 * round.attestations.len() >= members.len()
-                    || self.round_end_us + context.timeouts.connect_us <= context.now.monotonic_us)
+        let timeout_at_us = self.round_end_us + router.get_timeouts().connect_us;
+        let mut is_overdue = |round: &Round| {
+            has_round_ended && (2 * round.attestations.len() >= members.len() || timers.poll(timeout_at_us))
         };
         if let Some(round) = self.round.take_if(|round| is_complete(round) || is_overdue(round)) {
             let nonces = round.requesters.values().copied().collect();
             let attestations = round.attestations.into_iter().collect();
-            context.send(round.requesters.into_keys(), Message::Attestations { nonces, attestations });
+            router.send(round.requesters.into_keys(), Message::Attestations { nonces, attestations });
         }
-        if self.round.is_some() {
-            context.is_due(self.round_end_us + context.timeouts.connect_us);
-        } else if is_time_up && !self.waiting.is_empty() {
+        if self.round.is_none() && has_round_ended && !self.waiting.is_empty() {
             let requesters = std::mem::take(&mut self.waiting);
             let challenge = compute_challenge(&requesters.values().copied().collect::<Vec<_>>());
             self.round = Some(Round { requesters, challenge, attestations: BTreeMap::new() });
-            self.round_end_us = context.start_timer(ROUND_US);
-            context.send(members, Message::AttestationRequest { challenge });
+            self.round_end_us = timers.start(ROUND_US);
+            router.send(members, Message::AttestationRequest { challenge });
         }
     }
 }

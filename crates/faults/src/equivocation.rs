@@ -1,0 +1,95 @@
+//! Proposes two blocks in one view, and casts every vote for every proposal.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tiercert_crypto::Scheme;
+use tiercert_protocol::{BlockId, Hop, Message, Proposal};
+use tiercert_types::{Block, Genesis, Hash, Header, Statement, Transaction, ValidatorIndex};
+
+const RECENT_BLOCK_COUNT: usize = 16;
+
+type Outgoing = (Vec<ValidatorIndex>, Message);
+
+pub struct Equivocator {
+    genesis: Arc<Genesis>,
+    index: ValidatorIndex,
+    scheme: Arc<dyn Scheme>,
+    /// The recipients of the validator's latest vote and share.
+    combiners: Vec<ValidatorIndex>,
+    checkers: Vec<ValidatorIndex>,
+    voted_hashes: VecDeque<Hash>,
+    /// The view of the latest own proposal, and the first relay to which it went.
+    first_relay: Option<(u64, ValidatorIndex)>,
+}
+
+impl Equivocator {
+    pub fn new(genesis: Arc<Genesis>, index: ValidatorIndex, scheme: Arc<dyn Scheme>) -> Self {
+        let (combiners, checkers, voted_hashes) = Default::default();
+        Self { genesis, index, scheme, combiners, checkers, voted_hashes, first_relay: None }
+    }
+
+    /// Returns a prepare, a skip and a commit vote for the block with `header`, unless that was done before.
+    pub fn cast_all_votes(&mut self, header: &Header) -> Vec<Outgoing> {
+        let (view, block_hash) = (header.get_view(), header.compute_hash());
+        if self.voted_hashes.contains(&block_hash) {
+            return Vec::new();
+        }
+        self.voted_hashes.push_front(block_hash);
+        self.voted_hashes.truncate(RECENT_BLOCK_COUNT);
+        let block_id = BlockId { height: header.get_height(), block_hash };
+        let statements =
+            [Statement::Prepare { view, block_hash }, Statement::Skip { view }, block_id.to_statement()];
+        let votes = statements.map(|statement| {
+            let signature = self.scheme.sign_vote(&statement);
+            (self.combiners.clone(), Message::Vote { statement, signature, attempt: 0, is_direct: false })
+        });
+        let share = self.scheme.sign_share(&block_id.to_statement());
+        let share = (self.checkers.clone(), Message::Share { block_id, share, attempt: 0, is_direct: false });
+        votes.into_iter().chain([share]).collect()
+    }
+
+    /// Returns a block that differs from `original` in its body, as a single stripe.
+    fn build_variant(&self, original: &Proposal) -> (Header, Message) {
+        let expires_at_ms = self.genesis.get_slot_time_ms(original.header.slot);
+        let marker = Transaction { payload: original.header.compute_hash().0.to_vec().into(), expires_at_ms };
+        let block = Block::seal(original.header.clone(), original.metadata.clone(), [&marker]);
+        let stripe_hashes = vec![Hash::compute(&[&block.body])];
+        let mut proposal = Proposal { header: block.header.clone(), stripe_hashes, ..original.clone() };
+        proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.genesis.chain_id));
+        let stripe =
+            Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Transit };
+        (block.header, stripe)
+    }
+
+    /// Returns what is sent instead of `message`. The first region to get an own proposal gets a variant of it.
+    pub fn rewrite_message(&mut self, recipients: Vec<ValidatorIndex>, message: Message) -> Vec<Outgoing> {
+        let mut outgoing = Vec::new();
+        match &message {
+            Message::Vote { is_direct: false, .. } => self.combiners.clone_from(&recipients),
+            Message::Share { is_direct: false, .. } => self.checkers.clone_from(&recipients),
+            Message::Stripe { proposal, hop: Hop::Transit, .. }
+                if proposal.header.get_proposer() == self.index =>
+            {
+                self.first_relay.take_if(|(view, _)| *view != proposal.header.view);
+                let (_, first_relay) = *self.first_relay.get_or_insert((proposal.header.view, recipients[0]));
+                let get_region = |validator: ValidatorIndex| &self.genesis.validators[validator].region;
+                // Within a single region, only the first relay gets the variant.
+                let is_remote = get_region(first_relay) != get_region(self.index);
+                let gets_variant = recipients[0] == first_relay
+                    || (is_remote && get_region(recipients[0]) == get_region(first_relay));
+                outgoing = self.cast_all_votes(&proposal.header);
+                if gets_variant {
+                    let (header, stripe) = self.build_variant(proposal);
+                    return [(recipients, stripe)]
+                        .into_iter()
+                        .chain(self.cast_all_votes(&header))
+                        .chain(outgoing)
+                        .collect();
+                }
+            }
+            _ => {}
+        }
+        outgoing.insert(0, (recipients, message));
+        outgoing
+    }
+}

@@ -1,0 +1,103 @@
+//! Injected faults. They wrap a validator from outside, by changing, dropping and adding to what it sends.
+//!
+//! A node creates a [`FaultInjector`] only on a development network.
+
+#![forbid(unsafe_code)]
+
+mod equivocation;
+mod forgery;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tiercert_crypto::Scheme;
+use tiercert_protocol::{Hop, Message, Output, Validator};
+use tiercert_types::{Genesis, ValidatorIndex, development::Faults};
+
+use crate::{equivocation::Equivocator, forgery::Forger};
+
+pub struct FaultInjector {
+    index: ValidatorIndex,
+    faults: Faults,
+    forger: Forger,
+    equivocator: Equivocator,
+    /// Messages to send before the validator's next output.
+    pending: VecDeque<(Vec<ValidatorIndex>, Message)>,
+}
+
+/// Whether a validator that withholds drops `message`: it still votes and proposes, and serves in no role.
+fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
+    match message {
+        Message::Stripe { proposal, .. } => proposal.header.get_proposer() != index,
+        Message::Transactions { hop, .. } => matches!(hop, Hop::Region | Hop::Direct),
+        Message::ShardVotes { .. }
+        | Message::Certificate(_)
+        | Message::Full(_)
+        | Message::CheckedShares { .. }
+        | Message::MergeRequest { .. }
+        | Message::PartialSum { .. }
+        | Message::Activity { .. } => true,
+        _ => false,
+    }
+}
+
+impl FaultInjector {
+    /// Starts without any fault.
+    pub fn new(genesis: Arc<Genesis>, index: ValidatorIndex, scheme: Arc<dyn Scheme>, seed: u64) -> Self {
+        Self {
+            index,
+            faults: Faults::default(),
+            forger: Forger::new(scheme.clone(), seed),
+            equivocator: Equivocator::new(genesis, index, scheme),
+            pending: VecDeque::new(),
+        }
+    }
+
+    pub fn set_faults(&mut self, faults: Faults) {
+        self.faults = faults;
+    }
+
+    pub fn get_bad_share_count(&self) -> u64 {
+        self.forger.bad_share_count
+    }
+
+    /// Sees the `bytes` of a message before the validator gets them.
+    pub fn observe_message(&mut self, bytes: &[u8]) {
+        if self.faults.equivocate
+            && let Ok(Message::Stripe { proposal, .. }) = Message::decode(bytes)
+        {
+            self.pending.extend(self.equivocator.cast_all_votes(&proposal.header));
+        }
+    }
+
+    /// Takes the place of [`Validator::take_output`].
+    pub fn take_output(&mut self, validator: &mut Validator) -> Option<Output> {
+        let Faults { forge_probability, stale_probability, equivocate, corrupt_combine, withhold, .. } =
+            self.faults;
+        let changes_control = forge_probability + stale_probability > 0.0 || corrupt_combine;
+        loop {
+            if let Some((recipients, mut message)) = self.pending.pop_front() {
+                if !(withhold && is_withheld(&message, self.index)) {
+                    self.forger.apply(&self.faults, &mut message);
+                    return Some(Output::Send {
+                        recipients,
+                        bytes: message.encode(),
+                        is_bulk: message.is_bulk(),
+                    });
+                }
+                continue;
+            }
+            match validator.take_output()? {
+                Output::Send { recipients, bytes, is_bulk }
+                    if equivocate || withhold || (changes_control && !is_bulk) =>
+                {
+                    let message = Message::decode(&bytes).expect("the validator's own message decodes");
+                    match equivocate {
+                        true => self.pending.extend(self.equivocator.rewrite_message(recipients, message)),
+                        false => self.pending.push_back((recipients, message)),
+                    }
+                }
+                output => return Some(output),
+            }
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! What the `combine` and `history` threads report to the event loop.
+
+use bytes::Bytes;
+use tiercert_protocol::Input;
+use tiercert_types::ValidatorIndex;
+
+pub enum Completion {
+    Input(Input),
+    /// A stored block, as an encoded message.
+    FinalBlock {
+        recipient: ValidatorIndex,
+        bytes: Bytes,
+    },
+}

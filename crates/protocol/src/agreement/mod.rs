@@ -1,0 +1,306 @@
+//! Connects the voter to the clock, the log and the proposer schedule.
+//!
+//! It decides only when the voter gets each event, so nothing here can break safety.
+
+mod pacemaker;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tiercert_consensus::{
+    Action, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit, ValidBlock,
+    VotePermit, Voter, find_parent, validate_block,
+};
+use tiercert_types::{Block, DurableState, Hash, Height, Slot, Statement, View};
+
+use self::pacemaker::Pacemaker;
+use crate::{
+    chain::Chain,
+    config::Config,
+    data::{MAX_PENDING_DEPTH, Proposals},
+    interface::SyncId,
+    log::Log,
+    overlay::router::Router,
+    schedule::Parent,
+    time::Timers,
+};
+
+/// The tolerated lead of a block's slot over the voter's clock.
+const CLOCK_SKEW_MS: u64 = 25;
+/// Rule 3 is tried in this many of the latest prepared views.
+const COMMIT_VIEW_COUNT: usize = 4;
+
+pub enum Permit {
+    Proposal(ProposalPermit),
+    Vote(VotePermit),
+    Share(SharePermit),
+}
+
+/// What is known of the proposals of the current view.
+#[derive(Default)]
+struct ViewState {
+    valid_block: Option<ValidBlock>,
+    invalid_hashes: Vec<Hash>,
+    /// What keeps a proposal from being judged.
+    missing: Option<Missing>,
+}
+
+pub struct Agreement {
+    config: Arc<Config>,
+    voter: Voter,
+    pacemaker: Pacemaker,
+    view_state: ViewState,
+    /// The sync of each outstanding [`Action::Persist`].
+    sync_ids: VecDeque<SyncId>,
+    permits: VecDeque<Permit>,
+    /// The revision of the chain that the voter has seen.
+    revision: u64,
+    /// The first slot in which this validator may propose, if it is the proposer of the current view.
+    own_slot: Option<Slot>,
+    /// The highest height for which a store vote was cast.
+    store_vote_height: Height,
+    was_voting: bool,
+}
+
+impl Agreement {
+    pub fn restore(config: Arc<Config>, state: &DurableState, chain: &Chain, log: &mut Log) -> Self {
+        let (voter, actions) = Voter::restore(config.threshold, state, chain.get_tree());
+        let (pacemaker, view_state, sync_ids, permits, store_vote_height) = Default::default();
+        let mut agreement = Self {
+            config,
+            voter,
+            pacemaker,
+            view_state,
+            sync_ids,
+            permits,
+            revision: 0,
+            own_slot: None,
+            store_vote_height,
+            was_voting: false,
+        };
+        agreement.execute(actions, log);
+        agreement
+    }
+
+    pub fn get_voter(&self) -> &Voter {
+        &self.voter
+    }
+
+    /// Whether the validator has recovered and caught up, and so votes in the current view.
+    pub fn is_voting(&self, chain: &Chain) -> bool {
+        self.voter.get_recovery().allows_vote(chain.get_view()) && !chain.get_windows().is_far_behind()
+    }
+
+    /// The current view's block, if it has been found valid.
+    pub fn get_valid_block(&self, chain: &Chain) -> Option<&Arc<Block>> {
+        let block = self.view_state.valid_block.as_ref()?.get_block();
+        (block.header.get_view() == chain.get_view()).then_some(block)
+    }
+
+    pub fn get_missing(&self) -> Option<Missing> {
+        self.view_state.missing
+    }
+
+    pub fn get_proposal_time_us(&self, chain: &Chain, router: &Router) -> u64 {
+        self.pacemaker.get_proposal_time_us(chain, router)
+    }
+
+    pub fn get_timeout_count(&self) -> u64 {
+        self.pacemaker.timeout_count
+    }
+
+    pub fn take_permit(&mut self) -> Option<Permit> {
+        self.permits.pop_front()
+    }
+
+    fn dispatch(&mut self, event: Event, chain: &mut Chain, log: &mut Log) {
+        let actions = self.voter.handle(event, chain.get_tree_mut());
+        self.execute(actions, log);
+    }
+
+    fn execute(&mut self, actions: Vec<Action>, log: &mut Log) {
+        for action in actions {
+            match action {
+                Action::Persist(records) => {
+                    records.into_iter().for_each(|record| log.append(record));
+                    self.sync_ids.push_back(log.request_sync());
+                }
+                Action::Propose(permit) => self.permits.push_back(Permit::Proposal(permit)),
+                Action::SignVote(permit) => self.permits.push_back(Permit::Vote(permit)),
+                Action::SignShare(permit) => self.permits.push_back(Permit::Share(permit)),
+            }
+        }
+    }
+
+    pub fn handle_recovery(&mut self, event: RecoveryEvent, chain: &mut Chain, log: &mut Log) {
+        self.dispatch(Event::Recovery(event), chain, log);
+    }
+
+    /// Takes a verified signature of this validator on `statement`.
+    pub fn handle_own_vote(&mut self, statement: Statement, chain: &mut Chain, log: &mut Log) {
+        if self.voter.lacks_vote(&statement, chain.get_tree()) {
+            tracing::warn!(
+                ?statement,
+                "the log lacks a vote that this validator sent: waiting for t running peers"
+            );
+            self.dispatch(Event::OwnVote(statement), chain, log);
+        }
+    }
+
+    /// Rule 5, for a final block whose full certificate may not exist yet.
+    fn vote_for_final(&mut self, height: Height, chain: &mut Chain, log: &mut Log) {
+        if !chain.has_full(height) && height > chain.get_highest_saved() {
+            self.dispatch(Event::Final(height), chain, log);
+        }
+    }
+
+    /// Must precede the delivery of `height`, after which the voter no longer sees its block.
+    pub fn handle_preliminary(&mut self, height: Height, chain: &mut Chain, log: &mut Log) {
+        self.vote_for_final(height, chain, log);
+        self.pacemaker.record_final_block();
+    }
+
+    pub fn poll(
+        &mut self,
+        proposals: &Proposals,
+        chain: &mut Chain,
+        log: &mut Log,
+        router: &Router,
+        timers: &mut Timers,
+    ) {
+        while self.sync_ids.pop_front_if(|sync_id| log.is_synced(*sync_id)).is_some() {
+            self.dispatch(Event::Synced, chain, log);
+        }
+        let (view, now_us, is_voting) = (chain.get_view(), timers.now.monotonic_us, self.is_voting(chain));
+        if self.pacemaker.enter_view(view, now_us) {
+            self.view_state = ViewState::default();
+        }
+        if is_voting != std::mem::replace(&mut self.was_voting, is_voting) && is_voting {
+            self.pacemaker.restart_view(now_us);
+            self.revision = 0;
+        }
+        if chain.get_windows().is_far_behind() {
+            return;
+        }
+        if std::mem::replace(&mut self.revision, chain.get_revision()) != chain.get_revision() {
+            self.handle_chain_change(chain, log);
+        }
+        // What is urgent leaves before a proposal is validated.
+        if log.has_output() || !self.permits.is_empty() {
+            return timers.wake_at(now_us);
+        }
+        self.try_propose(view, chain, log, timers);
+        self.try_prepare(proposals, chain, log, timers);
+        self.try_skip(proposals, chain, log, router, timers);
+        self.cast_store_votes(chain, log);
+    }
+
+    fn handle_chain_change(&mut self, chain: &mut Chain, log: &mut Log) {
+        self.dispatch(Event::Recovery(RecoveryEvent::TreeChanged), chain, log);
+        let (tree, view, windows) = (chain.get_tree(), chain.get_view(), chain.get_windows());
+        let prepared_views: Vec<_> =
+            tree.iter_prepared().rev().take(COMMIT_VIEW_COUNT).map(|(view, _)| view).collect();
+        let final_heights =
+            tree.iter_final().map(|id| id.height).take_while(|&height| windows.is_near_full_height(height));
+        let final_heights: Vec<_> = final_heights.collect();
+        let parent = find_parent(tree, view, None).ok().map(|parent| Parent::new(parent, &self.config));
+        let own_parent = parent.filter(|parent| parent.get_proposer(&self.config, view) == self.config.index);
+        self.own_slot = own_parent.map(|parent| parent.block.header.slot + 1);
+        prepared_views.into_iter().for_each(|view| self.dispatch(Event::Prepared(view), chain, log));
+        final_heights.into_iter().for_each(|height| self.vote_for_final(height, chain, log));
+    }
+
+    fn try_propose(&mut self, view: View, chain: &mut Chain, log: &mut Log, timers: &mut Timers) {
+        if let Some(slot) = self.own_slot
+            && self.voter.can_propose(view)
+            && !chain.get_windows().is_backlog_full()
+            && timers.poll(timers.now.to_monotonic_us(self.config.slots.get_time_ms(slot)))
+        {
+            self.dispatch(Event::ProposerTurn, chain, log);
+        }
+    }
+
+    fn try_prepare(&mut self, proposals: &Proposals, chain: &mut Chain, log: &mut Log, timers: &mut Timers) {
+        self.view_state.missing = None;
+        for block in proposals.iter_blocks(chain.get_view()) {
+            let depth = block.header.get_height().distance_from(chain.get_preliminary_height());
+            let is_affordable = block.body.is_empty() || depth <= 2 * MAX_PENDING_DEPTH;
+            let is_judged =
+                self.view_state.valid_block.is_some() || self.view_state.invalid_hashes.contains(&block.hash);
+            if is_affordable && !is_judged && chain.damage.is_index_complete() {
+                match self.validate(block, chain, timers) {
+                    Ok(valid_block) => self.view_state.valid_block = Some(valid_block),
+                    Err(ProposalError::Invalid) => self.view_state.invalid_hashes.push(block.hash),
+                    Err(ProposalError::Missing(missing)) => self.view_state.missing = Some(missing),
+                    Err(ProposalError::Early) => {
+                        let slot_time_ms = self.config.slots.get_time_ms(block.header.slot);
+                        timers.wake_at(timers.now.to_monotonic_us(slot_time_ms - CLOCK_SKEW_MS));
+                    }
+                }
+            }
+        }
+        if let Some(valid_block) = self.view_state.valid_block.clone() {
+            chain.insert_block(valid_block.get_block());
+            self.dispatch(Event::Proposal(valid_block), chain, log);
+        }
+    }
+
+    fn validate(
+        &self,
+        block: &Arc<Block>,
+        chain: &Chain,
+        timers: &Timers,
+    ) -> Result<ValidBlock, ProposalError> {
+        let Config { epoch, slots, .. } = &*self.config;
+        let current_slot = slots.get_slot_at(timers.now.wall_us / 1000 + CLOCK_SKEW_MS);
+        let valid_block = validate_block(
+            block,
+            chain.get_tree(),
+            &chain.read_transaction_index(),
+            (*epoch, slots, current_slot),
+        )?;
+        let parent = chain.get_tree().get_block(&block.header.parent_hash);
+        let is_scheduled = parent
+            .is_some_and(|parent| Parent::new(parent, &self.config).is_scheduled_child(block, &self.config));
+        if is_scheduled { Ok(valid_block) } else { Err(ProposalError::Invalid) }
+    }
+
+    fn try_skip(
+        &mut self,
+        proposals: &Proposals,
+        chain: &mut Chain,
+        log: &mut Log,
+        router: &Router,
+        timers: &mut Timers,
+    ) {
+        if !self.voter.can_skip(chain.get_tree()) {
+            return;
+        }
+        let (view, latest_us) = (chain.get_view(), router.get_deadline_us(router.get_timeouts().proposal_us));
+        let may_get_vote = proposals.iter_blocks(view).any(|block| {
+            !self.view_state.invalid_hashes.contains(&block.hash)
+                && timers.now.to_monotonic_us(self.config.slots.get_time_ms(block.header.slot)) <= latest_us
+        });
+        if timers.poll(self.pacemaker.get_deadline_us(
+            proposals.get_arrival(view),
+            may_get_vote,
+            chain,
+            router,
+        )) {
+            self.pacemaker.record_timeout();
+            self.dispatch(Event::Timeout(view), chain, log);
+        }
+    }
+
+    /// A validator that is catching up votes only near the top, since a saved certificate covers all lower heights.
+    fn cast_store_votes(&mut self, chain: &mut Chain, log: &mut Log) {
+        let lowest_useful = chain.get_highest_full().saturating_sub(2).max(chain.get_highest_saved());
+        if chain.damage.get_heights().is_empty() {
+            for height in
+                (self.store_vote_height + 1).max(lowest_useful).iter_through(chain.get_full_height())
+            {
+                self.store_vote_height = height;
+                self.dispatch(Event::Stored(height), chain, log);
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Chooses when a view times out. The voter only learns that it has.
+
+use tiercert_types::View;
+
+use crate::{chain::Chain, data::Arrival, overlay::router::Router};
+
+const MAX_BACKOFF_LEVEL: u64 = 6;
+
+#[derive(Default)]
+pub struct Pacemaker {
+    view: View,
+    /// When the view was entered, or the validator began to vote if that is later.
+    started_at_us: u64,
+    /// Grows with each timeout, and shrinks with each final block.
+    backoff_level: u64,
+    pub timeout_count: u64,
+}
+
+impl Pacemaker {
+    /// Returns whether `view` is new.
+    pub fn enter_view(&mut self, view: View, now_us: u64) -> bool {
+        let is_new = std::mem::replace(&mut self.view, view) != view;
+        if is_new {
+            self.restart_view(now_us);
+        }
+        is_new
+    }
+
+    pub fn restart_view(&mut self, now_us: u64) {
+        self.started_at_us = now_us;
+    }
+
+    pub fn record_timeout(&mut self) {
+        self.timeout_count += 1;
+        self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+    }
+
+    pub fn record_final_block(&mut self) {
+        self.backoff_level /= 2;
+    }
+
+    /// The monotonic time from which a proposal for the current view is expected.
+    pub fn get_proposal_time_us(&self, chain: &Chain, router: &Router) -> u64 {
+        let next_slot = chain.get_latest().block.header.slot + 1;
+        let slot_us = router.get_time().to_monotonic_us(router.get_config().slots.get_time_ms(next_slot));
+        // The cap keeps a clock that is far behind from postponing timeouts and pulls.
+        let latest_us = self.started_at_us + router.get_timeouts().block_interval_us;
+        if next_slot == 1 { slot_us } else { slot_us.min(latest_us) }.max(self.started_at_us)
+    }
+
+    /// Whether the previous view was skipped without the vote of this view's proposer.
+    fn is_proposer_silent(&self, chain: &Chain, router: &Router) -> bool {
+        chain.get_tree().get_skip_proof(self.view - 1).is_some_and(|proof| {
+            !proof.aggregate.signers.contains(chain.get_latest().get_proposer(router.get_config(), self.view))
+        })
+    }
+
+    /// `may_get_vote` tells whether a complete proposal is neither invalid nor of a distant slot.
+    pub fn get_deadline_us(
+        &self,
+        arrival: Arrival,
+        may_get_vote: bool,
+        chain: &Chain,
+        router: &Router,
+    ) -> u64 {
+        let timeouts = router.get_timeouts();
+        let timeout_us = match arrival {
+            Arrival::Nothing if !timeouts.is_stretched() && self.is_proposer_silent(chain, router) => {
+                timeouts.silent_proposer_us
+            }
+            Arrival::Partial => timeouts.body_us,
+            Arrival::Complete if may_get_vote => timeouts.view_us,
+            Arrival::Nothing | Arrival::Complete => timeouts.proposal_us,
+        };
+        // The factor is from 1 to 7.75. It starts slowly, because a few crashed proposers show no slow network.
+        self.get_proposal_time_us(chain, router) + timeout_us + timeout_us * self.backoff_level.pow(3) / 32
+    }
+}

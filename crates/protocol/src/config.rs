@@ -1,0 +1,82 @@
+//! The immutable values that all parts of a validator share.
+
+use std::sync::Arc;
+
+use tiercert_consensus::SlotSchedule;
+use tiercert_types::{Epoch, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
+
+use crate::{
+    identity::{ChainIdentity, ValidatorSet},
+    topology::Topology,
+};
+
+pub struct Config {
+    pub chain_id: Hash,
+    pub slots: SlotSchedule,
+    pub epoch: Epoch,
+    pub validator_count: usize,
+    pub threshold: usize,
+    pub share_width: usize,
+    pub parameters: Parameters,
+    pub topology: Arc<Topology>,
+    /// This validator, its shard and its region.
+    pub index: ValidatorIndex,
+    pub shard: usize,
+    pub region: usize,
+}
+
+impl Config {
+    pub fn new(chain: ChainIdentity, validators: ValidatorSet, index: ValidatorIndex) -> Self {
+        let topology = Arc::new(Topology::new(&chain.chain_id, &validators));
+        Self {
+            chain_id: chain.chain_id,
+            slots: chain.slots,
+            epoch: validators.epoch,
+            validator_count: validators.members.len(),
+            threshold: validators.threshold,
+            share_width: validators.share_width,
+            parameters: validators.parameters,
+            index,
+            shard: topology.get_shard(index),
+            region: topology.get_region(index),
+            topology,
+        }
+    }
+
+    pub fn get_fault_bound(&self) -> usize {
+        get_fault_bound(self.validator_count)
+    }
+
+    /// The number of signers that make a certificate for `statement`.
+    pub fn get_quorum(&self, statement: &Statement) -> usize {
+        match statement {
+            Statement::Store { .. } => self.get_fault_bound() + 1,
+            _ => self.threshold,
+        }
+    }
+
+    pub fn get_shard_members(&self) -> &[ValidatorIndex] {
+        &self.topology.shards[self.shard].members
+    }
+
+    pub fn is_shard_member(&self, validator: ValidatorIndex) -> bool {
+        self.topology.get_shard(validator) == self.shard
+    }
+}
+
+#[cfg(test)]
+impl Config {
+    /// Validator 0 of `validator_count` validators in one region, with the default parameters.
+    pub fn for_test(validator_count: usize) -> Arc<Self> {
+        let member = crate::identity::Member { region: "a".into(), host: "host".into() };
+        let validators = ValidatorSet {
+            epoch: Epoch::ZERO,
+            members: vec![member; validator_count],
+            threshold: tiercert_types::get_threshold(validator_count),
+            share_width: 1,
+            parameters: Parameters::default(),
+        };
+        let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
+        Arc::new(Self::new(ChainIdentity { chain_id: Hash::default(), slots }, validators, ValidatorIndex(0)))
+    }
+}

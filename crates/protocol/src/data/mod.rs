@@ -1,0 +1,13 @@
+//! The path of the payload: transactions on their way to a proposer, and blocks on their way from it.
+
+mod assembly;
+mod pool;
+mod proposals;
+mod sealing;
+mod transactions;
+
+pub use self::{
+    proposals::{Arrival, Proposals},
+    sealing::{MAX_PENDING_DEPTH, seal_block},
+    transactions::Transactions,
+};

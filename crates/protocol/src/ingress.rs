@@ -1,0 +1,283 @@
+//! Admits, decodes and verifies a peer's bytes: the result is a verified message, or a rejection that names a peer.
+//!
+//! Cheap checks come first. Nothing is hashed or paired unless the validator needs it, and whatever then fails
+//! counts against its sender. Votes and shares are checked here only for their form and their sender, because their
+//! signatures are verified in batches, where each stays attributed to its sender.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tiercert_consensus::{BlockId, Verified};
+use tiercert_types::{Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, ValidatorIndex};
+
+use crate::{
+    chain::Chain,
+    config::Config,
+    data::Proposals,
+    keys::Verifier,
+    message::{
+        BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, VerifiedMessage, VerifiedProposal,
+    },
+    overlay::{roles::MAX_STRIPE_COUNT, router::Router},
+    recovery::PeerQueries,
+    schedule::Metadata,
+    sync::Fetcher,
+};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// A correct peer can send this: a duplicate, a late message, or one beyond a rate limit.
+    Unneeded,
+    /// The sender should have verified what it passed on.
+    Invalid,
+    /// This proposer signed a stripe beyond the size limit.
+    Oversized(ValidatorIndex),
+}
+
+use Rejection::{Invalid, Unneeded};
+
+fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+    if condition { Ok(()) } else { Err(rejection) }
+}
+
+/// The parts whose state decides what is needed.
+pub struct Ingress<'a> {
+    pub config: &'a Config,
+    pub verifier: &'a Verifier,
+    pub chain: &'a Chain,
+    pub proposals: &'a Proposals,
+    pub fetcher: &'a Fetcher,
+    pub queries: &'a PeerQueries,
+}
+
+impl Ingress<'_> {
+    /// Returns `None` for a rejected message, after charging the peer at fault.
+    pub fn admit(
+        &self,
+        sender: ValidatorIndex,
+        bytes: &[u8],
+        router: &mut Router,
+    ) -> Option<VerifiedMessage> {
+        if sender.as_usize() >= self.config.validator_count || router.health.is_ignored(sender) {
+            return None;
+        }
+        router.health.set_reachable(sender, true);
+        let result = Message::decode(bytes).map_err(|_| Invalid).and_then(|message| {
+            require(!is_expensive_request(&message) || router.health.admit_request(sender), Unneeded)?;
+            require(self.is_well_formed(sender, &message), Invalid)?;
+            self.verify(message)
+        });
+        match result {
+            Ok(message) => return Some(message),
+            Err(Unneeded) => {}
+            Err(Invalid) => router.health.blame_relay(sender),
+            Err(Rejection::Oversized(proposer)) => router.health.blame_signer(proposer),
+        }
+        None
+    }
+
+    /// Checks what depends only on the validator set: sizes, and for whom `sender` may speak.
+    fn is_well_formed(&self, sender: ValidatorIndex, message: &Message) -> bool {
+        let Config { validator_count, threshold, share_width, topology, .. } = self.config;
+        let is_set = |bitmap: &Bitmap| bitmap.is_valid_for(*validator_count);
+        let is_in_shard_of = |member: ValidatorIndex, other: ValidatorIndex| {
+            member.as_usize() < *validator_count && topology.get_shard(member) == topology.get_shard(other)
+        };
+        let is_in_one_shard =
+            |bitmap: &Bitmap, other| bitmap.iter_validators().all(|member| is_in_shard_of(member, other));
+        match message {
+            Message::Vote { is_direct: false, .. }
+            | Message::AttestationRequest { .. }
+            | Message::Attestation { .. } => self.config.is_shard_member(sender),
+            Message::ShardVotes { votes: Certificate { aggregate, .. }, is_relayed } => {
+                let first_signer =
+                    aggregate.signers.iter_validators().next().filter(|_| is_set(&aggregate.signers));
+                first_signer.is_some_and(|first| {
+                    is_in_one_shard(&aggregate.signers, if *is_relayed { first } else { sender })
+                })
+            }
+            Message::Activity { voters, hop } => {
+                is_set(voters) && (*hop == Hop::Direct || is_in_one_shard(voters, sender))
+            }
+            Message::Share { share, .. } => share.0.len() == *share_width,
+            Message::CheckedShares { shares, .. } => shares
+                .iter()
+                .all(|(owner, share)| is_in_shard_of(*owner, sender) && share.0.len() == *share_width),
+            Message::HeldShares { owners, .. } => is_set(owners),
+            Message::MergeRequest { request, .. } => {
+                is_set(&request.contributors)
+                    && request.contributors.count() == *threshold
+                    && request.part.is_subset(&request.contributors)
+                    && !request.part.is_empty()
+            }
+            Message::Transactions { transactions, hop, .. } => {
+                (*hop != Hop::Shard || self.config.is_shard_member(sender))
+                    && transactions.iter().all(|transaction| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
+            }
+            Message::Stripe { proposal, index, .. } => {
+                proposal.header.get_proposer().as_usize() < *validator_count
+                    && (usize::from(*index) + 1..=MAX_STRIPE_COUNT).contains(&proposal.stripe_hashes.len())
+                    && proposal.proofs.len() <= 2 * VerifiedProposal::MAX_ATTACHED_VIEWS
+                    && proposal.proofs.iter().all(|proof| proof.statement.get_view().is_some())
+            }
+            Message::RecoveryResponse(response) => {
+                response.certificates.len() <= 3 && response.evidence.len() <= 3
+            }
+            Message::Attestations { attestations, .. } => {
+                attestations.is_sorted_by(|(first, _), (second, _)| first < second)
+                    && attestations
+                        .iter()
+                        .all(|(member, _)| is_in_shard_of(*member, sender) && *member != self.config.index)
+            }
+            _ => true,
+        }
+    }
+
+    fn verify(&self, message: Message) -> Result<VerifiedMessage, Rejection> {
+        Ok(match message {
+            Message::Final { block, proof } => {
+                require(self.fetcher.needs_stored_block(proof.block_id.height, self.chain), Unneeded)?;
+                require(block.header.compute_hash() == proof.block_id.block_hash, Invalid)?;
+                let proof = self.verify_full(proof)?;
+                Message::Final { block: verify_body(block)?, proof }
+            }
+            Message::Block(block) => {
+                require(
+                    self.chain.get_tree().lacks_proven_block(&block.header, block.header.compute_hash()),
+                    Unneeded,
+                )?;
+                Message::Block(verify_body(block)?)
+            }
+            Message::Stripe { proposal, index, bytes, hop } => {
+                let (proposal, bytes) = self.verify_stripe(Arc::unwrap_or_clone(proposal), index, bytes)?;
+                Message::Stripe { proposal, index, bytes, hop }
+            }
+            Message::Certificate(certificate) => Message::Certificate(self.verify_certificate(certificate)?),
+            Message::Full(proof) => {
+                require(self.chain.needs_full(proof.block_id), Unneeded)?;
+                Message::Full(self.verify_full(proof)?)
+            }
+            Message::MergeRequest { preliminary, request } => {
+                let id = BlockId::from_statement(&preliminary.statement).ok_or(Invalid)?;
+                require(self.chain.needs_shares(id), Unneeded)?;
+                Message::MergeRequest { preliminary: self.verify_certificate(preliminary)?, request }
+            }
+            Message::RecoveryResponse(RecoveryResponse { nonce, answer, certificates, evidence }) => {
+                require(self.queries.is_expecting(nonce), Unneeded)?;
+                let certificates = self.verify_certificates(certificates)?;
+                Message::RecoveryResponse(RecoveryResponse { nonce, answer, certificates, evidence })
+            }
+            // The others carry no certificate and no block.
+            Message::FinalRequest { from_height, block_count } => {
+                Message::FinalRequest { from_height, block_count }
+            }
+            Message::BlockRequest { block_hash, ancestor_count } => {
+                Message::BlockRequest { block_hash, ancestor_count }
+            }
+            Message::StripeRequest { view, proposer, indices } => {
+                Message::StripeRequest { view, proposer, indices }
+            }
+            Message::Vote { statement, signature, attempt, is_direct } => {
+                Message::Vote { statement, signature, attempt, is_direct }
+            }
+            Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
+            Message::ShardVotes { votes, is_relayed } => Message::ShardVotes { votes, is_relayed },
+            Message::Activity { voters, hop } => Message::Activity { voters, hop },
+            Message::Share { block_id, share, attempt, is_direct } => {
+                Message::Share { block_id, share, attempt, is_direct }
+            }
+            Message::CheckedShares { block_id, shares } => Message::CheckedShares { block_id, shares },
+            Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
+            Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
+            Message::Transactions { transactions, attempt, hop } => {
+                Message::Transactions { transactions, attempt, hop }
+            }
+            Message::Progress(progress) => Message::Progress(progress),
+            Message::RecoveryRequest { nonce, is_delegated } => {
+                Message::RecoveryRequest { nonce, is_delegated }
+            }
+            Message::AttestationRequest { challenge } => Message::AttestationRequest { challenge },
+            Message::Attestation { challenge, attestation } => {
+                Message::Attestation { challenge, attestation }
+            }
+            Message::Attestations { nonces, attestations } => Message::Attestations { nonces, attestations },
+        })
+    }
+
+    /// A certificate that is held takes the place of a new one for the same statement.
+    fn verify_certificate(&self, certificate: Certificate) -> Result<Verified<Certificate>, Rejection> {
+        if let Some(held) = self.chain.get_certificate(&certificate.statement) {
+            return Ok(held.clone());
+        }
+        require(self.chain.needs_certificate(&certificate.statement), Unneeded)?;
+        Verified::new(certificate, self.verifier).ok_or(Invalid)
+    }
+
+    /// Drops the unneeded ones.
+    fn verify_certificates(
+        &self,
+        certificates: Vec<Certificate>,
+    ) -> Result<Vec<Verified<Certificate>>, Rejection> {
+        let results = certificates.into_iter().map(|certificate| self.verify_certificate(certificate));
+        results.filter(|result| !matches!(result, Err(Unneeded))).collect()
+    }
+
+    fn verify_full(&self, proof: FullProof) -> Result<Verified<FullProof>, Rejection> {
+        match self.chain.get_certificate(&proof.block_id.to_statement()) {
+            Some(preliminary) => self.verifier.verify_full(preliminary, proof.full),
+            None => Verified::new(proof, self.verifier),
+        }
+        .ok_or(Invalid)
+    }
+
+    fn verify_stripe(
+        &self,
+        proposal: Proposal,
+        index: u8,
+        bytes: Bytes,
+    ) -> Result<(Arc<VerifiedProposal>, Bytes), Rejection> {
+        let proposal = match self.proposals.get_assembly(&proposal.header) {
+            Some(assembly) => {
+                require(assembly.get_proposal().stripe_hashes == proposal.stripe_hashes, Unneeded)?;
+                if let Some(held) = assembly.get_stripe(index) {
+                    return Ok((assembly.get_proposal().clone(), held.clone()));
+                }
+                assembly.get_proposal().clone()
+            }
+            None => Arc::new(self.verify_proposal(proposal)?),
+        };
+        let max_bytes = self.config.parameters.max_block_bytes.div_ceil(proposal.stripe_hashes.len());
+        require(Hash::compute(&[&bytes]) == proposal.stripe_hashes[usize::from(index)], Invalid)?;
+        require(bytes.len() <= max_bytes, Rejection::Oversized(proposal.header.get_proposer()))?;
+        Ok((proposal, bytes))
+    }
+
+    fn verify_proposal(&self, proposal: Proposal) -> Result<VerifiedProposal, Rejection> {
+        require(proposal.header.get_view() >= self.chain.get_tree().get_highest_view(), Unneeded)?;
+        let (proposer, digest) =
+            (proposal.header.get_proposer(), proposal.compute_digest(&self.config.chain_id));
+        let Proposal { header, metadata, stripe_hashes, signature, proofs } = proposal;
+        require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
+        let is_valid = Metadata::decode(&metadata, self.config).is_some();
+        require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
+        Ok(Proposal { header, metadata, stripe_hashes, signature, proofs: self.verify_certificates(proofs)? })
+    }
+}
+
+fn is_expensive_request(message: &Message) -> bool {
+    use Message::*;
+    matches!(
+        message,
+        FinalRequest { .. }
+            | BlockRequest { .. }
+            | StripeRequest { .. }
+            | Progress(_)
+            | RecoveryRequest { .. }
+            | AttestationRequest { .. }
+            | Attestations { .. }
+    )
+}
+
+fn verify_body(BlockParts { header, metadata, body }: BlockParts) -> Result<Arc<Block>, Rejection> {
+    Block::from_parts(header, metadata.into(), body.into()).map(Arc::new).map_err(|_| Invalid)
+}

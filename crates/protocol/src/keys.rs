@@ -1,0 +1,175 @@
+//! The only code that creates a [`Verified`] value, and the only code that signs.
+
+use std::sync::Arc;
+
+use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
+use tiercert_crypto::{Aggregation, Claim, Scheme, Share};
+use tiercert_types::{
+    Aggregate, Certificate, DurableState, FullCertificate, Hash, Signature, Statement, TransportSignature,
+    ValidatorIndex,
+};
+
+use crate::{
+    config::Config,
+    message::{Answer, Attestation, FullProof, VerifiedProposal},
+};
+
+/// Accepts values that were verified in another form.
+struct Derived;
+
+impl<T> Verify<T> for Derived {
+    fn verify(&self, _: &T) -> bool {
+        true
+    }
+}
+
+fn derive<T>(value: T) -> Verified<T> {
+    Verified::new(value, &Derived).expect("Derived accepts every value")
+}
+
+pub fn get_preliminary(proof: &Verified<FullProof>) -> Verified<Certificate> {
+    derive(Certificate { statement: proof.block_id.to_statement(), aggregate: proof.preliminary.clone() })
+}
+
+/// The certificates of the validator's own log, which were verified before they were written.
+pub struct LoggedCertificates {
+    pub pending: Vec<Verified<Certificate>>,
+    pub tip: Option<Verified<FullProof>>,
+    pub saved: Option<Verified<Certificate>>,
+}
+
+impl From<&DurableState> for LoggedCertificates {
+    fn from(state: &DurableState) -> Self {
+        let saved = state.saved.clone().map(|saved| Certificate {
+            statement: Statement::Store { height: saved.get_height() },
+            aggregate: Aggregate { signers: saved.signers, signature: saved.signature },
+        });
+        Self {
+            pending: state.proofs.values().cloned().map(derive).collect(),
+            tip: state.tip.as_ref().map(FullProof::from).map(derive),
+            saved: saved.map(derive),
+        }
+    }
+}
+
+/// Uses public keys only.
+#[derive(Clone)]
+pub struct Verifier {
+    config: Arc<Config>,
+    scheme: Arc<dyn Scheme>,
+}
+
+impl Verify<Certificate> for Verifier {
+    fn verify(&self, Certificate { statement, aggregate }: &Certificate) -> bool {
+        self.has_quorum(statement, aggregate) && self.scheme.verify(&[Claim::Aggregate(statement, aggregate)])
+    }
+}
+
+impl Verify<FullProof> for Verifier {
+    fn verify(&self, FullProof { preliminary, full, block_id }: &FullProof) -> bool {
+        let statement = block_id.to_statement();
+        let claims = [Claim::Aggregate(&statement, preliminary), Claim::Group(&statement, &full.signature)];
+        self.has_quorum(&statement, preliminary) && self.has_contributors(full) && self.scheme.verify(&claims)
+    }
+}
+
+impl Verifier {
+    pub fn new(config: Arc<Config>, scheme: Arc<dyn Scheme>) -> Self {
+        Self { config, scheme }
+    }
+
+    fn has_quorum(&self, statement: &Statement, aggregate: &Aggregate) -> bool {
+        aggregate.signers.is_valid_for(self.config.validator_count)
+            && aggregate.signers.count() >= self.config.get_quorum(statement)
+    }
+
+    fn has_contributors(&self, full: &FullCertificate) -> bool {
+        full.contributors.is_valid_for(self.config.validator_count)
+            && full.contributors.count() == self.config.threshold
+    }
+
+    /// Verifies `full` for the block of `preliminary`.
+    pub fn verify_full(
+        &self,
+        preliminary: &Verified<Certificate>,
+        full: FullCertificate,
+    ) -> Option<Verified<FullProof>> {
+        let statement = &preliminary.statement;
+        let block_id = BlockId::from_statement(statement)?;
+        let is_valid =
+            self.has_contributors(&full) && self.scheme.verify(&[Claim::Group(statement, &full.signature)]);
+        is_valid.then(|| derive(FullProof { preliminary: preliminary.aggregate.clone(), full, block_id }))
+    }
+
+    /// Whether the signers of `votes` have signed its statement. Those of a view need not be a quorum.
+    pub fn verify_evidence(&self, votes: &Certificate) -> bool {
+        (votes.statement.get_view().is_some() || self.has_quorum(&votes.statement, &votes.aggregate))
+            && self.scheme.verify(&[Claim::Aggregate(&votes.statement, &votes.aggregate)])
+    }
+
+    pub fn verify_digest(
+        &self,
+        signer: ValidatorIndex,
+        digest: &Hash,
+        signature: &TransportSignature,
+    ) -> bool {
+        self.scheme.verify_digest(signer, digest, signature)
+    }
+
+    /// Adds disjoint `parts`, and finds the invalid ones.
+    pub fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
+        self.scheme.aggregate(statement, parts)
+    }
+
+    /// As [`Verifier::aggregate`]. Returns the sum if it is a certificate, and the indices of the invalid parts.
+    pub fn certify(
+        &self,
+        statement: Statement,
+        parts: &[&Aggregate],
+    ) -> (Option<Verified<Certificate>>, Vec<usize>) {
+        let Aggregation { aggregate, invalid_parts } = self.aggregate(&statement, parts);
+        let quorum = aggregate.filter(|sum| self.has_quorum(&statement, sum));
+        (quorum.map(|aggregate| derive(Certificate { statement, aggregate })), invalid_parts)
+    }
+
+    /// Adds points without verifying them. Returns `None` if one does not decode.
+    pub fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
+        self.scheme.add_signatures(signatures)
+    }
+}
+
+/// Signs only what the voter has permitted, and answers that cannot conflict.
+#[derive(Clone)]
+pub struct Signer {
+    chain_id: Hash,
+    scheme: Arc<dyn Scheme>,
+}
+
+impl Signer {
+    pub fn new(chain_id: Hash, scheme: Arc<dyn Scheme>) -> Self {
+        Self { chain_id, scheme }
+    }
+
+    pub fn sign_vote(&self, permit: VotePermit) -> Signature {
+        self.scheme.sign_vote(&permit.get_statement())
+    }
+
+    pub fn sign_share(&self, permit: SharePermit) -> Share {
+        self.scheme.sign_share(&permit.get_block().to_statement())
+    }
+
+    pub fn sign_proposal(&self, permit: ProposalPermit, proposal: &mut VerifiedProposal) {
+        assert_eq!(
+            (proposal.header.get_view(), proposal.header.parent_hash),
+            (permit.view, permit.parent.hash)
+        );
+        proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain_id));
+    }
+
+    pub fn sign_answer(&self, answer: Answer, challenge: &Hash) -> Attestation {
+        Attestation {
+            answer,
+            signature: self.scheme.sign_digest(&answer.compute_digest(&self.chain_id, challenge)),
+        }
+    }
+}

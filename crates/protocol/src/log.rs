@@ -1,0 +1,62 @@
+//! The validator's end of its log: what is appended, and how much of that is durable.
+
+use std::collections::VecDeque;
+
+use tiercert_types::Record;
+
+use crate::interface::{Output, SyncId};
+
+/// A sync is requested at the latest after this many bytes of final blocks.
+const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Log {
+    outputs: VecDeque<Output>,
+    requested_sync: SyncId,
+    completed_sync: SyncId,
+    /// The bytes of final blocks that each outstanding sync covers, the oldest first.
+    syncing_bytes: VecDeque<usize>,
+    appended_bytes: usize,
+}
+
+impl Log {
+    pub fn append(&mut self, record: Record) {
+        if let Record::Final(stored) = &record {
+            self.appended_bytes += stored.block.body.len();
+        }
+        self.outputs.push_back(Output::Append(record));
+        if self.appended_bytes >= SYNC_INTERVAL_BYTES {
+            self.request_sync();
+        }
+    }
+
+    pub fn request_sync(&mut self) -> SyncId {
+        self.requested_sync += 1;
+        self.syncing_bytes.push_back(std::mem::take(&mut self.appended_bytes));
+        self.outputs.push_back(Output::Sync(self.requested_sync));
+        self.requested_sync
+    }
+
+    pub fn handle_synced(&mut self, sync_id: SyncId) {
+        while self.completed_sync < sync_id && self.syncing_bytes.pop_front().is_some() {
+            self.completed_sync += 1;
+        }
+    }
+
+    pub fn is_synced(&self, sync_id: SyncId) -> bool {
+        sync_id <= self.completed_sync
+    }
+
+    /// The bytes of final blocks that wait for a requested sync.
+    pub fn get_syncing_bytes(&self) -> usize {
+        self.syncing_bytes.iter().sum()
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub fn take_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+}

@@ -1,0 +1,104 @@
+//! What is known of each peer, and limits on the work that it can cause. Nobody is excluded for good.
+
+use std::collections::BTreeMap;
+
+use tiercert_types::{Bitmap, ValidatorIndex, development::Statistics};
+
+use super::retry::TokenBucket;
+
+/// How long a peer that sent invalid input in a role is used only as a last resort.
+const FAULT_SUSPICION_US: u64 = 120_000_000;
+/// Likewise for a peer that fell silent or relayed invalid votes, which a correct one can do.
+const SILENCE_SUSPICION_US: u64 = 4_000_000;
+/// The interval and the burst of the invalid inputs, beyond which a peer is ignored.
+const FAILURE_LIMIT: (u64, u64) = (200_000, 24);
+/// Likewise for requests whose answer is expensive.
+const REQUEST_LIMIT: (u64, u64) = (20_000, 64);
+
+#[derive(Default)]
+struct Peer {
+    failures: TokenBucket,
+    requests: TokenBucket,
+    suspected_until_us: u64,
+    invalid_input_count: u64,
+}
+
+pub struct PeerHealth {
+    now_us: u64,
+    unreachable: Bitmap,
+    /// Only the peers that have failed or made a request.
+    peers: BTreeMap<ValidatorIndex, Peer>,
+}
+
+impl PeerHealth {
+    pub fn new(validator_count: usize) -> Self {
+        Self { now_us: 0, unreachable: Bitmap::new(validator_count), peers: BTreeMap::new() }
+    }
+
+    pub(super) fn set_time(&mut self, now_us: u64) {
+        self.now_us = now_us;
+    }
+
+    pub fn set_reachable(&mut self, peer: ValidatorIndex, is_reachable: bool) {
+        if is_reachable { self.unreachable.remove(peer) } else { self.unreachable.insert(peer) }
+    }
+
+    pub fn is_unreachable(&self, peer: ValidatorIndex) -> bool {
+        self.unreachable.contains(peer)
+    }
+
+    pub fn get_unreachable(&self) -> &Bitmap {
+        &self.unreachable
+    }
+
+    /// Records that `peer` signed something invalid.
+    pub fn blame_signer(&mut self, peer: ValidatorIndex) {
+        let entry = self.peers.entry(peer).or_default();
+        entry.failures.try_acquire(self.now_us, FAILURE_LIMIT);
+        entry.invalid_input_count += 1;
+    }
+
+    /// Records that `peer` passed on something invalid that a correct validator would have verified.
+    pub fn blame_relay(&mut self, peer: ValidatorIndex) {
+        if !self.is_suspected(peer) {
+            tracing::warn!(%peer, "a validator passed on invalid data: it is avoided for two minutes");
+        }
+        self.blame_signer(peer);
+        self.suspect_for(peer, FAULT_SUSPICION_US);
+    }
+
+    /// Avoids `peer` for a moment, without blaming it.
+    pub fn suspect(&mut self, peer: ValidatorIndex) {
+        self.suspect_for(peer, SILENCE_SUSPICION_US);
+    }
+
+    fn suspect_for(&mut self, peer: ValidatorIndex, duration_us: u64) {
+        let until_us = &mut self.peers.entry(peer).or_default().suspected_until_us;
+        *until_us = (self.now_us + duration_us).max(*until_us);
+    }
+
+    pub fn is_suspected(&self, peer: ValidatorIndex) -> bool {
+        self.peers.get(&peer).is_some_and(|entry| entry.suspected_until_us > self.now_us)
+    }
+
+    /// Whether `peer` is used only as a last resort.
+    pub fn is_avoided(&self, peer: ValidatorIndex) -> bool {
+        self.is_unreachable(peer) || self.is_suspected(peer)
+    }
+
+    /// Whether `peer` has sent so much invalid input that its messages are dropped unread.
+    pub fn is_ignored(&self, peer: ValidatorIndex) -> bool {
+        self.peers.get(&peer).is_some_and(|entry| entry.failures.is_empty(self.now_us, FAILURE_LIMIT))
+    }
+
+    /// Whether an expensive request of `peer` is within its rate limit.
+    pub fn admit_request(&mut self, peer: ValidatorIndex) -> bool {
+        self.peers.entry(peer).or_default().requests.try_acquire(self.now_us, REQUEST_LIMIT)
+    }
+
+    pub fn fill_statistics(&self, statistics: &mut Statistics) {
+        let counts = self.peers.iter().map(|(peer, entry)| (peer.0, entry.invalid_input_count));
+        statistics.invalid_input_counts = counts.filter(|(_, count)| *count > 0).collect();
+        statistics.blamed = statistics.invalid_input_counts.keys().copied().collect();
+    }
+}

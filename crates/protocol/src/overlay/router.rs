@@ -1,0 +1,245 @@
+//! The only way to send: chooses peers by their roles and health, and queues the messages.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tiercert_types::{Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
+
+use super::{
+    health::PeerHealth,
+    retry::{Retry, RetryKind, RetryPolicy},
+    roles::{RoleCache, Roles},
+};
+use crate::{
+    config::Config,
+    interface::Output,
+    message::{Message, VerifiedMessage},
+    time::{Time, Timers},
+    timeouts::Timeouts,
+};
+
+/// The fallback collectors and coordinators that serve at one time.
+pub const COLLECTOR_COUNT: usize = 2;
+/// About how long the roles take to exclude validators that fell silent.
+const FAILURE_MEMORY_US: u64 = 6_000_000;
+
+/// Whether the signers of the latest certificate are preferred for every role. Skips together with hedges show
+/// that many validators have fallen silent, which the transport is slow to report and the roles to follow.
+struct RecentSigners {
+    signers: Bitmap,
+    skip_expiry_us: u64,
+    hedge_expiry_us: u64,
+}
+
+pub struct Router {
+    config: Arc<Config>,
+    now: Time,
+    pub health: PeerHealth,
+    roles: RoleCache,
+    retries: RetryPolicy,
+    recent: RecentSigners,
+    rng: ChaCha8Rng,
+    outputs: VecDeque<Output>,
+    /// Messages that the validator sent to itself in another role.
+    loopback: VecDeque<Bytes>,
+}
+
+impl Router {
+    pub fn new(config: Arc<Config>, seed: u64) -> Self {
+        let signers = Bitmap::new(config.validator_count);
+        Self {
+            now: Time::default(),
+            health: PeerHealth::new(config.validator_count),
+            roles: RoleCache::new(config.topology.clone()),
+            retries: RetryPolicy::new(Timeouts::new(&config)),
+            recent: RecentSigners { signers, skip_expiry_us: 0, hedge_expiry_us: 0 },
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            config,
+        }
+    }
+
+    pub fn get_config(&self) -> &Arc<Config> {
+        &self.config
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+        self.health.set_time(now.monotonic_us);
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.now
+    }
+
+    /// Returns the monotonic time `delay_us` from now.
+    pub fn get_deadline_us(&self, delay_us: u64) -> u64 {
+        self.now.monotonic_us + delay_us
+    }
+
+    pub fn get_timeouts(&self) -> Timeouts {
+        self.retries.timeouts
+    }
+
+    pub fn poll_retry(&mut self, retry: &mut Retry, kind: RetryKind, timers: &mut Timers) -> Option<u32> {
+        self.retries.poll(retry, kind, timers)
+    }
+
+    pub fn get_roles(&self, view: View) -> Arc<Roles> {
+        self.roles.get(view)
+    }
+
+    pub fn get_current_roles(&self) -> Arc<Roles> {
+        self.roles.get_current()
+    }
+
+    /// Makes `view` the current view, with roles drawn from `active`.
+    pub fn update_roles(&mut self, view: View, active: Bitmap) {
+        self.roles.update(view, active);
+    }
+
+    /// Notes a new certificate. `is_hedged` tells whether this validator had to repeat its vote.
+    pub fn observe_certificate(&mut self, certificate: &Certificate, is_hedged: bool) {
+        let expiry_us = self.get_deadline_us(FAILURE_MEMORY_US);
+        match certificate.statement {
+            Statement::Store { .. } => return,
+            Statement::Skip { .. } => self.recent.skip_expiry_us = expiry_us,
+            Statement::Prepare { .. } | Statement::Commit { .. } => {}
+        }
+        if is_hedged && !self.retries.timeouts.is_stretched() {
+            self.recent.hedge_expiry_us = expiry_us;
+        }
+        self.recent.signers.clone_from(&certificate.aggregate.signers);
+    }
+
+    /// Notes the time from a vote to its certificate on the primary path.
+    pub fn observe_latency(&mut self, latency_us: u64) {
+        self.retries.timeouts.observe_latency(latency_us);
+    }
+
+    pub fn prefers_signers(&self) -> bool {
+        self.now.monotonic_us < self.recent.skip_expiry_us.min(self.recent.hedge_expiry_us)
+    }
+
+    pub fn send(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: VerifiedMessage) {
+        let (mut seen, mut peers) = (Bitmap::new(self.config.validator_count), Vec::new());
+        for recipient in recipients {
+            if !seen.contains(recipient) && recipient != self.config.index {
+                peers.push(recipient);
+            }
+            seen.insert(recipient);
+        }
+        if seen.is_empty() {
+            return;
+        }
+        let bytes = message.encode();
+        if seen.contains(self.config.index) {
+            self.loopback.push_back(bytes.clone());
+        }
+        if !peers.is_empty() {
+            self.outputs.push_back(Output::Send { recipients: peers, bytes, is_bulk: message.is_bulk() });
+        }
+    }
+
+    /// Has the driver send stored blocks.
+    pub fn send_stored_blocks(&mut self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
+        self.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
+    }
+
+    pub fn set_persistent_peers(&mut self, peers: Vec<ValidatorIndex>) {
+        self.outputs.push_back(Output::Peers(peers));
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty() || !self.loopback.is_empty()
+    }
+
+    pub fn take_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn take_loopback(&mut self) -> Option<Bytes> {
+        self.loopback.pop_front()
+    }
+
+    /// Blames `signer` for an invalid vote or share, and requests it again if few validators are active.
+    pub fn reject_vote(&mut self, signer: ValidatorIndex, statement: Statement, is_share: bool) {
+        self.health.blame_signer(signer);
+        let spare_count = self.get_current_roles().active.count().saturating_sub(self.config.threshold);
+        if spare_count < 3 + self.config.validator_count / 10 && !self.health.is_ignored(signer) {
+            self.send([signer], Message::ResendRequest { statement, is_share });
+        }
+    }
+
+    /// Returns the first `count` `candidates`, cyclically from `start`. Unreachable and suspected ones come last.
+    pub fn select(&self, candidates: &[ValidatorIndex], start: usize, count: usize) -> Vec<ValidatorIndex> {
+        self.select_for_attempt(candidates, start, count, 0)
+    }
+
+    /// Odd hedges prefer recent signers. Even ones never do, since a signer may withhold.
+    pub fn select_for_attempt(
+        &self,
+        candidates: &[ValidatorIndex],
+        start: usize,
+        count: usize,
+        attempt: u32,
+    ) -> Vec<ValidatorIndex> {
+        let prefers_signers = attempt % 2 == 1 || (attempt == 0 && self.prefers_signers());
+        let mut peers = candidates.to_vec();
+        peers.rotate_left(start % candidates.len());
+        peers.sort_by_key(|&peer| {
+            (self.health.is_avoided(peer), prefers_signers && !self.recent.signers.contains(peer))
+        });
+        peers.truncate(count);
+        peers
+    }
+
+    /// The aggregators of all regions, remote ones first. A hedge includes the standby ones.
+    pub fn select_aggregators(&self, roles: &Roles, is_hedge: bool) -> Vec<ValidatorIndex> {
+        let count = if is_hedge { usize::MAX } else { self.config.topology.redundancy };
+        let regions =
+            (1..=roles.regions.len()).map(|offset| (self.config.region + offset) % roles.regions.len());
+        regions.flat_map(|region| self.select(&roles.regions[region].aggregators, 0, count)).collect()
+    }
+
+    /// Returns `count` validators that rotate through the whole set with the wall clock.
+    ///
+    /// They keep what they receive, so senders whose clocks disagree still meet at each of them in the end.
+    pub fn select_fallback_peers(&self, count: usize) -> Vec<ValidatorIndex> {
+        let order = &self.config.topology.proposer_order;
+        let start = (self.now.wall_us / self.retries.timeouts.fallback_term_us) as usize % order.len();
+        (0..count).map(|offset| order[(start + offset * order.len() / count) % order.len()]).collect()
+    }
+
+    /// Widens with each `attempt`, from the shard's combiners over the aggregators to any validator.
+    pub fn select_pull_peer(&mut self, attempt: u32) -> ValidatorIndex {
+        let (roles, Config { index, shard, region, topology, .. }) =
+            (self.get_current_roles(), &*self.config);
+        let is_inner = roles.is_combiner(*index) || roles.is_aggregator(*index);
+        let mut candidates: Vec<_> = match attempt {
+            0 if !is_inner => roles.iter_combiners(*shard).collect(),
+            0 | 2 if is_inner => roles.iter_all_aggregators().collect(),
+            1 | 3 => {
+                let shards = (0..roles.shards.len())
+                    .filter(|other| topology.shards[*other].region == *region && other != shard);
+                let combiners = shards.flat_map(|shard| roles.iter_combiners(shard));
+                combiners.chain(roles.iter_aggregators(*region)).collect()
+            }
+            _ if attempt.is_multiple_of(2) => self.config.get_shard_members().to_vec(),
+            _ => Vec::new(),
+        };
+        candidates.retain(|peer| peer != index && !self.health.is_avoided(*peer));
+        let is_signer = |peer: &ValidatorIndex| self.recent.signers.contains(*peer);
+        if self.prefers_signers() && candidates.iter().any(is_signer) {
+            candidates.retain(is_signer);
+        }
+        if candidates.is_empty() {
+            let offset = self.rng.random_range(1..self.config.validator_count.max(2));
+            return ValidatorIndex::from_usize((index.as_usize() + offset) % self.config.validator_count);
+        }
+        candidates[self.rng.random_range(0..candidates.len())]
+    }
+}

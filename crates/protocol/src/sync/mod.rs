@@ -1,0 +1,93 @@
+//! Fetches what the chain lacks, and serves what peers lack. It needs no keys.
+
+mod history;
+mod pending;
+mod repair;
+
+use tiercert_types::{Hash, Height, ValidatorIndex};
+
+use self::{history::HistoryFetcher, pending::PendingFetcher, repair::Repair};
+pub use self::{history::StoredBlock, pending::ViewStatus};
+use crate::{
+    chain::Chain,
+    log::Log,
+    message::{MAX_ANSWER_BLOCKS, MAX_ANSWER_BYTES, Message},
+    overlay::router::Router,
+    time::Timers,
+};
+
+#[derive(Default)]
+pub struct Fetcher {
+    pending: PendingFetcher,
+    history: HistoryFetcher,
+    repair: Repair,
+}
+
+impl Fetcher {
+    /// Notes that `peer` supplied a new certificate.
+    pub fn record_source(&mut self, peer: ValidatorIndex) {
+        self.pending.source = Some(peer);
+    }
+
+    /// Whether the stored block at `height` is worth verifying.
+    pub fn needs_stored_block(&self, height: Height, chain: &Chain) -> bool {
+        chain.damage.get_heights().contains(&height) || self.history.needs_block(height, chain)
+    }
+
+    pub fn handle_stored_block(
+        &mut self,
+        sender: ValidatorIndex,
+        stored: StoredBlock,
+        chain: &mut Chain,
+        log: &mut Log,
+        router: &Router,
+    ) {
+        if chain.damage.get_heights().contains(&stored.1.block_id.height) {
+            self.repair.record_block(stored.0.body.len(), router);
+            chain.repair_block(stored.0, &stored.1, log);
+        } else {
+            self.history.handle_block(sender, stored, router);
+        }
+    }
+
+    pub fn take_next_block(&mut self, chain: &Chain, log: &Log) -> Option<StoredBlock> {
+        self.history.take_next_block(chain, log)
+    }
+
+    /// Returns whether a certificate is overdue although its block has arrived.
+    pub fn poll(
+        &mut self,
+        status: ViewStatus,
+        chain: &Chain,
+        log: &Log,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> bool {
+        self.history.poll(self.pending.source, chain, router, timers);
+        if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
+            self.repair.poll(chain, router, timers);
+        }
+        self.pending.pull_blocks(status, !self.history.is_expecting_blocks(chain), chain, router, timers);
+        self.pending.pull_certificates(status, chain, router, timers)
+    }
+}
+
+/// Sends the unstored block with `block_hash`, and then up to `ancestor_count` of its ancestors.
+pub fn serve_blocks(
+    recipient: ValidatorIndex,
+    block_hash: Hash,
+    ancestor_count: u32,
+    chain: &Chain,
+    router: &mut Router,
+) {
+    let branch = std::iter::successors(chain.get_block(&block_hash), |block| {
+        chain.get_block(&block.header.parent_hash)
+    });
+    let mut sent_bytes = 0;
+    for block in branch.take(1 + ancestor_count.min(MAX_ANSWER_BLOCKS) as usize) {
+        if sent_bytes < MAX_ANSWER_BYTES && block.header.height > 0 {
+            sent_bytes += block.body.len();
+            router.send([recipient], Message::Block(block.clone()));
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Fetches the certificates and the unstored blocks that the overlay did not deliver.
+
+use tiercert_consensus::Missing;
+use tiercert_types::{Hash, Height, ValidatorIndex, View};
+
+use crate::{
+    chain::Chain,
+    message::{MAX_ANSWER_BLOCKS, Message, Progress},
+    overlay::{
+        retry::{Retry, RetryKind},
+        router::Router,
+    },
+    time::Timers,
+};
+
+/// Paces the requests for one goal. The attempts start anew when the goal changes.
+#[derive(Default)]
+struct Pull<T> {
+    goal: Option<T>,
+    retry: Retry,
+}
+
+impl<T: PartialEq> Pull<T> {
+    /// Returns the attempt number if `goal` has been outstanding long enough for another request.
+    fn poll(
+        &mut self,
+        goal: Option<T>,
+        first_delay_us: u64,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> Option<u32> {
+        if self.goal != goal {
+            *self = Self { goal, retry: Retry::starting_at(router.get_deadline_us(first_delay_us)) };
+        }
+        self.goal.as_ref()?;
+        router.poll_retry(&mut self.retry, RetryKind::Pull, timers)
+    }
+}
+
+/// What the validator knows of its current view beyond the chain.
+#[derive(Clone, Copy)]
+pub struct ViewStatus {
+    pub has_proposal: bool,
+    pub proposal_time_us: u64,
+    /// What keeps a proposal from being judged.
+    pub missing: Option<Missing>,
+}
+
+#[derive(Default)]
+pub struct PendingFetcher {
+    /// The peer that last supplied a new certificate. It is asked first, which passes over failed combiners.
+    pub source: Option<ValidatorIndex>,
+    view: Pull<(View, bool)>,
+    proof: Pull<View>,
+    certificates: Pull<(Height, Height)>,
+    block: Pull<Hash>,
+    /// Doubles while one missing block follows another.
+    ancestor_count: u32,
+}
+
+impl PendingFetcher {
+    fn select_peer(&self, attempt: u32, router: &mut Router) -> ValidatorIndex {
+        let source = self.source.filter(|&source| attempt == 0 && !router.health.is_avoided(source));
+        source.unwrap_or_else(|| router.select_pull_peer(attempt))
+    }
+
+    /// Returns whether a certificate is overdue although its block has arrived.
+    pub fn pull_certificates(
+        &mut self,
+        status: ViewStatus,
+        chain: &Chain,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> bool {
+        let (view, timeouts, windows) = (chain.get_view(), router.get_timeouts(), chain.get_windows());
+        let first_delay_us = match status.has_proposal {
+            true => timeouts.hedge_us,
+            false => {
+                status.proposal_time_us.saturating_sub(timers.now.monotonic_us) + timeouts.pull_us * 3 / 2
+            }
+        };
+        let view_attempt = self.view.poll(Some((view, status.has_proposal)), first_delay_us, router, timers);
+
+        let missing_proof =
+            [chain.get_missing(), status.missing].into_iter().find_map(|missing| match missing {
+                Some(Missing::Proof(view)) if !windows.is_far_behind() => Some(view),
+                _ => None,
+            });
+        let proof_attempt = self.proof.poll(missing_proof, timeouts.pull_us / 2, router, timers);
+
+        // Between the three levels, the lowest height that lacks a certificate must keep moving.
+        let (preliminary_height, full_height) = (chain.get_preliminary_height(), chain.get_full_height());
+        let saved_height = chain.get_highest_saved();
+        let goal = if windows.has_backpressure() {
+            (full_height, saved_height.min(full_height))
+        } else {
+            (preliminary_height, preliminary_height)
+        };
+        let goal = Some(goal).filter(|(_, lowest)| *lowest < windows.get_top_height());
+        let certificate_attempt = self.certificates.poll(goal, 4 * timeouts.pull_us, router, timers);
+
+        if let Some(attempt) = view_attempt.max(proof_attempt).max(certificate_attempt) {
+            let has_proposal = status.has_proposal;
+            let progress =
+                Progress { view, has_proposal, missing_proof, preliminary_height, full_height, saved_height };
+            let peer = self.select_peer(attempt, router);
+            router.send([peer], Message::Progress(progress));
+        }
+        certificate_attempt.is_some() || (status.has_proposal && view_attempt.is_some())
+    }
+
+    /// Requests the highest final block that is not held, or else a block that the current view needs.
+    pub fn pull_blocks(
+        &mut self,
+        status: ViewStatus,
+        is_enabled: bool,
+        chain: &Chain,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) {
+        let tree = chain.get_tree();
+        let needed = [chain.get_missing(), status.missing].into_iter().filter_map(|missing| match missing {
+            Some(Missing::Block(hash)) => Some(hash),
+            _ => None,
+        });
+        let mut hashes = tree.iter_final().rev().map(|id| id.block_hash).chain(needed);
+        let missing_hash = is_enabled.then(|| hashes.find(|hash| tree.get_block(hash).is_none())).flatten();
+        let attempt = self.block.poll(missing_hash, router.get_timeouts().pull_us / 2, router, timers);
+        match missing_hash.zip(attempt) {
+            Some((block_hash, attempt)) => {
+                let peer = self.select_peer(attempt, router);
+                router
+                    .send([peer], Message::BlockRequest { block_hash, ancestor_count: self.ancestor_count });
+                self.ancestor_count =
+                    if attempt == 0 { (2 * self.ancestor_count + 1).min(MAX_ANSWER_BLOCKS) } else { 0 };
+            }
+            None if missing_hash.is_none() => self.ancestor_count = 0,
+            None => {}
+        }
+    }
+}

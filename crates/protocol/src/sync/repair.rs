@@ -1,0 +1,54 @@
+//! Fetches the damaged blocks again, the highest first, since those keep the validator from being ready.
+
+use std::ops::RangeInclusive;
+
+use tiercert_types::Height;
+
+use super::history::get_batch_length;
+use crate::{
+    chain::Chain,
+    message::Message,
+    overlay::{
+        retry::{Retry, RetryKind},
+        router::Router,
+    },
+    time::Timers,
+};
+
+#[derive(Default)]
+pub struct Repair {
+    requested: Option<RangeInclusive<Height>>,
+    /// Whether a block has arrived since the last request.
+    has_progress: bool,
+    block_bytes: usize,
+    retry: Retry,
+}
+
+impl Repair {
+    pub fn record_block(&mut self, block_bytes: usize, router: &Router) {
+        (self.has_progress, self.block_bytes) = (true, block_bytes);
+        self.retry = Retry::starting_at(router.get_deadline_us(router.get_timeouts().pull_us));
+    }
+
+    pub fn poll(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+        let damaged = chain.damage.get_heights();
+        if self.requested.take_if(|heights| damaged.range(heights.clone()).next().is_none()).is_some() {
+            self.retry = Retry::default();
+        }
+        let Some(&highest) = damaged.last() else { return };
+        let Some(attempt) = router.poll_retry(&mut self.retry, RetryKind::Pull, timers) else { return };
+        // After a failure the next lower heights get their turn, in case no peer has these.
+        let failed = self.requested.as_ref().filter(|_| !self.has_progress);
+        let last = failed
+            .and_then(|heights| damaged.range(..heights.start()).next_back().copied())
+            .unwrap_or(highest);
+        // A peer's answer ends at its own first damaged block, so repeated requests are ever shorter.
+        let max_count = get_batch_length(self.block_bytes) >> attempt.min(6);
+        let run = damaged.range(..=last).rev().zip(0..max_count.max(1) as u64);
+        let block_count = run.take_while(|(height, offset)| **height + *offset == last).count() as u32;
+        let from_height = last - u64::from(block_count - 1);
+        (self.requested, self.has_progress) = (Some(from_height..=last), false);
+        let peer = router.select_pull_peer(attempt.saturating_add(4));
+        router.send([peer], Message::FinalRequest { from_height, block_count });
+    }
+}

@@ -1,0 +1,225 @@
+//! Fixes a set of exactly t contributors for one block, and adds the mergers' partial sums.
+//!
+//! If the result does not verify, the next attempt has the mergers verify their inputs. If that one fails
+//! too, a merger is faulty, and the partial sums are audited against the share keys. Faulty and silent mergers
+//! are used only for shares that nobody else holds.
+
+use std::collections::BTreeMap;
+
+use tiercert_consensus::Verified;
+use tiercert_types::{Bitmap, Certificate, FullCertificate, Signature, ValidatorIndex};
+
+use super::session::BlockStatus;
+use crate::{
+    job::Task,
+    keys::Verifier,
+    message::{FullProof, MergeRequest, Message},
+    overlay::{
+        roles::{LARGE_SET_SIZE, Roles},
+        router::Router,
+    },
+    time::Timers,
+};
+
+/// This many attempts follow each other without a pause.
+const IMMEDIATE_ATTEMPTS: u32 = 4;
+
+struct Attempt {
+    contributors: Bitmap,
+    parts: BTreeMap<ValidatorIndex, (Bitmap, Option<Signature>)>,
+    is_rechecked: bool,
+    is_refused: bool,
+    timeout_at_us: u64,
+}
+
+#[derive(Default)]
+pub struct Coordinator {
+    /// The owners of the shares that each merger holds.
+    held_shares: BTreeMap<ValidatorIndex, Bitmap>,
+    is_changed: bool,
+    /// How often each merger has failed for this block.
+    failure_counts: BTreeMap<ValidatorIndex, u32>,
+    attempt: Option<Attempt>,
+    attempt_count: u32,
+    start_at_us: Option<u64>,
+    needs_recheck: bool,
+    audit: Option<Task>,
+    is_auditing: bool,
+}
+
+impl Coordinator {
+    pub fn handle_held_shares(&mut self, merger: ValidatorIndex, owners: Bitmap) {
+        self.held_shares.insert(merger, owners);
+        self.is_changed = true;
+    }
+
+    pub fn handle_sum(&mut self, merger: ValidatorIndex, attempt_number: u32, sum: Option<Signature>) {
+        let Some(attempt) = self.attempt.as_mut().filter(|_| attempt_number == self.attempt_count) else {
+            return;
+        };
+        if let Some((_, stored @ None)) = attempt.parts.get_mut(&merger) {
+            *stored = sum;
+            if sum.is_none() {
+                attempt.is_refused = true;
+                *self.failure_counts.entry(merger).or_default() += 1;
+            }
+        }
+    }
+
+    pub fn take_task(&mut self) -> Option<Task> {
+        self.audit.take()
+    }
+
+    pub fn handle_audited(&mut self, faulty_mergers: Vec<ValidatorIndex>, router: &mut Router) {
+        self.is_auditing = false;
+        for merger in faulty_mergers {
+            router.health.blame_relay(merger);
+            *self.failure_counts.entry(merger).or_default() += 2;
+        }
+    }
+
+    /// Assigns t shares to the mergers in turn, exhausting the more reliable mergers first.
+    fn assign_parts(
+        &self,
+        skips_suspected: bool,
+        roles: &Roles,
+        router: &Router,
+    ) -> Option<(Bitmap, BTreeMap<ValidatorIndex, Bitmap>)> {
+        let config = router.get_config();
+        let (validator_count, threshold) = (config.validator_count, config.threshold);
+        let max_part_size =
+            if validator_count >= LARGE_SET_SIZE { threshold / 4 } else { (threshold - 1).max(1) };
+        let mut tiers = BTreeMap::<_, Vec<_>>::new();
+        let mut available = Bitmap::new(validator_count);
+        for (&merger, owners) in &self.held_shares {
+            let is_suspected = router.health.is_suspected(merger);
+            if !(skips_suspected && is_suspected) {
+                let is_designated = roles.regions[config.region].mergers.contains(&merger);
+                let failure_count = self.failure_counts.get(&merger).copied().unwrap_or(0);
+                tiers.entry((failure_count, is_suspected, !is_designated)).or_default().push((
+                    merger,
+                    owners.iter(),
+                    0,
+                ));
+                available.union_with(owners);
+            }
+        }
+        if available.count() < threshold {
+            return None;
+        }
+        let (mut contributors, mut parts, mut count) = (Bitmap::new(validator_count), BTreeMap::new(), 0);
+        for mut tier in tiers.into_values() {
+            while !tier.is_empty() {
+                tier.retain_mut(|(merger, owners, part_size)| {
+                    let has_room = count < threshold && *part_size < max_part_size;
+                    let Some(owner) =
+                        owners.find(|&owner| !contributors.contains(owner)).filter(|_| has_room)
+                    else {
+                        return false;
+                    };
+                    contributors.insert(owner);
+                    parts.entry(*merger).or_insert_with(|| Bitmap::new(validator_count)).insert(owner);
+                    (count, *part_size) = (count + 1, *part_size + 1);
+                    true
+                });
+            }
+        }
+        (count == threshold).then_some((contributors, parts))
+    }
+
+    fn try_start(
+        &mut self,
+        preliminary: &Verified<Certificate>,
+        roles: &Roles,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) {
+        if self.is_auditing
+            || !self.is_changed
+            || self.start_at_us.is_some_and(|start_at_us| !timers.poll(start_at_us))
+        {
+            return;
+        }
+        let reliable = self.assign_parts(true, roles, router);
+        let is_reliable = reliable.is_some();
+        let Some((contributors, parts)) = reliable.or_else(|| self.assign_parts(false, roles, router)) else {
+            self.is_changed = false;
+            return;
+        };
+        // Standby coordinators leave the first one time to finish. Shares of reliable mergers may yet arrive.
+        let (config, timeouts) = (router.get_config().clone(), router.get_timeouts());
+        let rank = roles.get_aggregator_rank(config.index).unwrap_or(0) as u64;
+        let delay_us = rank * timeouts.pull_us + if is_reliable { 0 } else { timeouts.delay_us / 4 };
+        if delay_us > 0 && self.start_at_us.is_none() {
+            self.start_at_us = Some(timers.start(delay_us));
+            return;
+        }
+        self.attempt_count += 1;
+        for (&merger, part) in &parts {
+            let (contributors, part) = (contributors.clone(), part.clone());
+            let request =
+                MergeRequest { attempt: self.attempt_count, contributors, part, recheck: self.needs_recheck };
+            router.send([merger], Message::MergeRequest { preliminary: preliminary.clone(), request });
+        }
+        let is_local = parts.keys().all(|&merger| config.topology.get_region(merger) == config.region);
+        let round_trip_us = if is_local { 0 } else { 2 * timeouts.delay_us };
+        self.attempt = Some(Attempt {
+            contributors,
+            parts: parts.into_iter().map(|(merger, part)| (merger, (part, None))).collect(),
+            is_rechecked: self.needs_recheck,
+            is_refused: false,
+            timeout_at_us: timers
+                .start(round_trip_us + timeouts.pull_us * u64::from(1 + self.attempt_count.min(8))),
+        });
+    }
+
+    /// Returns the full certificate once it is complete.
+    pub fn poll(
+        &mut self,
+        status: BlockStatus<'_>,
+        roles: &Roles,
+        verifier: &Verifier,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> Option<Verified<FullProof>> {
+        let preliminary = status.preliminary?;
+        let Some(attempt) = self.attempt.take() else {
+            let is_first =
+                self.attempt_count == 0 && roles.get_aggregator_rank(router.get_config().index) == Some(0);
+            if status.allows_retry || is_first {
+                self.try_start(preliminary, roles, router, timers);
+            }
+            return None;
+        };
+        let sums: Option<Vec<_>> = attempt.parts.values().map(|(_, sum)| *sum).collect();
+        if let Some(sums) = sums {
+            let contributors = attempt.contributors;
+            let full = verifier
+                .add_signatures(&sums)
+                .map(|signature| FullCertificate { contributors: contributors.clone(), signature });
+            if let Some(proof) = full.and_then(|full| verifier.verify_full(preliminary, full)) {
+                return Some(proof);
+            }
+            if attempt.is_rechecked {
+                let sums =
+                    attempt.parts.into_iter().zip(sums).map(|((merger, (part, _)), sum)| (merger, part, sum));
+                (self.audit, self.is_auditing) =
+                    (Some(Task::Audit { contributors, sums: sums.collect() }), true);
+            }
+            self.needs_recheck = true;
+        } else if !attempt.is_refused {
+            if !status.allows_retry || !timers.poll(attempt.timeout_at_us) {
+                self.attempt = Some(attempt);
+                return None;
+            }
+            for (&merger, _) in attempt.parts.iter().filter(|(_, (_, sum))| sum.is_none()) {
+                *self.failure_counts.entry(merger).or_default() += 1;
+                router.health.suspect(merger);
+            }
+        }
+        let pause_us =
+            if self.attempt_count < IMMEDIATE_ATTEMPTS { 0 } else { router.get_timeouts().delay_us };
+        (self.start_at_us, self.is_changed) = (Some(timers.start(pause_us)), true);
+        None
+    }
+}

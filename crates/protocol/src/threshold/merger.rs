@@ -1,0 +1,208 @@
+//! Holds mirrored shares of one block, and computes partial sums for coordinators.
+//!
+//! A mirrored share is trusted until a certificate fails to verify, unless its checker is suspected.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tiercert_consensus::BlockId;
+use tiercert_crypto::CheckedShare;
+use tiercert_types::{Bitmap, Signature, ValidatorIndex};
+
+use crate::{
+    job::Task,
+    message::{MergeRequest, Message},
+    overlay::{
+        retry::{Retry, RetryKind},
+        roles::Roles,
+        router::{COLLECTOR_COUNT, Router},
+    },
+    time::Timers,
+};
+
+/// With more mergers, one that fails never leaves all shares at another.
+const SMALL_MERGER_COUNT: usize = 3;
+/// From this repetition on, the report also goes to fallback coordinators.
+const FALLBACK_ATTEMPT: u32 = 4;
+
+struct MirroredShare {
+    checker: ValidatorIndex,
+    share: CheckedShare,
+    is_verified: bool,
+    /// Whether it is reported and merged before it is verified.
+    is_trusted: bool,
+}
+
+pub struct Merger {
+    block_id: BlockId,
+    /// For each owner, at most one entry per checker, so that a forged share never displaces the real one.
+    shares: BTreeMap<ValidatorIndex, Vec<MirroredShare>>,
+    is_changed: bool,
+    /// The validators to which this merger has reported. No other may request a merge.
+    coordinators: BTreeSet<ValidatorIndex>,
+    /// The latest request of each coordinator, in order of arrival.
+    requests: VecDeque<(ValidatorIndex, MergeRequest)>,
+    served: BTreeSet<ValidatorIndex>,
+    report_retry: Option<Retry>,
+}
+
+impl Merger {
+    pub fn new(block_id: BlockId) -> Self {
+        let (shares, coordinators, requests, served) = Default::default();
+        Self { block_id, shares, is_changed: false, coordinators, requests, served, report_retry: None }
+    }
+
+    fn get_usable(&self, owner: ValidatorIndex) -> Option<&MirroredShare> {
+        self.shares
+            .get(&owner)?
+            .iter()
+            .filter(|entry| entry.is_trusted)
+            .min_by_key(|entry| !entry.is_verified)
+    }
+
+    fn insert(&mut self, owner: ValidatorIndex, entry: MirroredShare) {
+        self.is_changed |= entry.is_trusted && self.get_usable(owner).is_none();
+        let entries = self.shares.entry(owner).or_default();
+        if entries.iter().all(|other| other.checker != entry.checker && !other.is_verified) {
+            entries.push(entry);
+        }
+    }
+
+    pub fn handle_shares(
+        &mut self,
+        checker: ValidatorIndex,
+        shares: Vec<(ValidatorIndex, CheckedShare)>,
+        router: &Router,
+    ) {
+        let is_trusted = !router.health.is_suspected(checker);
+        for (owner, share) in shares {
+            self.insert(owner, MirroredShare { checker, share, is_verified: false, is_trusted });
+        }
+    }
+
+    /// Adds shares that this validator, `checker`, checked itself.
+    pub fn insert_checked(&mut self, checker: ValidatorIndex, shares: Vec<(ValidatorIndex, CheckedShare)>) {
+        for (owner, share) in shares {
+            self.shares.remove(&owner);
+            self.insert(owner, MirroredShare { checker, share, is_verified: true, is_trusted: true });
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        coordinator: ValidatorIndex,
+        request: MergeRequest,
+        router: &mut Router,
+    ) {
+        if self.coordinators.contains(&coordinator)
+            && (self.served.insert(coordinator) || router.health.admit_request(coordinator))
+        {
+            self.requests.retain(|(other, _)| *other != coordinator);
+            self.requests.push_back((coordinator, request));
+        }
+    }
+
+    pub fn take_task(&mut self, router: &mut Router) -> Option<Task> {
+        while let Some((coordinator, request)) = self.requests.pop_front() {
+            let entries: Option<Vec<_>> =
+                request.part.iter_validators().map(|owner| Some((owner, self.get_usable(owner)?))).collect();
+            let Some(mut entries) = entries else {
+                self.is_changed = true;
+                self.refuse_request(coordinator, request.attempt, router);
+                continue;
+            };
+            let needs_recheck = request.recheck && entries.iter().any(|(_, entry)| !entry.is_verified);
+            entries.retain(|(_, entry)| !(needs_recheck && entry.is_verified));
+            let shares = entries.into_iter().map(|(owner, entry)| (owner, entry.share.clone())).collect();
+            if needs_recheck {
+                self.requests.push_front((coordinator, request));
+                return Some(Task::Recheck { shares });
+            }
+            let MergeRequest { attempt, contributors, .. } = request;
+            return Some(Task::Merge { coordinator, attempt, contributors, shares });
+        }
+        let untrusted =
+            self.shares.iter().filter(|(_, entries)| entries.iter().all(|entry| !entry.is_trusted));
+        let shares: Vec<_> =
+            untrusted.filter_map(|(&owner, entries)| Some((owner, entries.first()?.share.clone()))).collect();
+        (!shares.is_empty()).then_some(Task::Recheck { shares })
+    }
+
+    pub fn handle_rechecked(
+        &mut self,
+        results: Vec<(ValidatorIndex, CheckedShare, bool)>,
+        router: &mut Router,
+    ) {
+        for (owner, share, is_valid) in results {
+            let entries = self.shares.entry(owner).or_default();
+            for entry in entries.iter_mut().filter(|entry| entry.share == share) {
+                self.is_changed |= !(is_valid && entry.is_trusted);
+                (entry.is_verified, entry.is_trusted) = (is_valid, is_valid);
+                if !is_valid {
+                    router.health.blame_relay(entry.checker);
+                }
+            }
+            entries.retain(|entry| is_valid || entry.share != share);
+        }
+    }
+
+    pub fn handle_merged(
+        &mut self,
+        coordinator: ValidatorIndex,
+        attempt: u32,
+        sum: Option<Signature>,
+        router: &mut Router,
+    ) {
+        if sum.is_some() {
+            return router.send([coordinator], Message::PartialSum { block_id: self.block_id, attempt, sum });
+        }
+        // Some share is not even a point. Verifying all of them finds its checker.
+        self.shares.values_mut().flatten().for_each(|entry| entry.is_trusted = entry.is_verified);
+        self.refuse_request(coordinator, attempt, router);
+    }
+
+    fn refuse_request(&mut self, coordinator: ValidatorIndex, attempt: u32, router: &mut Router) {
+        self.send_report(vec![coordinator], router);
+        router.send([coordinator], Message::PartialSum { block_id: self.block_id, attempt, sum: None });
+    }
+
+    fn send_report(&mut self, coordinators: Vec<ValidatorIndex>, router: &mut Router) {
+        let owners = self.shares.keys().copied().filter(|&owner| self.get_usable(owner).is_some());
+        let owners = Bitmap::from_indices(router.get_config().validator_count, owners);
+        self.coordinators.extend(&coordinators);
+        router.send(coordinators, Message::HeldShares { block_id: self.block_id, owners });
+    }
+
+    /// Tells the coordinators what is held after each change, and ever more coordinators on a timer.
+    pub fn report(&mut self, allows_retry: bool, roles: &Roles, router: &mut Router, timers: &mut Timers) {
+        if self.shares.is_empty() {
+            return;
+        }
+        if allows_retry {
+            let first_retry = Retry::repeating_at(router.get_deadline_us(router.get_timeouts().hedge_us));
+            let retry = self.report_retry.get_or_insert(first_retry);
+            self.is_changed |= router.poll_retry(retry, RetryKind::Report, timers).is_some();
+        }
+        if !std::mem::take(&mut self.is_changed) {
+            return;
+        }
+        let attempt = self.report_retry.map_or(0, |retry| retry.get_attempt_count() - 1);
+        let (config, health) = (router.get_config(), &router.health);
+        let mut coordinators = roles.get_coordinators(config.index);
+        // A small region that has lost a merger may be unable to split the merge, so all mergers offer theirs.
+        for region in roles.regions.iter().filter(|region| region.mergers.len() <= SMALL_MERGER_COUNT) {
+            if attempt > 0
+                || router.prefers_signers()
+                || region.mergers.iter().any(|&merger| health.is_avoided(merger))
+            {
+                coordinators.extend(&region.aggregators);
+            }
+        }
+        if attempt > 0 || coordinators.iter().all(|&peer| health.is_unreachable(peer)) {
+            coordinators.extend(&roles.regions[config.region].aggregators);
+        }
+        if attempt >= FALLBACK_ATTEMPT {
+            coordinators.extend(router.select_fallback_peers(COLLECTOR_COUNT));
+        }
+        self.send_report(coordinators, router);
+    }
+}

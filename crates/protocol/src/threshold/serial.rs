@@ -1,0 +1,81 @@
+//! The `serial` baseline: one fixed combiner checks and merges all shares, one height at a time.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tiercert_consensus::{BlockId, Verified};
+use tiercert_crypto::Share;
+use tiercert_types::{FullCertificate, ValidatorIndex};
+
+use super::session::{BlockStatus, Session, Strategy};
+use crate::{
+    job::{Outcome, Task},
+    keys::Verifier,
+    message::{FullProof, Message, VerifiedMessage},
+    overlay::{roles::Roles, router::Router},
+    time::Timers,
+};
+
+pub struct Serial;
+
+impl Strategy for Serial {
+    fn open_session(&self, _: BlockId, _: Arc<Roles>) -> Box<dyn Session> {
+        Box::<SerialSession>::default()
+    }
+
+    fn repeats_shares(&self) -> bool {
+        false
+    }
+
+    /// The combiner is the active validator with the lowest index.
+    fn send_share(&self, block_id: BlockId, share: &Share, attempt: u32, roles: &Roles, router: &mut Router) {
+        let message = Message::Share { block_id, share: share.clone(), attempt, is_direct: false };
+        router.send(roles.active.iter_validators().take(1), message);
+    }
+}
+
+#[derive(Default)]
+struct SerialSession {
+    shares: BTreeMap<ValidatorIndex, Share>,
+    is_changed: bool,
+    certificate: Option<FullCertificate>,
+}
+
+impl Session for SerialSession {
+    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage, _: &mut Router) {
+        if let Message::Share { share, .. } = message {
+            self.shares.insert(sender, share);
+            self.is_changed = true;
+        }
+    }
+
+    fn take_task(&mut self, status: BlockStatus<'_>, router: &mut Router, _: &mut Timers) -> Option<Task> {
+        let (validator_count, threshold) =
+            (router.get_config().validator_count, router.get_config().threshold);
+        let is_ready = status.is_oldest && status.preliminary.is_some() && self.shares.len() >= threshold;
+        (is_ready && std::mem::take(&mut self.is_changed)).then(|| Task::CombineSerially {
+            shares: self.shares.clone().into_iter().collect(),
+            validator_count,
+            threshold,
+        })
+    }
+
+    fn handle_outcome(&mut self, outcome: Outcome, _: &mut Router) {
+        if let Outcome::CombinedSerially { certificate, .. } = outcome {
+            self.certificate = certificate;
+        }
+    }
+
+    fn poll(
+        &mut self,
+        status: BlockStatus<'_>,
+        verifier: &Verifier,
+        _: &mut Router,
+        _: &mut Timers,
+    ) -> Option<Verified<FullProof>> {
+        verifier.verify_full(status.preliminary?, self.certificate.take()?)
+    }
+
+    fn get_waiters(&self) -> Vec<ValidatorIndex> {
+        Vec::new()
+    }
+}

@@ -1,0 +1,135 @@
+//! The regular strategy, in which checking and merging are each split over many validators.
+//!
+//! ```text
+//! owner -> checker of its group -> one merger in every region <-> that region's coordinator
+//! ```
+//!
+//! A share is checked once, near its owner, and mirrored. Each region merges on its own, which saves the
+//! two wide-area hops of agreeing on one signer set.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tiercert_consensus::{BlockId, Verified};
+use tiercert_crypto::{CheckMethod, Share};
+use tiercert_types::ValidatorIndex;
+
+use super::{
+    checker::Checker,
+    coordinator::Coordinator,
+    merger::Merger,
+    session::{BlockStatus, Session, Strategy},
+};
+use crate::{
+    job::{Outcome, Task},
+    keys::Verifier,
+    message::{FullProof, Message, VerifiedMessage},
+    overlay::{
+        roles::{MERGER_COUNT, Roles},
+        router::Router,
+    },
+    time::Timers,
+};
+
+/// From this attempt on, a share also goes straight to a fallback merger. That is late, because a validator
+/// that checks a share for the first time must decode its keys, at several times the usual cost.
+const DIRECT_ATTEMPT: u32 = 6;
+
+pub struct Sharded(pub CheckMethod);
+
+impl Strategy for Sharded {
+    fn open_session(&self, block_id: BlockId, roles: Arc<Roles>) -> Box<dyn Session> {
+        Box::new(ShardedSession {
+            roles,
+            checker: Checker::new(block_id, self.0),
+            merger: Merger::new(block_id),
+            coordinator: Coordinator::default(),
+            waiters: BTreeSet::new(),
+        })
+    }
+
+    fn repeats_shares(&self) -> bool {
+        true
+    }
+
+    fn send_share(&self, block_id: BlockId, share: &Share, attempt: u32, roles: &Roles, router: &mut Router) {
+        let (index, validator_count) = (router.get_config().index, router.get_config().validator_count);
+        let build_message = |is_direct| Message::Share { block_id, share: share.clone(), attempt, is_direct };
+        router.send(
+            router.select_for_attempt(&roles.get_checkers(index), attempt as usize, 1, attempt),
+            build_message(false),
+        );
+        if attempt >= DIRECT_ATTEMPT {
+            let mergers = router.select_fallback_peers(MERGER_COUNT.min(validator_count));
+            router.send([mergers[index.as_usize() % mergers.len()]], build_message(true));
+        }
+    }
+}
+
+struct ShardedSession {
+    roles: Arc<Roles>,
+    checker: Checker,
+    merger: Merger,
+    coordinator: Coordinator,
+    waiters: BTreeSet<ValidatorIndex>,
+}
+
+impl Session for ShardedSession {
+    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage, router: &mut Router) {
+        match message {
+            Message::Share { share, attempt, is_direct, .. } => {
+                if attempt > 0 {
+                    self.roles = router.get_current_roles();
+                    self.waiters.insert(sender);
+                }
+                self.checker.handle_share(sender, share, (!is_direct).then_some(attempt), router);
+            }
+            Message::CheckedShares { shares, .. } => self.merger.handle_shares(sender, shares, router),
+            Message::HeldShares { owners, .. } => {
+                if !self.roles.is_aggregator(router.get_config().index) {
+                    self.waiters.insert(sender);
+                }
+                self.coordinator.handle_held_shares(sender, owners);
+            }
+            Message::MergeRequest { request, .. } => self.merger.handle_request(sender, request, router),
+            Message::PartialSum { attempt, sum, .. } => self.coordinator.handle_sum(sender, attempt, sum),
+            _ => {}
+        }
+    }
+
+    /// Merges come first, since they complete a certificate.
+    fn take_task(&mut self, _: BlockStatus<'_>, router: &mut Router, timers: &mut Timers) -> Option<Task> {
+        self.merger
+            .take_task(router)
+            .or_else(|| self.coordinator.take_task())
+            .or_else(|| self.checker.take_task(&self.roles, router.get_config(), timers))
+    }
+
+    fn handle_outcome(&mut self, outcome: Outcome, router: &mut Router) {
+        match outcome {
+            Outcome::Checked(shares) => self.checker.handle_checked(shares),
+            Outcome::Rechecked(results) => self.merger.handle_rechecked(results, router),
+            Outcome::Merged { coordinator, attempt, sum } => {
+                self.merger.handle_merged(coordinator, attempt, sum, router)
+            }
+            Outcome::Audited { faulty_mergers } => self.coordinator.handle_audited(faulty_mergers, router),
+            Outcome::CombinedSerially { .. } => {}
+        }
+    }
+
+    fn poll(
+        &mut self,
+        status: BlockStatus<'_>,
+        verifier: &Verifier,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> Option<Verified<FullProof>> {
+        let own_checks = self.checker.mirror(&self.roles, router);
+        self.merger.insert_checked(router.get_config().index, own_checks);
+        self.merger.report(status.allows_retry, &self.roles, router, timers);
+        self.coordinator.poll(status, &self.roles, verifier, router, timers)
+    }
+
+    fn get_waiters(&self) -> Vec<ValidatorIndex> {
+        self.waiters.iter().copied().collect()
+    }
+}

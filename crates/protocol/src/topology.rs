@@ -1,0 +1,116 @@
+//! The fixed division of the validators into regions, shards and check groups.
+
+use std::collections::BTreeMap;
+
+use tiercert_types::{Hash, ValidatorIndex, development::CombineMode};
+
+use crate::identity::ValidatorSet;
+
+pub struct Shard {
+    pub region: usize,
+    pub members: Vec<ValidatorIndex>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Placement {
+    host: u32,
+    shard: u32,
+    group: u32,
+}
+
+pub struct Topology {
+    pub validator_count: usize,
+    pub region_count: usize,
+    pub redundancy: usize,
+    pub is_merge_global: bool,
+    pub shards: Vec<Shard>,
+    /// Subsets of a shard whose threshold shares one validator checks.
+    pub groups: Vec<Vec<ValidatorIndex>>,
+    pub proposer_order: Vec<ValidatorIndex>,
+    placements: Vec<Placement>,
+}
+
+/// Splits `items` into the fewest chunks of at most `max_size`, of nearly equal sizes.
+fn split_evenly<T>(items: &[T], max_size: usize) -> impl Iterator<Item = &[T]> {
+    let count = items.len().div_ceil(max_size);
+    (0..count).map(move |chunk| &items[chunk * items.len() / count..(chunk + 1) * items.len() / count])
+}
+
+/// Takes one item of each list in turn.
+pub fn interleave(lists: &[Vec<ValidatorIndex>]) -> Vec<ValidatorIndex> {
+    let max_length = lists.iter().map(Vec::len).max().unwrap_or(0);
+    (0..max_length)
+        .flat_map(|offset| lists.iter().filter_map(move |list| list.get(offset).copied()))
+        .collect()
+}
+
+impl Topology {
+    pub fn new(chain_id: &Hash, validators: &ValidatorSet) -> Self {
+        let validator_count = validators.members.len();
+        let mut placements = vec![Placement::default(); validator_count];
+        let mut hosts = BTreeMap::new();
+        let mut regions = BTreeMap::<&str, Vec<ValidatorIndex>>::new();
+        for (index, member) in ValidatorIndex::iter_all(validator_count).zip(&validators.members) {
+            let host_count = hosts.len() as u32;
+            placements[index].host = *hosts.entry(&member.host).or_insert(host_count);
+            regions.entry(&member.region).or_default().push(index);
+        }
+
+        // Small groups keep each process below a quarter of the shares, and bound the time of one check.
+        let max_group_size =
+            if validators.parameters.combine_mode == CombineMode::Individual { 4 } else { 8 };
+        let group_size = (validator_count / 32).clamp(1, max_group_size);
+        let (mut shards, mut groups) = (Vec::new(), Vec::new());
+        for (region, members) in regions.values_mut().enumerate() {
+            // Validators on one host share a shard, which keeps most traffic on that host.
+            members.sort_by_key(|&member| placements[member].host);
+            for members in split_evenly(members, validators.parameters.shard_size) {
+                for group in split_evenly(members, group_size) {
+                    for &member in group {
+                        placements[member].shard = shards.len() as u32;
+                        placements[member].group = groups.len() as u32;
+                    }
+                    groups.push(group.to_vec());
+                }
+                shards.push(Shard { region, members: members.to_vec() });
+            }
+        }
+
+        let mut proposer_order: Vec<_> = ValidatorIndex::iter_all(validator_count).collect();
+        proposer_order.sort_by_cached_key(|index| Hash::compute(&[&chain_id.0, &index.0.to_be_bytes()]));
+        let redundancy = validators.parameters.redundancy;
+        Self {
+            validator_count,
+            region_count: regions.len(),
+            redundancy,
+            is_merge_global: validators.parameters.global_merge,
+            shards,
+            groups,
+            proposer_order,
+            placements,
+        }
+    }
+
+    pub fn get_shard(&self, validator: ValidatorIndex) -> usize {
+        self.placements[validator].shard as usize
+    }
+
+    pub fn get_group(&self, validator: ValidatorIndex) -> usize {
+        self.placements[validator].group as usize
+    }
+
+    pub fn get_region(&self, validator: ValidatorIndex) -> usize {
+        self.shards[self.get_shard(validator)].region
+    }
+
+    /// Reorders `validators` so that neighbours are on different hosts where possible.
+    pub fn spread_over_hosts(&self, validators: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
+        let (mut positions, mut lists) = (BTreeMap::new(), Vec::<Vec<_>>::new());
+        for &validator in validators {
+            let position = *positions.entry(self.placements[validator].host).or_insert(lists.len());
+            lists.resize(lists.len().max(position + 1), Vec::new());
+            lists[position].push(validator);
+        }
+        interleave(&lists)
+    }
+}
