@@ -10,7 +10,7 @@ use tiercert_types::{
     ValidatorIndex, get_threshold,
 };
 
-use crate::mock::MockScheme;
+use crate::{Property, mock::MockScheme};
 
 /// The wall clock at simulated time 0.
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
@@ -29,13 +29,15 @@ pub struct Config {
     /// The Byzantine validators that run a second process with the same keys.
     pub twins: Vec<ValidatorIndex>,
     pub uses_bls: bool,
-    pub uses_wire_encoding: bool,
+
     /// Whether the transport reports peers that refuse connections.
     pub reports_reachability: bool,
     /// The time from an input until the validator advances. Inputs within it form one batch.
     pub batch_delay_us: u64,
     /// Whether a broken voting rule is a violation even before it breaks a promise.
     pub checks_rules: bool,
+    /// If set, violations of all other properties are ignored.
+    pub only_property: Option<Property>,
 }
 
 impl Config {
@@ -51,10 +53,11 @@ impl Config {
             byzantine: Vec::new(),
             twins: Vec::new(),
             uses_bls: false,
-            uses_wire_encoding: false,
+
             reports_reachability: true,
             batch_delay_us: 500,
             checks_rules: true,
+            only_property: None,
         }
     }
 }

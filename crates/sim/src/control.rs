@@ -6,14 +6,15 @@ use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_protocol::{Input, Message, Setup, Validator};
 use tiercert_types::{
-    Block, Genesis, Hash, Height, Level, Refusal, State, Transaction, TransactionIndex, ValidatorIndex,
+    Block, Genesis, Hash, Height, Level, Parameters, Refusal, State, Transaction, ValidatorIndex,
     development::Faults,
 };
 
 use crate::{
-    DropRule, MILLISECOND, Process, ProcessId, Property, Simulation, Tactics, Traffic, Violation,
+    DropRule, HeapUsage, MILLISECOND, Process, ProcessId, Property, Simulation, Tactics, Traffic, Violation,
     config::GENESIS_TIME_MS,
     disk::Disk,
+    network::Packet,
     simulation::{Event, Instance},
 };
 
@@ -38,32 +39,33 @@ impl Simulation {
     /// Starts `process` from its disk, unless it is running.
     pub fn start(&mut self, process: ProcessId) {
         let Process { index, disk, faults, instance: None, .. } = &self.processes[process] else { return };
-        let genesis = self.keys.genesis.clone();
-        let mut transaction_index = TransactionIndex::default();
-        for stored in disk
-            .blocks
-            .iter()
-            .filter(|stored| !disk.damaged_heights.contains(&stored.block.header.get_height()))
-        {
-            transaction_index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot));
-        }
-        let setup = Setup {
-            genesis,
-            index: *index,
-            scheme: self.keys.schemes[*index].clone(),
-            durable_state: disk.state.clone(),
-            transaction_index: Arc::new(RwLock::new(transaction_index)),
-            seed: self.rng.random(),
-        };
+        self.checker.record_start(*index, &disk.state);
         let (tip_height, saved_height) =
             (disk.state.get_tip_height(), disk.state.saved.as_ref().map(|saved| saved.get_height()));
-        let clocks = self.get_clocks(process);
-        let mut validator = Validator::new(setup, clocks);
-        validator.handle(Input::Faults(faults.clone()), clocks);
-        validator.handle(Input::DamagedHeights(disk.damaged_heights.iter().copied().collect()), clocks);
+        let (clocks, mut heap) = (self.get_clocks(process), HeapUsage::default());
+        let transaction_index =
+            heap.measure(|| Arc::new(RwLock::new(disk.build_transaction_index(&self.genesis))));
+        let validator = heap.measure(|| {
+            let setup = Setup {
+                genesis: self.genesis.clone(),
+                index: *index,
+                scheme: self.keys.schemes[*index].clone(),
+                durable_state: disk.state.clone(),
+                transaction_index: transaction_index.clone(),
+                seed: self.rng.random(),
+            };
+            let mut validator = Validator::new(setup, clocks);
+            validator.handle(Input::Faults(faults.clone()), clocks);
+            validator.handle(Input::DamagedHeights(disk.damaged_heights.iter().copied().collect()), clocks);
+            validator
+        });
         self.sequence_number += 1;
         self.processes[process].instance = Some(Instance {
             validator,
+            transaction_index,
+            heap,
+            is_ready: false,
+            has_demand: true,
             id: self.sequence_number,
             started_at_us: self.now_us,
             wake_at_us: u64::MAX,
@@ -91,15 +93,17 @@ impl Simulation {
         }
     }
 
-    /// Stops `process`, of whose unsynced records a random prefix survives. Returns its validator.
-    pub fn crash(&mut self, process: ProcessId) -> Option<Validator> {
+    /// Stops `process`, of whose unsynced records a random prefix survives.
+    pub fn crash(&mut self, process: ProcessId) {
         self.check_blame(process);
         let Process { disk, instance, .. } = &mut self.processes[process];
         if self.rng.random() {
             disk.sync(self.rng.random_range(disk.get_synced_count()..=disk.get_appended_count()));
         }
         disk.discard_unsynced();
-        let validator = instance.take()?.validator;
+        if instance.take().is_none() {
+            return;
+        }
         for peer in 0..self.processes.len() {
             if self.processes[peer]
                 .instance
@@ -109,7 +113,19 @@ impl Simulation {
                 self.probe_peer(peer, process);
             }
         }
-        Some(validator)
+    }
+
+    /// Stops every process at once, and edits the genesis that later starts read.
+    pub fn change_parameters(&mut self, parameters: Parameters) {
+        (0..self.processes.len()).for_each(|process| self.crash(process));
+        let max_block_bytes = &mut self.checker.memory_budget.max_block_bytes;
+        *max_block_bytes = parameters.max_block_bytes.max(*max_block_bytes);
+        Arc::make_mut(&mut self.genesis).parameters = parameters;
+    }
+
+    pub fn set_clock_offset(&mut self, process: ProcessId, offset_us: i64) {
+        (self.processes[process].clock_offset_us, self.processes[process].clock_set_at_us) =
+            (offset_us, self.now_us);
     }
 
     pub fn back_up_disk(&mut self, process: ProcessId) {
@@ -157,6 +173,7 @@ impl Simulation {
 
     /// Tells the running `process` whether it has clients. Without any, it defers some verifications.
     pub fn set_demand(&mut self, process: ProcessId, has_demand: bool) {
+        self.get_instance(process).has_demand = has_demand;
         self.apply_input(process, Input::Demand(has_demand));
     }
 
@@ -167,7 +184,12 @@ impl Simulation {
     /// Delivers `message` to `process` at once, as if the Byzantine validator `sender` had sent it.
     pub fn inject_message(&mut self, sender: ValidatorIndex, process: ProcessId, message: Message) {
         assert!(self.config.byzantine.contains(&sender), "sender {sender} is not Byzantine");
-        self.apply_input(process, Input::Message { sender, message });
+        self.deliver_message(sender, process, message);
+    }
+
+    /// Delivers `message` to `process` at once. If `sender` is correct, it must have sent `message` earlier.
+    pub fn deliver_message(&mut self, sender: ValidatorIndex, process: ProcessId, message: Message) {
+        self.schedule(self.now_us, process, Event::Message { sender, packet: Packet::new(message) });
     }
 
     fn apply_input(&mut self, process: ProcessId, input: Input) {
@@ -177,15 +199,25 @@ impl Simulation {
     /// Drops all messages from `group` to the other processes, and unless `is_one_way` the reverse too.
     pub fn partition(&mut self, group: &[ProcessId], is_one_way: bool, duration_us: u64) {
         let others: Vec<_> = (0..self.processes.len()).filter(|process| !group.contains(process)).collect();
-        let directions = [(group, &others[..]), (&others[..], group)];
-        for (senders, recipients) in directions.into_iter().take(if is_one_way { 1 } else { 2 }) {
-            self.network.drop_rules.push(DropRule {
-                senders: senders.to_vec(),
-                recipients: recipients.to_vec(),
-                traffic: Traffic::ALL.to_vec(),
-                until_us: self.now_us.saturating_add(duration_us),
-            });
+        self.drop_traffic(group, &others, &Traffic::ALL, duration_us);
+        if !is_one_way {
+            self.drop_traffic(&others, group, &Traffic::ALL, duration_us);
         }
+    }
+
+    pub fn drop_traffic(
+        &mut self,
+        senders: &[ProcessId],
+        recipients: &[ProcessId],
+        traffic: &[Traffic],
+        duration_us: u64,
+    ) {
+        self.network.drop_rules.push(DropRule {
+            senders: senders.to_vec(),
+            recipients: recipients.to_vec(),
+            traffic: traffic.to_vec(),
+            until_us: self.now_us.saturating_add(duration_us),
+        });
     }
 
     /// Returns a new transaction that expires `lifetime_ms` from now.
@@ -201,7 +233,10 @@ impl Simulation {
     pub fn submit(&mut self, process: ProcessId, transaction: &Transaction) -> Option<Result<(), Refusal>> {
         let instance =
             self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
-        let result = instance.validator.submit(transaction.compute_id(), transaction.clone());
+        let result = instance.call(|validator| {
+            let copy = Transaction { payload: transaction.payload.to_vec().into(), ..*transaction };
+            validator.submit(transaction.compute_id(), copy)
+        });
         self.schedule_wake(self.now_us, process);
         Some(result)
     }
@@ -221,7 +256,7 @@ impl Simulation {
                     timeout_us / MILLISECOND,
                     self.describe_processes()
                 );
-                self.checker.report(Property::Progress, detail);
+                return Err(Violation { property: Property::Progress, time_us: self.now_us, detail });
             }
             self.run_for(POLL_INTERVAL_US)?;
         }
@@ -255,7 +290,7 @@ impl Simulation {
     }
 
     pub fn get_genesis(&self) -> &Genesis {
-        &self.keys.genesis
+        &self.genesis
     }
 
     pub fn get_validator(&self, process: ProcessId) -> Option<&Validator> {
@@ -289,7 +324,12 @@ impl Simulation {
     }
 
     pub fn is_included(&self, transaction_id: &Hash) -> bool {
-        self.checker.transaction_ids.contains(transaction_id)
+        self.checker.transaction_heights.contains_key(transaction_id)
+    }
+
+    /// The heap of the running `process` since its start.
+    pub fn get_heap_usage(&self, process: ProcessId) -> HeapUsage {
+        self.processes[process].instance.as_ref().expect("the process is running").heap
     }
 
     /// Whether `process` is not Byzantine. It may have lost its disk.

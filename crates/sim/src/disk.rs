@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tiercert_types::{DurableState, FinalBlock, Height, Record};
+use tiercert_types::{DurableState, FinalBlock, Genesis, Height, Record, TransactionIndex};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -51,6 +51,18 @@ impl Disk {
         self.appended_count = self.get_synced_count();
         self.unsynced.clear();
         self.blocks.truncate(self.state.get_tip_height().0 as usize);
+    }
+
+    /// Indexes the undamaged blocks within the horizon of the tip, as a starting node does.
+    pub fn build_transaction_index(&self, genesis: &Genesis) -> TransactionIndex {
+        let first_height = TransactionIndex::get_first_height(genesis, self.state.get_tip_height());
+        let mut index = TransactionIndex::default();
+        for FinalBlock { block, .. } in self.blocks.iter().skip(first_height.0 as usize - 1) {
+            if !self.damaged_heights.contains(&block.header.get_height()) {
+                index.insert_block(block, genesis.get_slot_time_ms(block.header.slot));
+            }
+        }
+        index
     }
 
     /// Returns the blocks from `from_height` on, up to the first damaged one.

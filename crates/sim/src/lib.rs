@@ -4,21 +4,26 @@
 //! determines the whole run. The checker sees what they send, write and deliver, and shares no logic with
 //! them. [`campaign`] derives a cluster and a fault schedule from a seed.
 
+#![forbid(unsafe_code)]
+
 mod adversary;
 pub mod campaign;
 mod checker;
 mod config;
 mod control;
 mod disk;
+mod heap;
+mod inclusion;
 pub mod mock;
 pub mod model;
 mod network;
 mod simulation;
 
-pub use adversary::{Tactics, mutation::mutate_bytes};
+pub use adversary::{ProposalTactic, Tactics, mutation::mutate_bytes};
 pub use checker::{Property, Violation};
 pub use config::Config;
 pub use control::{Delivery, DiskFault};
+pub use heap::HeapUsage;
 pub use network::{Conditions, DropRule, Traffic};
 pub use simulation::{Process, ProcessId, Simulation};
 

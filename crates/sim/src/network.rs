@@ -1,10 +1,25 @@
 //! Delay, loss, duplication, reordering and partitions.
 
+use std::rc::Rc;
+
+use bytes::Bytes;
 use rand::{Rng, RngExt};
 use tiercert_protocol::Message;
 use tiercert_types::Statement;
 
-use crate::{MILLISECOND, ProcessId};
+use crate::{MILLISECOND, ProcessId, SECOND};
+
+/// A message in flight.
+pub(crate) struct Packet {
+    pub bytes: Bytes,
+    pub message: Message,
+}
+
+impl Packet {
+    pub fn new(message: Message) -> Rc<Self> {
+        Rc::new(Self { bytes: message.encode(), message })
+    }
+}
 
 /// The classes of messages that a [`DropRule`] distinguishes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,8 +111,17 @@ pub struct Network {
     /// Drops the messages for which it returns `false`.
     #[expect(clippy::type_complexity)]
     pub filter: Option<Box<dyn Fn(&Message) -> bool>>,
-    /// By sender and recipient: the delay, and the arrival time of the last message.
-    links: Vec<Vec<(u64, u64)>>,
+    /// Limits the blocks and transactions on each link. Other messages overtake them.
+    pub bulk_bytes_per_second: Option<u64>,
+    /// By sender and recipient.
+    links: Vec<Vec<Link>>,
+}
+
+#[derive(Default)]
+struct Link {
+    delay_us: u64,
+    last_arrival_us: u64,
+    last_bulk_arrival_us: u64,
 }
 
 impl Network {
@@ -106,27 +130,32 @@ impl Network {
 
     /// `regions` has the region of each process.
     pub fn new(regions: &[usize], delays_ms: &[Vec<u64>]) -> Self {
-        let build_links =
-            |&from: &usize| regions.iter().map(|&to| (delays_ms[from][to] * MILLISECOND, 0)).collect();
+        let build_links = |&from: &usize| {
+            regions
+                .iter()
+                .map(|&to| Link { delay_us: delays_ms[from][to] * MILLISECOND, ..Link::default() })
+                .collect()
+        };
         Self {
             conditions: Conditions::default(),
             drop_rules: Vec::new(),
             filter: None,
+            bulk_bytes_per_second: None,
             links: regions.iter().map(build_links).collect(),
         }
     }
 
     pub fn get_delay_us(&self, sender: ProcessId, recipient: ProcessId) -> u64 {
-        self.links[sender][recipient].0 + Self::MIN_DELAY_US
+        self.links[sender][recipient].delay_us + Self::MIN_DELAY_US
     }
 
     /// Returns the arrival times of the copies of one message, of which there are at most two.
-    pub fn draw_arrivals(
+    pub(crate) fn draw_arrivals(
         &mut self,
         rng: &mut impl Rng,
         now_us: u64,
         (sender, recipient): (ProcessId, ProcessId),
-        message: &Message,
+        Packet { bytes, message }: &Packet,
     ) -> [Option<u64>; 2] {
         let Conditions { loss_probability, duplicate_probability, hold_probability, max_hold_us } =
             self.conditions;
@@ -143,8 +172,12 @@ impl Network {
         }
         let earliest_us =
             now_us + self.get_delay_us(sender, recipient) + rng.random_range(0..Self::MAX_JITTER_US);
-        let arrival_us = &mut self.links[sender][recipient].1;
-        *arrival_us = earliest_us.max(*arrival_us);
+        let link = &mut self.links[sender][recipient];
+        let (arrival_us, transfer_us) = match self.bulk_bytes_per_second.filter(|_| message.is_bulk()) {
+            Some(rate) => (&mut link.last_bulk_arrival_us, bytes.len() as u64 * SECOND / rate),
+            None => (&mut link.last_arrival_us, 0),
+        };
+        *arrival_us = earliest_us.max(*arrival_us) + transfer_us;
         let held_us = *arrival_us + rng.random_range(0..=max_hold_us);
         let first_us = if rng.random_bool(hold_probability) { held_us } else { *arrival_us };
         [Some(first_us), rng.random_bool(duplicate_probability).then_some(held_us)]

@@ -4,20 +4,22 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     rc::Rc,
+    sync::Arc,
 };
 
+use parking_lot::RwLock;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_protocol::{Input, Job, Message, Output, SyncId, Time, Validator};
-use tiercert_types::{Height, Level, ValidatorIndex, development::Faults};
+use tiercert_types::{Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults};
 
 use crate::{
-    Config, Delivery, MILLISECOND, Property, Violation,
-    adversary::{Adversary, Injection},
-    checker::Checker,
+    Config, Delivery, HeapUsage, MILLISECOND, Property, Violation,
+    adversary::{Adversary, Injection, Interception},
+    checker::{Checker, ReadyState},
     config::{GENESIS_TIME_MS, Keys},
     disk::Disk,
-    network::Network,
+    network::{Network, Packet},
 };
 
 /// The validator's index, or for the second process of a twin a number above all indices.
@@ -27,7 +29,7 @@ pub type ProcessId = usize;
 const MAX_STEPS_PER_INSTANT: usize = 100_000;
 
 pub(crate) enum Event {
-    Message { sender: ValidatorIndex, message: Rc<Message> },
+    Message { sender: ValidatorIndex, packet: Rc<Packet> },
     Synced { sync_id: SyncId, record_count: usize },
     JobFinished(Job),
     Input(Input),
@@ -37,6 +39,11 @@ pub(crate) enum Event {
 /// What a crash discards.
 pub(crate) struct Instance {
     pub validator: Validator,
+    pub transaction_index: Arc<RwLock<TransactionIndex>>,
+    pub heap: HeapUsage,
+    /// Whether it was `ready` when it last advanced, and has not been paused since.
+    pub is_ready: bool,
+    pub has_demand: bool,
     /// Unique for each start, so that no event of an earlier start is delivered.
     pub id: u64,
     pub started_at_us: u64,
@@ -51,13 +58,22 @@ pub(crate) struct Instance {
     pub heights: [Height; 3],
 }
 
+impl Instance {
+    /// Every call that may allocate or free the validator's memory passes through here.
+    pub fn call<T>(&mut self, action: impl FnOnce(&mut Validator) -> T) -> T {
+        self.heap.measure(|| action(&mut self.validator))
+    }
+}
+
 /// One machine. The public fields may be changed at any time.
 pub struct Process {
     pub index: ValidatorIndex,
-    pub clock_offset_us: i64,
+
     /// A sync takes between half of this and all of it.
     pub max_sync_us: u64,
     pub max_job_us: u64,
+    pub(crate) clock_offset_us: i64,
+    pub(crate) clock_set_at_us: u64,
     pub(crate) faults: Faults,
     pub(crate) disk: Disk,
     pub(crate) backup: Disk,
@@ -73,6 +89,8 @@ pub struct Simulation {
     /// Receives the time, the sender, the recipients and the content of every message of a process.
     #[expect(clippy::type_complexity)]
     pub observer: Option<Box<dyn FnMut(u64, ProcessId, &[ValidatorIndex], &Message)>>,
+    /// What each start reads. Only its parameters may differ from those in `keys`.
+    pub(crate) genesis: Arc<Genesis>,
     pub(crate) keys: Rc<Keys>,
     pub(crate) checker: Checker,
     pub(crate) adversary: Adversary,
@@ -92,6 +110,7 @@ impl Simulation {
         let build_process = |index| Process {
             index,
             clock_offset_us: 0,
+            clock_set_at_us: 0,
             max_sync_us: 4 * MILLISECOND,
             max_job_us: 4 * MILLISECOND,
             faults: Faults::default(),
@@ -108,6 +127,7 @@ impl Simulation {
             observer: None,
             checker: Checker::new(&config, keys.clone()),
             adversary: Adversary::new(&config, keys.clone(), rng.random()),
+            genesis: keys.genesis.clone(),
             keys,
             rng,
             now_us: 0,
@@ -124,7 +144,7 @@ impl Simulation {
         self.now_us
     }
 
-    /// A digest of the time, the sender and the recipients of every message, and of its encoding if used.
+    /// A digest of the time, the sender and the recipients of every message, and of its encoding.
     pub fn get_trace_digest(&self) -> u64 {
         self.trace.finish()
     }
@@ -135,6 +155,7 @@ impl Simulation {
             let event_us = self.queue.first_key_value().map_or(u64::MAX, |((time_us, _), _)| *time_us);
             let attack_us = self.adversary.attack_at_us.max(self.now_us);
             self.now_us = event_us.min(attack_us).min(end_us);
+            self.checker.now_us = self.now_us;
             if event_us <= self.now_us {
                 let (_, (process, instance_id, event)) = self.queue.pop_first().expect("event_us is finite");
                 if self.processes[process]
@@ -145,14 +166,13 @@ impl Simulation {
                     self.dispatch(process, event);
                 }
             } else if attack_us <= self.now_us {
-                self.adversary.attack(self.now_us);
+                self.adversary.attack(&self.checker);
                 self.inject_messages();
             } else {
                 return Ok(());
             }
         }
-        let violation = self.checker.violation.clone().expect("the loop ends on a violation");
-        Err(Violation { time_us: self.now_us, ..violation })
+        Err(self.checker.violation.clone().expect("the loop ends on a violation"))
     }
 
     /// Queues `event` for the running instance of `process`, if there is one.
@@ -191,22 +211,28 @@ impl Simulation {
         if let Some(events) = &mut instance.paused_events {
             return events.push(event);
         }
-        let input = match event {
+        match event {
             Event::Wake if instance.wake_at_us <= now_us => return self.advance(process),
             Event::Wake => return,
-            Event::Input(input) => input,
-            Event::Message { sender, message } => {
-                Input::Message { sender, message: Rc::unwrap_or_clone(message) }
+            Event::Input(input) => instance.call(|validator| validator.handle(input, clocks)),
+            Event::Message { sender, packet } => {
+                if self.checker.is_restoring(*index) && !instance.validator.is_voting() {
+                    self.checker.record_arrival((sender, *index), &packet.message);
+                }
+                instance.call(|validator| {
+                    let message = Message::decode(&packet.bytes).expect("a packet holds an encoded message");
+                    validator.handle(Input::Message { sender, message }, clocks)
+                });
             }
-            Event::JobFinished(job) => {
-                Input::JobFinished(job.run(&self.keys.genesis, &*self.keys.schemes[*index]))
-            }
+            Event::JobFinished(job) => instance.call(|validator| {
+                let result = job.run(&self.genesis, &*self.keys.schemes[*index]);
+                validator.handle(Input::JobFinished(result), clocks)
+            }),
             Event::Synced { sync_id, record_count } => {
                 disk.sync(record_count);
-                Input::Synced(sync_id)
+                instance.call(|validator| validator.handle(Input::Synced(sync_id), clocks));
             }
-        };
-        instance.validator.handle(input, clocks);
+        }
         self.execute_outputs(process);
         self.schedule_wake(now_us + self.config.batch_delay_us, process);
     }
@@ -214,65 +240,101 @@ impl Simulation {
     fn advance(&mut self, process: ProcessId) {
         let clocks = self.get_clocks(process);
         for _ in 0..MAX_STEPS_PER_INSTANT {
-            let has_more_work = self.get_instance(process).validator.advance(clocks);
+            let has_more_work = self.get_instance(process).call(|validator| validator.advance(clocks));
             self.execute_outputs(process);
             let instance = self.get_instance(process);
             let deadline_us = instance.validator.get_deadline_us();
             if !has_more_work && deadline_us > clocks.monotonic_us {
                 instance.wake_at_us = u64::MAX;
                 let wake_at_us = deadline_us.saturating_add(instance.started_at_us);
+                self.check_state(process);
                 return self.schedule_wake(wake_at_us, process);
             }
         }
-        self.checker.report(Property::Progress, format!("process {process} advances without end"));
+        self.checker.report(Property::Panic, format!("process {process} advances without end"));
+    }
+
+    /// Checks the heap of `process`, and what its clients see until it advances again.
+    fn check_state(&mut self, process: ProcessId) {
+        if !self.is_correct(process) {
+            return;
+        }
+        let Process { clock_offset_us, clock_set_at_us, instance: Some(ref mut instance), .. } =
+            self.processes[process]
+        else {
+            return;
+        };
+        self.checker.check_heap(process, instance.heap.current_bytes);
+        let was_ready = instance.is_ready;
+        instance.is_ready = instance.validator.get_state() == State::Ready;
+        let mut heights = instance.heights;
+        if !instance.has_demand {
+            heights[2] = Height::MAX;
+        }
+        if instance.is_ready {
+            self.checker.check_ready_state(ReadyState { process, heights, clock_offset_us, clock_set_at_us });
+        }
+        if instance.is_ready && !was_ready {
+            let height = heights[Level::Preliminary as usize];
+            self.checker.check_transaction_index(process, height, &instance.transaction_index.read());
+        }
     }
 
     fn execute_outputs(&mut self, process: ProcessId) {
         while let Some(output) = self.get_instance(process).validator.take_output() {
-            let (now_us, wall_us) = (self.now_us, self.get_clocks(process).wall_us);
-            let Process { index, disk, max_sync_us, max_job_us, instance, .. } = &mut self.processes[process];
-            match output {
-                Output::Send { recipients, message } => self.send(process, &recipients, message),
-                Output::Append(record) => {
-                    self.checker.check_record(*index, &record, wall_us);
-                    disk.append(record);
-                }
-                Output::Sync(sync_id) => {
-                    let last_sync_us = &mut instance.as_mut().expect("the process is running").last_sync_us;
-                    let duration_us = self.rng.random_range(*max_sync_us / 2..=*max_sync_us);
-                    *last_sync_us = (now_us + duration_us).max(*last_sync_us);
-                    let (time_us, record_count) = (*last_sync_us, disk.get_appended_count());
-                    self.schedule(time_us, process, Event::Synced { sync_id, record_count });
-                }
-                Output::Job(job) => {
-                    let duration_us = self.rng.random_range(*max_job_us / 2..=*max_job_us);
-                    self.schedule(now_us + duration_us, process, Event::JobFinished(job));
-                }
-                Output::SendFinalBlocks { recipient, from_height, block_count } => {
-                    let blocks: Vec<_> =
-                        disk.read_blocks(from_height).take(block_count as usize).cloned().collect();
-                    blocks
-                        .into_iter()
-                        .for_each(|block| self.send(process, &[recipient], Message::Final(block)));
-                }
-                Output::Peers(peers) => {
-                    peers.iter().for_each(|&peer| self.probe_peer(process, peer.as_usize()));
-                    self.get_instance(process).peers = peers;
-                }
-                Output::Preliminary { block, aggregate } => {
-                    self.checker.check_preliminary(&block, &aggregate);
-                    self.deliver(process, Level::Preliminary, block.header.get_height());
-                }
-                Output::Full { height, certificate } => {
-                    self.checker.check_full(height, &certificate);
-                    self.deliver(process, Level::Full, height);
-                }
-                Output::Saved(saved) => {
-                    let get_stored_height =
-                        |index: ValidatorIndex| self.processes[index].disk.state.get_tip_height();
-                    self.checker.check_saved(&saved, get_stored_height);
-                    self.deliver(process, Level::Saved, saved.get_height());
-                }
+            if let Output::Job(job) = output {
+                let max_job_us = self.processes[process].max_job_us;
+                let duration_us = self.rng.random_range(max_job_us / 2..=max_job_us);
+                self.schedule(self.now_us + duration_us, process, Event::JobFinished(job));
+            } else {
+                self.execute_output(process, &output);
+                self.get_instance(process).call(|_| drop(output));
+            }
+        }
+    }
+
+    /// Retains nothing that shares memory with `output`.
+    fn execute_output(&mut self, process: ProcessId, output: &Output) {
+        let (now_us, wall_us) = (self.now_us, self.get_clocks(process).wall_us);
+        let Process { index, disk, max_sync_us, instance, .. } = &mut self.processes[process];
+        match output {
+            Output::Send { recipients, message } => self.send(process, recipients, message),
+            Output::Append(record) => {
+                let record = self.checker.copy_record(record);
+                self.checker.check_record(*index, &record, wall_us);
+                disk.append(record);
+            }
+            &Output::Sync(sync_id) => {
+                let last_sync_us = &mut instance.as_mut().expect("the process is running").last_sync_us;
+                let duration_us = self.rng.random_range(*max_sync_us / 2..=*max_sync_us);
+                *last_sync_us = (now_us + duration_us).max(*last_sync_us);
+                let (time_us, record_count) = (*last_sync_us, disk.get_appended_count());
+                self.schedule(time_us, process, Event::Synced { sync_id, record_count });
+            }
+            Output::Job(_) => unreachable!("execute_outputs schedules jobs"),
+            &Output::SendFinalBlocks { recipient, from_height, block_count } => {
+                let blocks: Vec<_> =
+                    disk.read_blocks(from_height).take(block_count as usize).cloned().collect();
+                blocks.into_iter().for_each(|block| self.send(process, &[recipient], &Message::Final(block)));
+            }
+            Output::Peers(peers) => {
+                peers.iter().for_each(|&peer| self.probe_peer(process, peer.as_usize()));
+                self.get_instance(process).peers.clone_from(peers);
+            }
+            Output::Preliminary { block, aggregate } => {
+                let block = self.checker.copy_block(block);
+                self.checker.check_preliminary(&block, aggregate);
+                self.deliver(process, Level::Preliminary, block.header.get_height());
+            }
+            Output::Full { height, certificate } => {
+                self.checker.check_full(*height, certificate);
+                self.deliver(process, Level::Full, *height);
+            }
+            Output::Saved(saved) => {
+                let get_stored_height =
+                    |index: ValidatorIndex| self.processes[index].disk.state.get_tip_height();
+                self.checker.check_saved(saved, get_stored_height);
+                self.deliver(process, Level::Saved, saved.get_height());
             }
         }
     }
@@ -282,6 +344,7 @@ impl Simulation {
         self.checker.check_order(process, heights, level, height);
         heights[level as usize] = height;
         if self.is_correct(process) {
+            self.checker.record_delivery(level, height);
             self.deliveries.push(Delivery { time_us: self.now_us, process, level, height });
         }
     }
@@ -301,27 +364,29 @@ impl Simulation {
         }
     }
 
-    fn send(&mut self, process: ProcessId, recipients: &[ValidatorIndex], mut message: Message) {
-        let sender = self.processes[process].index;
-        (self.now_us, process, recipients).hash(&mut self.trace);
-        if self.config.uses_wire_encoding {
-            let bytes = message.encode();
-            bytes.hash(&mut self.trace);
-            assert!(
-                bytes.len() <= Message::get_max_size(&self.keys.genesis),
-                "the message has {} bytes",
-                bytes.len()
-            );
-            assert_eq!(Message::decode(&bytes).ok().as_ref(), Some(&message), "the wire encoding is lossy");
+    fn send(&mut self, process: ProcessId, recipients: &[ValidatorIndex], original: &Message) {
+        let Process { index: sender, ref disk, .. } = self.processes[process];
+        let bytes = original.encode();
+        (self.now_us, process, recipients, &bytes).hash(&mut self.trace);
+        let message = Message::decode(&bytes).ok().filter(|message| message == original);
+        let message = message.expect("the wire encoding is lossless");
+        if bytes.len() > Message::get_max_size(&self.genesis) {
+            let detail =
+                format!("process {process} sends {} bytes, which the transport rejects", bytes.len());
+            return self.checker.report(Property::Progress, detail);
         }
         if let Some(observer) = &mut self.observer {
             observer(self.now_us, process, recipients, &message);
         }
-        self.checker.check_message(sender, &self.processes[process].disk, &message);
-        self.adversary.intercept(sender, &mut message, &mut self.checker);
+        self.checker.check_message(sender, recipients, disk, &message);
+        let packet = match self.adversary.intercept(sender, &message, &mut self.checker) {
+            Interception::Deliver => Some(Rc::new(Packet { bytes, message })),
+            Interception::Replace(message) => Some(Packet::new(message)),
+            Interception::Drop => None,
+        };
         self.inject_messages();
+        let Some(packet) = packet else { return };
 
-        let message = Rc::new(message);
         let added_delay_us = self.processes[process].faults.delay_ms * MILLISECOND;
         for &recipient in recipients {
             self.probe_peer(process, recipient.as_usize());
@@ -330,9 +395,9 @@ impl Simulation {
                 [recipient.as_usize()].into_iter().chain(twin.map(|twin| self.config.regions.len() + twin))
             {
                 let arrivals =
-                    self.network.draw_arrivals(&mut self.rng, self.now_us, (process, target), &message);
+                    self.network.draw_arrivals(&mut self.rng, self.now_us, (process, target), &packet);
                 for arrival_us in arrivals.into_iter().flatten() {
-                    let event = Event::Message { sender, message: message.clone() };
+                    let event = Event::Message { sender, packet: packet.clone() };
                     self.schedule(arrival_us + added_delay_us, target, event);
                 }
             }
@@ -344,10 +409,10 @@ impl Simulation {
         for Injection { sender, recipients, delay_us, message } in
             std::mem::take(&mut self.adversary.injections)
         {
-            self.checker.check_message(sender, &self.processes[sender].disk, &message);
-            let message = Rc::new(message);
+            self.checker.check_message(sender, &recipients, &self.processes[sender].disk, &message);
+            let packet = Packet::new(message);
             for recipient in recipients.into_iter().filter(|&recipient| recipient != sender) {
-                let event = Event::Message { sender, message: message.clone() };
+                let event = Event::Message { sender, packet: packet.clone() };
                 self.schedule(self.now_us + delay_us, recipient.as_usize(), event);
             }
         }

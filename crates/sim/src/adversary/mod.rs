@@ -2,6 +2,8 @@
 //!
 //! The adversary reads all traffic, holds the Byzantine keys, and reaches every validator at any time.
 
+mod censorship;
+mod forgery;
 pub mod mutation;
 mod proposals;
 
@@ -9,14 +11,31 @@ use std::rc::Rc;
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_protocol::{Answer, Condition, Message, RecoveryResponse, Subject};
-use tiercert_types::{Certificate, Height, Level, Statement, ValidatorIndex, View};
+use tiercert_protocol::{Answer, Attestation, Condition, Message, Proposal, RecoveryResponse, Subject};
+use tiercert_types::{Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
 use crate::{Config, MILLISECOND, SECOND, checker::Checker, config::Keys};
 
 const ATTACK_INTERVAL_US: u64 = 50 * MILLISECOND;
+/// The pools are filled in one of this many attack intervals.
+const POOL_ATTACK_PERIOD: u64 = 8;
 const RECORDED_MESSAGE_COUNT: usize = 256;
+
+/// What a Byzantine validator does in its turn to propose.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ProposalTactic {
+    #[default]
+    Correct,
+    /// Sends each validator one of several blocks, of which some are invalid.
+    Variants,
+    /// Makes one correct validator fetch a chain of ancestors that nobody prepared.
+    FabricatedParents,
+    /// Claims every later view, through a chain of blocks that cannot be validated yet.
+    ClaimedViews,
+    /// Proposes an empty block that passes the turn to the next Byzantine validator.
+    SteeredSchedule,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tactics {
@@ -24,14 +43,28 @@ pub struct Tactics {
     pub assembles_certificates: bool,
     /// Keeps the preliminary certificates among those to itself.
     pub withholds_preliminary: bool,
-    /// Sends each validator one of several blocks, of which some are invalid.
-    pub crafts_proposals: bool,
+    pub proposals: ProposalTactic,
+    /// Forges full certificates, as the dealer of the threshold shares could.
+    pub holds_group_secret: bool,
+    /// Sends every validator transactions that no block may hold.
+    pub fills_pools: bool,
+    /// Adds a forged proof to the proposals of correct validators.
+    pub attaches_forged_proofs: bool,
+    /// Asks every merger for a partial sum, without a role or a preliminary certificate.
+    pub requests_merges: bool,
     /// Answers recovery requests with an arbitrary condition, a false view and no proofs.
     pub lies_in_recovery: bool,
     /// The probability of a random edit in each message of a Byzantine process.
     pub mutation_probability: f64,
     /// The number of replayed, mutated, forged and far-future messages every 50 ms.
     pub flood_count: usize,
+}
+
+/// What becomes of a message that a process sends.
+pub enum Interception {
+    Deliver,
+    Replace(Message),
+    Drop,
 }
 
 pub struct Injection {
@@ -53,6 +86,8 @@ pub struct Adversary {
     /// The view and the block of the latest proposal.
     latest: (View, Subject),
     crafted_view: View,
+    /// The header of the next block of [`ProposalTactic::ClaimedViews`].
+    next_claim: Option<Header>,
 }
 
 impl Adversary {
@@ -67,12 +102,13 @@ impl Adversary {
             rng: ChaCha8Rng::seed_from_u64(seed),
             recorded: Vec::new(),
             crafted_view: View::ZERO,
+            next_claim: None,
         }
     }
 
     pub fn set_tactics(&mut self, tactics: Tactics) {
         self.tactics = if self.byzantine.is_empty() { Tactics::default() } else { tactics };
-        self.attack_at_us = if self.tactics.flood_count > 0 { 0 } else { u64::MAX };
+        (self.attack_at_us, self.next_claim) = (if self.byzantine.is_empty() { u64::MAX } else { 0 }, None);
     }
 
     fn draw_sender(&mut self) -> ValidatorIndex {
@@ -101,69 +137,119 @@ impl Adversary {
         self.injections.push(Injection { sender, recipients, delay_us, message });
     }
 
-    fn mutate(&mut self, message: &mut Message) {
-        let mut bytes = message.encode().to_vec();
-        mutate_bytes(&mut bytes, &mut self.rng);
-        if let Ok(mutated) = Message::decode(&bytes) {
-            *message = mutated;
-        }
+    fn broadcast(&mut self, sender: ValidatorIndex, message: Message) {
+        let recipients = ValidatorIndex::iter_all(self.keys.schemes.len()).collect();
+        self.injections.push(Injection { sender, recipients, delay_us: 0, message });
     }
 
-    /// Sees each `message` that a process sends, and may change it if `sender` is Byzantine.
-    pub fn intercept(&mut self, sender: ValidatorIndex, message: &mut Message, checker: &mut Checker) {
+    fn mutate(&mut self, message: &Message) -> Message {
+        let mut bytes = message.encode().to_vec();
+        mutate_bytes(&mut bytes, &mut self.rng);
+        Message::decode(&bytes).unwrap_or_else(|_| message.clone())
+    }
+
+    /// Sees each `message` that a process sends. It is delivered unchanged unless `sender` is Byzantine.
+    pub fn intercept(
+        &mut self,
+        sender: ValidatorIndex,
+        message: &Message,
+        checker: &mut Checker,
+    ) -> Interception {
         for (statement, level) in std::mem::take(&mut checker.new_quorums) {
             if self.tactics.assembles_certificates {
                 self.show_certificate(statement, level, checker);
             }
         }
         if self.tactics.flood_count > 0 {
-            self.record(message);
+            self.record_message(message);
         }
         if !self.byzantine.contains(&sender) {
-            return;
+            self.observe_correct_message(sender, message);
+            return Interception::Deliver;
         }
         match message {
             Message::Stripe { proposal, .. }
-                if self.tactics.crafts_proposals
-                    && proposal.header.get_proposer() == sender
-                    && proposal.header.get_view() > self.crafted_view =>
+                if self.tactics.proposals != ProposalTactic::Correct
+                    && proposal.header.get_proposer() == sender =>
             {
-                self.crafted_view = proposal.header.get_view();
-                for _ in 0..self.rng.random_range(1..=3) {
-                    let variant = self.build_variant(proposal, checker);
-                    self.inject(sender, 0, variant);
+                if proposal.header.get_view() > self.crafted_view {
+                    self.crafted_view = proposal.header.get_view();
+                    self.craft_proposals(proposal, checker);
+                }
+                match self.tactics.proposals {
+                    ProposalTactic::ClaimedViews | ProposalTactic::SteeredSchedule => Interception::Drop,
+                    _ => Interception::Deliver,
                 }
             }
             Message::RecoveryResponse(response) if self.tactics.lies_in_recovery => {
-                **response = RecoveryResponse {
+                Interception::Replace(Message::RecoveryResponse(Box::new(RecoveryResponse {
                     nonce: response.nonce,
                     answer: self.draw_answer(),
                     highest_proof: None,
                     highest_final: None,
                     evidence: None,
-                };
+                })))
             }
-            Message::Attestation { challenge, attestation } if self.tactics.lies_in_recovery => {
-                attestation.answer = self.draw_answer();
-                let digest = attestation.answer.compute_digest(&self.keys.genesis.chain_id, challenge);
-                attestation.signature = self.keys.schemes[sender].sign_digest(&digest);
+            &Message::Attestation { challenge, .. } if self.tactics.lies_in_recovery => {
+                let answer = self.draw_answer();
+                let digest = answer.compute_digest(&self.keys.genesis.chain_id, &challenge);
+                let attestation =
+                    Attestation { answer, signature: self.keys.schemes[sender].sign_digest(&digest) };
+                Interception::Replace(Message::Attestation { challenge, attestation })
             }
-            _ if self.rng.random_bool(self.tactics.mutation_probability) => self.mutate(message),
+            _ if self.rng.random_bool(self.tactics.mutation_probability) => {
+                Interception::Replace(self.mutate(message))
+            }
+            _ => Interception::Deliver,
+        }
+    }
+
+    fn craft_proposals(&mut self, original: &Proposal, checker: &Checker) {
+        let proposer = original.header.get_proposer();
+        match self.tactics.proposals {
+            ProposalTactic::Correct => {}
+            ProposalTactic::Variants => {
+                for _ in 0..self.rng.random_range(1..=3) {
+                    let variant = self.build_variant(original, checker);
+                    self.inject(proposer, 0, variant);
+                }
+            }
+            ProposalTactic::FabricatedParents => {
+                let mut validators = ValidatorIndex::iter_all(self.keys.schemes.len());
+                let victim = validators.find(|index| !self.byzantine.contains(index));
+                self.fabricate_parents(original, victim.expect("some validator is correct"));
+            }
+            ProposalTactic::ClaimedViews => {
+                self.next_claim = Some(Header { height: u64::MAX / 2, ..original.header.clone() });
+                self.claim_views(original.header.get_view());
+            }
+            ProposalTactic::SteeredSchedule => {
+                let block = self.build_steering_block(original);
+                self.broadcast(proposer, self.sign_block(&block, original.proofs.clone()));
+            }
+        }
+    }
+
+    fn observe_correct_message(&mut self, sender: ValidatorIndex, message: &Message) {
+        match message {
+            Message::Stripe { proposal, .. } if proposal.header.get_proposer() == sender => {
+                let header = &proposal.header;
+                if header.get_view() > self.latest.0 {
+                    let subject = Subject { height: header.get_height(), block_hash: header.compute_hash() };
+                    self.latest = (header.get_view(), subject);
+                    if self.tactics.attaches_forged_proofs {
+                        self.attach_forged_proof(message);
+                    }
+                }
+            }
+            Message::Holdings { subject, owners } if self.tactics.requests_merges => {
+                self.request_merge(sender, *subject, owners)
+            }
             _ => {}
         }
     }
 
-    fn record(&mut self, message: &Message) {
-        if let Message::Stripe { proposal, .. } = message
-            && (self.latest.0 + 1..self.latest.0 + 1000).contains(&proposal.header.get_view())
-            && !self.byzantine.contains(&proposal.header.get_proposer())
-        {
-            let header = &proposal.header;
-            self.latest = (
-                header.get_view(),
-                Subject { height: header.get_height(), block_hash: header.compute_hash() },
-            );
-        }
+    fn record_message(&mut self, message: &Message) {
         let index = self.rng.random_range(0..RECORDED_MESSAGE_COUNT);
         match self.recorded.get_mut(index) {
             Some(recorded) => recorded.clone_from(message),
@@ -192,18 +278,23 @@ impl Adversary {
         }
     }
 
-    /// Sends one round of the flood.
-    pub fn attack(&mut self, now_us: u64) {
-        self.attack_at_us = now_us + ATTACK_INTERVAL_US;
+    /// Sends what the tactics send periodically.
+    pub fn attack(&mut self, checker: &Checker) {
+        self.attack_at_us = checker.now_us + ATTACK_INTERVAL_US;
+        self.claim_views(checker.highest_view);
+        if self.tactics.holds_group_secret && self.rng.random_bool(0.2) {
+            self.forge_full_certificate();
+        }
+        if self.tactics.fills_pools
+            && (checker.now_us / ATTACK_INTERVAL_US).is_multiple_of(POOL_ATTACK_PERIOD)
+        {
+            self.fill_pools(checker.now_us);
+        }
         for _ in 0..self.tactics.flood_count {
             let sender = self.draw_sender();
             let message = match self.recorded.choose(&mut self.rng).cloned().filter(|_| self.rng.random()) {
-                Some(mut message) => {
-                    if self.rng.random() {
-                        self.mutate(&mut message);
-                    }
-                    message
-                }
+                Some(message) if self.rng.random() => self.mutate(&message),
+                Some(message) => message,
                 None => generate_message(
                     &mut self.rng,
                     &self.keys.genesis,

@@ -2,15 +2,41 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use rand::{RngExt, seq::IteratorRandom};
 use tiercert_protocol::{Hop, Message, Proposal};
-use tiercert_types::{Bitmap, Block, Hash, MAX_BLOCK_EXPIRY_MS, Transaction};
+use tiercert_types::{
+    Bitmap, Block, ByteArray, Certificate, Hash, Header, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, Transaction,
+    ValidatorIndex,
+};
 
-use super::Adversary;
-use crate::checker::Checker;
+use super::{Adversary, Injection};
+use crate::{MILLISECOND, checker::Checker};
 
-/// The cursor, the report, the parent's report and the next proposers.
-type Metadata = ([u8; 12], Bitmap, Bitmap, Bitmap);
+const FABRICATED_BLOCK_COUNT: u64 = 48;
+/// Long enough for the recipient to ask for the next ancestor.
+const FABRICATED_BLOCK_INTERVAL_US: u64 = 6 * MILLISECOND;
+
+/// The encoding of a block's metadata.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Metadata {
+    pub position: u64,
+    pub passed_over_count: u32,
+    pub report: Bitmap,
+    pub parent_report: Bitmap,
+    pub proposers: Bitmap,
+}
+
+impl Metadata {
+    pub fn decode(bytes: &[u8]) -> Self {
+        borsh::from_slice(bytes).expect("the protocol code encoded the metadata")
+    }
+
+    pub fn encode(&self) -> Bytes {
+        borsh::to_vec(self).expect("encoding into a vector cannot fail").into()
+    }
+}
 
 impl Adversary {
     pub(super) fn build_variant(&mut self, original: &Proposal, checker: &Checker) -> Message {
@@ -43,8 +69,7 @@ impl Adversary {
             9 => header.parent_hash = Hash::compute(&[&header.parent_hash.0]),
             10 => {
                 // The report omits as many correct validators as it may.
-                let (cursor, _, parent_report, _): Metadata =
-                    borsh::from_slice(&metadata).expect("the metadata decodes");
+
                 let mut report = Bitmap::full(genesis.validators.len());
                 let correct = report.iter_validators().filter(|index| !self.byzantine.contains(index));
                 correct
@@ -52,21 +77,55 @@ impl Adversary {
                     .collect::<Vec<_>>()
                     .into_iter()
                     .for_each(|index| report.remove(index));
-                metadata = borsh::to_vec(&(cursor, &report, parent_report, &report))
-                    .expect("the metadata encodes")
-                    .into();
+                metadata =
+                    Metadata { proposers: report.clone(), report, ..Metadata::decode(&metadata) }.encode();
             }
             _ => {}
         }
-        let block = Block::seal(header, metadata, &transactions);
+        self.sign_block(&Block::seal(header, metadata, &transactions), original.proofs.clone())
+    }
+
+    /// Returns `block` as a proposal with one stripe.
+    pub(super) fn sign_block(&self, block: &Block, proofs: Vec<Certificate>) -> Message {
         let mut proposal = Proposal {
             header: block.header.clone(),
             metadata: block.metadata.clone(),
             stripe_hashes: vec![Hash::compute(&[&block.body])],
-            ..original.clone()
+            signature: Default::default(),
+            proofs,
         };
         let scheme = &self.keys.schemes[proposal.header.get_proposer()];
-        proposal.signature = scheme.sign_digest(&proposal.compute_digest(&genesis.chain_id));
-        Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Direct }
+        proposal.signature = scheme.sign_digest(&proposal.compute_digest(&self.keys.genesis.chain_id));
+        Message::Stripe {
+            proposal: Arc::new(proposal),
+            index: 0,
+            bytes: block.body.clone(),
+            hop: Hop::Direct,
+        }
+    }
+
+    /// Sends `victim` a variant of `original` whose parent is unknown, and then a chain of full-size ancestors.
+    pub(super) fn fabricate_parents(&mut self, original: &Proposal, victim: ValidatorIndex) {
+        let max_block_bytes = self.keys.genesis.parameters.max_block_bytes;
+        let payload = vec![0; max_block_bytes.min(MAX_PAYLOAD_BYTES) - 12].into();
+        let transaction = Transaction { payload, expires_at_ms: 0 };
+        let transactions = vec![&transaction; max_block_bytes / transaction.get_encoded_size()];
+        let (sender, distance) =
+            (original.header.get_proposer(), [1000, u64::MAX / 2][self.rng.random_range(0..2)]);
+        let mut header = Header { parent_hash: ByteArray(self.rng.random()), ..original.header.clone() };
+        header.height += distance;
+        for depth in (0..=FABRICATED_BLOCK_COUNT).rev() {
+            let metadata = original.metadata.clone();
+            let message = if depth == 0 {
+                self.sign_block(&Block::seal(header.clone(), metadata, []), original.proofs.clone())
+            } else {
+                let ancestor = Header { view: header.view + distance, ..header.clone() };
+                let block = Block::seal(ancestor, metadata, transactions.iter().copied());
+                (header.parent_hash, header.height) = (block.hash, header.height + 1);
+                Message::Block(Arc::new(block))
+            };
+            let delay_us = depth * FABRICATED_BLOCK_INTERVAL_US;
+            self.injections.push(Injection { sender, recipients: vec![victim], delay_us, message });
+        }
     }
 }

@@ -5,7 +5,8 @@ use tiercert_types::{Height, development::Faults};
 
 use super::{Campaign, pick};
 use crate::{
-    Conditions, DiskFault, DropRule, MILLISECOND, ProcessId, SECOND, Simulation, Tactics, Traffic, Violation,
+    Conditions, DiskFault, DropRule, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics,
+    Traffic, Violation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,10 +21,9 @@ enum Fault {
     DamageBlock,
     SlowProcess,
     ClockJump,
-    ChangeDemand,
 }
 
-const FAULTS: [Fault; 11] = [
+const FAULTS: [Fault; 10] = [
     Fault::Partition,
     Fault::DropTraffic,
     Fault::Degrade,
@@ -34,7 +34,6 @@ const FAULTS: [Fault; 11] = [
     Fault::DamageBlock,
     Fault::SlowProcess,
     Fault::ClockJump,
-    Fault::ChangeDemand,
 ];
 
 impl Campaign {
@@ -55,14 +54,25 @@ impl Campaign {
                     ..Faults::default()
                 },
             };
-            self.simulation.processes[process].clock_offset_us = rng.random_range(-10_000..=10_000);
+            self.simulation.set_clock_offset(process, rng.random_range(-10_000..=10_000));
             self.log(format_args!("process {process}: {faults:?}"));
             self.simulation.set_faults(process, faults);
         }
+        use ProposalTactic::*;
         let tactics = Tactics {
             assembles_certificates: self.rng.random_bool(0.7),
             withholds_preliminary: self.rng.random_bool(0.3),
-            crafts_proposals: self.rng.random(),
+            proposals: match self.rng.random_range(0..20) {
+                0..7 => Correct,
+                7..16 => Variants,
+                16 => FabricatedParents,
+                17 | 18 => ClaimedViews,
+                _ => SteeredSchedule,
+            },
+            holds_group_secret: self.rng.random_bool(0.1),
+            fills_pools: self.rng.random_bool(0.1),
+            attaches_forged_proofs: self.rng.random_bool(0.1),
+            requests_merges: self.rng.random_bool(0.1),
             lies_in_recovery: self.rng.random(),
             mutation_probability: pick(&mut self.rng, &[0.0, 0.0, 0.2]),
             flood_count: pick(&mut self.rng, &[0, 0, 1, 4]),
@@ -75,30 +85,36 @@ impl Campaign {
         let mut enabled: Vec<_> = FAULTS.into_iter().filter(|_| self.rng.random_bool(0.45)).collect();
         enabled.push(if self.exceeds_fault_bound { Fault::ReplaceDisk } else { Fault::DropTraffic });
         let max_gap_us = pick(&mut self.rng, &[200 * MILLISECOND, 600 * MILLISECOND, 2 * SECOND]);
-        // The longest runs outlast the height window.
-        let end_us = if self.rng.random_bool(0.03) {
+        let span_us = if self.rng.random_bool(0.03) {
             40 * SECOND
         } else {
             self.rng.random_range(2 * SECOND..10 * SECOND)
         };
+        let end_us = self.simulation.get_time_us() + span_us;
         while self.simulation.get_time_us() < end_us {
-            let next_us = self.simulation.get_time_us() + self.rng.random_range(0..max_gap_us);
-            while let Some(entry) = self.undos.first_entry().filter(|entry| *entry.key() <= next_us) {
-                self.simulation.run_for(entry.key() - self.simulation.get_time_us())?;
-                entry.remove()(&mut self.simulation);
-            }
-            self.simulation.run_for(next_us - self.simulation.get_time_us())?;
+            let gap_us = self.rng.random_range(0..max_gap_us);
+            self.run_for(gap_us)?;
             self.submit_transactions();
             let fault = pick(&mut self.rng, &enabled);
-            let max_duration_us = pick(&mut self.rng, &[end_us / 200, end_us / 8, end_us / 4, end_us]);
+            let max_duration_us = pick(&mut self.rng, &[span_us / 200, span_us / 8, span_us / 4, span_us]);
             let duration_us = self.rng.random_range(0..max_duration_us);
             self.apply_fault(fault, duration_us);
         }
         Ok(())
     }
 
+    /// Runs the simulation, and ends each fault when it is due.
+    pub(super) fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
+        let end_us = self.simulation.get_time_us() + duration_us;
+        while let Some(entry) = self.undos.first_entry().filter(|entry| *entry.key() <= end_us) {
+            self.simulation.run_for(entry.key() - self.simulation.get_time_us())?;
+            entry.remove()(&mut self.simulation);
+        }
+        self.simulation.run_for(end_us - self.simulation.get_time_us())
+    }
+
     /// Submits a new transaction that may expire soon, and an earlier one again.
-    fn submit_transactions(&mut self) {
+    pub(super) fn submit_transactions(&mut self) {
         let (payload_bytes, lifetime_ms) =
             (self.rng.random_range(0..600), pick(&mut self.rng, &[300, 2000, 60_000]));
         self.transactions.push(self.simulation.create_transaction(payload_bytes, lifetime_ms));
@@ -109,7 +125,7 @@ impl Campaign {
     }
 
     /// Returns one process, about f of them, or about half.
-    fn draw_group(&mut self) -> Vec<ProcessId> {
+    pub(super) fn draw_group(&mut self) -> Vec<ProcessId> {
         let mut processes = self.list_processes(|_, _| true);
         processes.shuffle(&mut self.rng);
         let sizes = [1, self.fault_bound, self.fault_bound + 1, processes.len() / 2];
@@ -117,25 +133,44 @@ impl Campaign {
         processes
     }
 
-    fn defer(&mut self, delay_us: u64, undo: impl FnOnce(&mut Simulation) + 'static) {
+    pub(super) fn defer(&mut self, delay_us: u64, undo: impl FnOnce(&mut Simulation) + 'static) {
         let first_us = self.simulation.get_time_us() + delay_us;
         let time_us =
             (first_us..).find(|time_us| !self.undos.contains_key(time_us)).expect("undos is finite");
         self.undos.insert(time_us, Box::new(undo));
     }
 
-    fn crash(&mut self, processes: Vec<ProcessId>, max_duration_us: u64) {
+    pub(super) fn crash_for(&mut self, process: ProcessId, duration_us: u64) {
+        self.simulation.crash(process);
+        self.defer(duration_us, move |simulation| simulation.start(process));
+    }
+
+    pub(super) fn crash(&mut self, processes: Vec<ProcessId>, max_duration_us: u64) {
         for process in processes {
-            self.simulation.crash(process);
             let duration_us = self.rng.random_range(0..=max_duration_us);
-            self.defer(duration_us, move |simulation| simulation.start(process));
+            self.crash_for(process, duration_us);
         }
+    }
+
+    /// The height up to which every correct validator stores every block undamaged.
+    pub(super) fn get_common_height(&self) -> Height {
+        let correct = self.list_processes(Simulation::is_correct).into_iter();
+        correct.map(|process| self.simulation.get_stored_height(process)).min().unwrap_or(Height::ZERO)
+    }
+
+    /// Whether at most f validators are faulty if `process` is.
+    pub(super) fn is_within_fault_bound(&self, process: ProcessId) -> bool {
+        let validator_count = self.simulation.config.regions.len();
+        let faulty = self
+            .list_processes(|simulation, process| process < validator_count && simulation.is_faulty(process));
+        faulty.len() < self.fault_bound || self.simulation.is_faulty(process)
     }
 
     fn apply_fault(&mut self, fault: Fault, duration_us: u64) {
         let (group, all) = (self.draw_group(), self.list_processes(|_, _| true));
         let (process, now_us) = (group[0], self.simulation.get_time_us());
         self.log(format_args!("{fault:?} on {group:?} for {duration_us} us"));
+        let common_height = self.get_common_height();
         let (simulation, rng) = (&mut self.simulation, &mut self.rng);
         match fault {
             Fault::Partition => simulation.partition(&group, rng.random_bool(0.3), duration_us),
@@ -165,17 +200,9 @@ impl Campaign {
             }
             Fault::ReplaceDisk => self.replace_disk(process, duration_us),
             Fault::DamageBlock => {
-                let correct = all.iter().filter(|&&process| simulation.is_correct(process));
-                let common_height = correct
-                    .map(|&process| simulation.get_stored_height(process))
-                    .min()
-                    .unwrap_or(Height::ZERO);
                 if common_height > Height::ZERO && simulation.is_correct(process) {
                     simulation.damage_block(process, Height(rng.random_range(1..=common_height.0)));
                 }
-            }
-            Fault::ChangeDemand => {
-                all.into_iter().for_each(|process| simulation.set_demand(process, rng.random_bool(0.2)))
             }
             Fault::SlowProcess => {
                 for process in group {
@@ -189,17 +216,14 @@ impl Campaign {
                 let max_offset_us =
                     if process < self.fault_bound { 5 * 3600 * SECOND } else { SECOND } as i64;
                 let offset_us = rng.random_range(-max_offset_us..=max_offset_us);
-                simulation.processes[process].clock_offset_us = offset_us;
-                self.defer(duration_us, move |simulation| simulation.processes[process].clock_offset_us = 0);
+                simulation.set_clock_offset(process, offset_us);
+                self.defer(duration_us, move |simulation| simulation.set_clock_offset(process, 0));
             }
         }
     }
 
     fn replace_disk(&mut self, process: ProcessId, duration_us: u64) {
-        let validator_count = self.simulation.config.regions.len();
-        let faulty = self
-            .list_processes(|simulation, process| process < validator_count && simulation.is_faulty(process));
-        let is_within_bound = faulty.len() < self.fault_bound || self.simulation.is_faulty(process);
+        let is_within_bound = self.is_within_fault_bound(process);
         let fault = match self.rng.random_range(0..3) {
             _ if self.exceeds_fault_bound => DiskFault::Empty,
             0 if is_within_bound => DiskFault::Empty,

@@ -1,6 +1,8 @@
 //! Derives a cluster and a fault schedule from a seed, and requires progress once the faults have ended.
 
+mod episodes;
 mod faults;
+mod requirements;
 
 use std::{
     collections::BTreeMap,
@@ -14,14 +16,9 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use tiercert_types::{
-    Height, Level, Parameters, State, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound,
-};
+use tiercert_types::{Parameters, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound};
 
-use crate::{Config, MILLISECOND, ProcessId, Property, SECOND, Simulation, Tactics, Violation};
-
-/// The 3 s until a refusal, after 2 s in which votes from before the partition may still form certificates.
-const REFUSAL_TIMEOUT_US: u64 = 5 * SECOND;
+use crate::{Config, MILLISECOND, ProcessId, Property, Simulation, Violation};
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
@@ -31,6 +28,9 @@ pub struct Options {
     /// Ignore a broken voting rule until it breaks a promise.
     #[arg(long)]
     pub promises_only: bool,
+    /// Ignore the violations of all other properties.
+    #[arg(long, value_name = "PROPERTY")]
+    pub only: Option<Property>,
     /// Print every fault and message.
     #[arg(long)]
     pub verbose: bool,
@@ -101,15 +101,20 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             max_delay_ms,
             global_merge: rng.random_bool(0.15),
         },
-        block_interval_ms: pick(rng, &[250, 500, 500]),
+        block_interval_ms: if rng.random_bool(0.05) {
+            pick(rng, &[100, 2000])
+        } else {
+            pick(rng, &[250, 500, 500])
+        },
         share_width: pick(rng, &[1, 1, 2]),
         twins: byzantine.iter().copied().filter(|_| rng.random_bool(0.25)).collect(),
         byzantine,
         uses_bls: options.bls,
-        uses_wire_encoding: rng.random_bool(0.25),
+
         reports_reachability: rng.random(),
         batch_delay_us: pick(rng, &[0, 2 * MILLISECOND, 5 * MILLISECOND]),
         checks_rules: !options.promises_only,
+        only_property: options.only,
     }
 }
 
@@ -129,7 +134,7 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
     };
     let result = catch_unwind(AssertUnwindSafe(|| campaign.run()));
     let simulation = &campaign.simulation;
-    result.unwrap_or_else(|payload| {
+    let result = result.unwrap_or_else(|payload| {
         let text =
             payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(Violation {
@@ -137,7 +142,12 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
             time_us: simulation.get_time_us(),
             detail: text.unwrap_or("").into(),
         })
-    })?;
+    });
+    if let Some(violation) =
+        result.err().filter(|violation| options.only.is_none_or(|only| only == violation.property))
+    {
+        return Err(violation);
+    }
     Ok(Summary {
         validator_count: simulation.config.regions.len(),
         block_count: simulation.get_chain().len(),
@@ -191,8 +201,17 @@ impl Campaign {
         self.configure_processes();
         self.inject_faults()?;
         if !self.exceeds_fault_bound {
+            if self.rng.random_bool(0.3) {
+                self.run_episode()?;
+                if self.rng.random_bool(0.3) {
+                    self.inject_faults()?;
+                }
+            }
             self.end_faults();
             self.require_progress()?;
+            if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.5 }) {
+                self.require_inclusion()?;
+            }
             if self.rng.random_bool(0.15) {
                 self.require_refusal()?;
             }
@@ -202,103 +221,5 @@ impl Campaign {
 
     fn list_processes(&self, matches: impl Fn(&Simulation, ProcessId) -> bool) -> Vec<ProcessId> {
         (0..self.simulation.processes.len()).filter(|&process| matches(&self.simulation, process)).collect()
-    }
-
-    fn end_faults(&mut self) {
-        std::mem::take(&mut self.undos).into_values().for_each(|undo| undo(&mut self.simulation));
-        self.simulation.network.drop_rules.clear();
-        for process in &mut self.simulation.processes {
-            (process.max_sync_us, process.max_job_us) = (4 * MILLISECOND, 4 * MILLISECOND);
-        }
-        self.log(format_args!("the faults end"));
-        if self.rng.random_bool(0.6) {
-            self.silence_byzantine_validators();
-        }
-        // Validators that are merely down may use up the rest of the fault bound.
-        if self.rng.random_bool(0.3) {
-            let faulty_count =
-                self.list_processes(Simulation::is_faulty).len() - self.simulation.config.twins.len();
-            let mut candidates = self.list_processes(|simulation, process| !simulation.is_faulty(process));
-            candidates.shuffle(&mut self.rng);
-            for &process in &candidates[..self.fault_bound - faulty_count] {
-                self.log(format_args!("process {process} stays down"));
-                self.simulation.crash(process);
-            }
-        }
-    }
-
-    fn silence_byzantine_validators(&mut self) {
-        self.log(format_args!("the Byzantine validators fall silent"));
-        self.simulation.set_tactics(Tactics::default());
-        for process in self.list_processes(|simulation, process| !simulation.is_correct(process)) {
-            self.simulation.pause(process);
-        }
-    }
-
-    /// Each of f consecutive faulty proposers may cost the longest view timeout.
-    fn get_progress_timeout_us(&self) -> u64 {
-        (60 + 15 * self.fault_bound as u64) * SECOND
-    }
-
-    fn list_running(&self) -> Vec<ProcessId> {
-        self.list_processes(|simulation, process| {
-            simulation.is_correct(process) && simulation.get_state(process).is_some()
-        })
-    }
-
-    fn require_progress(&mut self) -> Result<(), Violation> {
-        let (running, timeout_us) = (self.list_running(), self.get_progress_timeout_us());
-        let (entry, simulation) = (pick(&mut self.rng, &running), &mut self.simulation);
-        let shown_height = simulation.get_chain().len() as u64;
-        simulation.wait_for_new_block(&running, Level::Saved, timeout_us)?;
-        simulation.wait_until(
-            "all are ready, and store every block that was shown",
-            timeout_us,
-            |simulation| {
-                running.iter().all(|&process| {
-                    simulation.get_state(process) == Some(State::Ready)
-                        && simulation.get_stored_height(process) >= Height(shown_height)
-                })
-            },
-        )?;
-        let transaction = simulation.create_transaction(100, 120_000);
-        if simulation.submit(entry, &transaction) == Some(Ok(())) {
-            let id = transaction.compute_id();
-            simulation.wait_until("an accepted transaction is final", timeout_us, |simulation| {
-                simulation.is_included(&id)
-            })?;
-        }
-        Ok(())
-    }
-
-    /// P5: splits the validators so that no t of them reach each other, and heals the split.
-    fn require_refusal(&mut self) -> Result<(), Violation> {
-        self.silence_byzantine_validators();
-        // Messages that were held back or injected earlier arrive within this time.
-        self.simulation.run_for(3 * SECOND)?;
-        let (mut running, timeout_us) = (self.list_running(), self.get_progress_timeout_us());
-        running.shuffle(&mut self.rng);
-        let simulation = &mut self.simulation;
-        let threshold = simulation.config.regions.len() - self.fault_bound;
-        let group = &running[..self.rng.random_range(running.len() + 1 - threshold..threshold)];
-        simulation.partition(group, false, u64::MAX);
-        let last_slot = (simulation.get_time_us() / MILLISECOND + 50) / simulation.config.block_interval_ms;
-        simulation.run_for(REFUSAL_TIMEOUT_US)?;
-        for _ in 0..6 {
-            let transaction = simulation.create_transaction(10, 60_000);
-            let accepting =
-                running.iter().find(|&&process| simulation.submit(process, &transaction) == Some(Ok(())));
-            if accepting.is_some()
-                || simulation.get_chain().last().is_some_and(|block| block.header.slot > last_slot)
-            {
-                simulation.checker.report(
-                    Property::P5,
-                    format!("process {accepting:?} serves, or the chain grows, without a quorum"),
-                );
-            }
-            simulation.run_for(SECOND / 2)?;
-        }
-        simulation.network.drop_rules.clear();
-        simulation.wait_for_new_block(&running, Level::Saved, timeout_us).map(drop)
     }
 }

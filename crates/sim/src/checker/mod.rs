@@ -1,7 +1,10 @@
 //! Judges what validators send, write and deliver. It takes nothing from the protocol but its message types.
 //!
-//! This file checks what clients see. `votes.rs` checks what peers see.
+//! This file checks the certificates that clients see. `votes.rs` checks what peers see.
 
+mod memory;
+mod readiness;
+mod recovery;
 mod votes;
 
 use std::{
@@ -12,13 +15,19 @@ use std::{
 
 use tiercert_crypto::Claim;
 use tiercert_types::{
-    Aggregate, Bitmap, Block, FullCertificate, Hash, Height, Level, SavedCertificate, Signature, Statement,
-    ValidatorIndex, View, VoteKind,
+    Aggregate, Bitmap, Block, FinalBlock, FullCertificate, Hash, Height, Level, Record, SavedCertificate,
+    Signature, Statement, ValidatorIndex, View, VoteKind,
 };
 
-use crate::{Config, DiskFault, ProcessId, config::Keys};
+pub use self::readiness::ReadyState;
+use self::{
+    memory::MemoryBudget,
+    recovery::{Restoration, Start},
+};
+use crate::{Config, ProcessId, config::Keys};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[value(rename_all = "verbatim")]
 pub enum Property {
     P1,
     P2,
@@ -31,6 +40,20 @@ pub enum Property {
     VotingRules,
     /// Only the sender of an invalid input is blamed.
     Blame,
+    /// A floor lies above every earlier vote, and a log that a peer proves old causes no conflicting vote.
+    Recovery,
+    /// A correct validator sends only certificates that verify.
+    Verification,
+    /// A validator's heap is bounded.
+    Memory,
+    /// An accepted transaction is in one of the next blocks.
+    Inclusion,
+    /// The three heights of a `ready` validator are current.
+    Freshness,
+    /// A `ready` validator finds every recent final transaction.
+    TransactionIndex,
+    /// The clock of a `ready` validator is close to the chain's time.
+    Clock,
     Progress,
     Panic,
 }
@@ -43,19 +66,15 @@ pub struct Violation {
     pub detail: String,
 }
 
-/// A validator between a disk fault and its first prepare vote above a floor.
-struct Restoration {
-    fault: DiskFault,
-    /// The tip of the lost disk.
-    lost_height: Height,
-    floor: Option<View>,
-}
-
 pub struct Checker {
     /// The first one.
     pub violation: Option<Violation>,
     pub chain: Vec<Arc<Block>>,
-    pub transaction_ids: BTreeSet<Hash>,
+    pub now_us: u64,
+    /// The highest view in which a quorum has voted.
+    pub highest_view: View,
+    pub transaction_heights: BTreeMap<Hash, Height>,
+    pub memory_budget: MemoryBudget,
     /// Every block that a validator wrote to its log.
     pub blocks: BTreeMap<Hash, Arc<Block>>,
     /// For each statement, all Byzantine validators and the others that sent their vote.
@@ -68,9 +87,15 @@ pub struct Checker {
     fault_bound: usize,
     threshold: usize,
     checks_rules: bool,
+    only_property: Option<Property>,
     byzantine: Bitmap,
     forgers: Bitmap,
     restorations: BTreeMap<ValidatorIndex, Restoration>,
+    starts: BTreeMap<ValidatorIndex, Start>,
+    /// When the votes that were sent last completed a quorum of prepare or skip votes.
+    last_quorum_us: u64,
+    /// For each level, when the highest height that a correct validator has delivered rose, and to what.
+    first_deliveries: [Vec<(u64, Height)>; 3],
     /// The blocks for which a certificate can be assembled, and their ancestors.
     final_hashes: BTreeMap<Height, Hash>,
     /// The commit statements whose preliminary certificate was sent or delivered.
@@ -83,10 +108,15 @@ impl Checker {
     pub fn new(config: &Config, keys: Rc<Keys>) -> Self {
         let validator_count = config.regions.len();
         let fault_bound = (validator_count - 1) / 3;
+        let mut memory_budget = MemoryBudget::default();
+        memory_budget.max_block_bytes = config.parameters.max_block_bytes;
         Self {
             violation: None,
             chain: Vec::new(),
-            transaction_ids: BTreeSet::new(),
+            now_us: 0,
+            highest_view: View::ZERO,
+            transaction_heights: BTreeMap::new(),
+            memory_budget,
             blocks: BTreeMap::new(),
             voters: BTreeMap::new(),
             share_owners: BTreeMap::new(),
@@ -95,9 +125,13 @@ impl Checker {
             fault_bound,
             threshold: validator_count - fault_bound,
             checks_rules: config.checks_rules,
+            only_property: config.only_property,
             byzantine: Bitmap::from_indices(validator_count, config.byzantine.iter().copied()),
             forgers: Bitmap::new(validator_count),
             restorations: BTreeMap::new(),
+            starts: BTreeMap::new(),
+            last_quorum_us: 0,
+            first_deliveries: Default::default(),
             final_hashes: BTreeMap::new(),
             published: BTreeSet::new(),
             decisions: BTreeMap::new(),
@@ -106,7 +140,9 @@ impl Checker {
     }
 
     pub fn report(&mut self, property: Property, detail: String) {
-        self.violation.get_or_insert(Violation { property, time_us: 0, detail });
+        if self.only_property.is_none_or(|only| only == property) {
+            self.violation.get_or_insert(Violation { property, time_us: self.now_us, detail });
+        }
     }
 
     /// Reports a violation of the rule that protects `property`, which need not be broken yet.
@@ -120,14 +156,23 @@ impl Checker {
         self.forgers.insert(index);
     }
 
-    pub fn record_disk_fault(&mut self, index: ValidatorIndex, fault: DiskFault, tip_height: Height) {
-        let lost_height =
-            self.restorations.get(&index).map_or(Height::ZERO, |earlier| earlier.lost_height).max(tip_height);
-        self.restorations.insert(index, Restoration { fault, lost_height, floor: None });
+    /// Returns the entry of `block` in `blocks`, which shares no memory with a validator.
+    pub fn copy_block(&mut self, block: &Block) -> Arc<Block> {
+        let copy = || {
+            let bytes = borsh::to_vec(block).expect("encoding into a vector cannot fail");
+            borsh::from_slice(&bytes).expect("a block matches its header")
+        };
+        self.blocks.entry(block.hash).or_insert_with(copy).clone()
     }
 
-    pub fn is_restoring(&self, index: ValidatorIndex) -> bool {
-        self.restorations.contains_key(&index)
+    pub fn copy_record(&mut self, record: &Record) -> Record {
+        match record {
+            Record::Block(block) => Record::Block(self.copy_block(block)),
+            Record::Final(stored) => {
+                Record::Final(FinalBlock { block: self.copy_block(&stored.block), ..stored.clone() })
+            }
+            _ => record.clone(),
+        }
     }
 
     /// Verifies a signature of `signers`, or of the group if that is `None`.
@@ -170,7 +215,7 @@ impl Checker {
             );
         }
         self.published.insert(statement);
-        self.blocks.insert(block.hash, block.clone());
+
         self.mark_final(height, block.hash);
         if height == Height(self.chain.len() as u64 + 1) {
             self.extend_chain(block);
@@ -196,7 +241,7 @@ impl Checker {
                     format!("{block:?} at {slot_time_ms} holds the expiry {expires_at_ms}"),
                 );
             }
-            if !self.transaction_ids.insert(id) {
+            if self.transaction_heights.insert(id, block.header.get_height()).is_some() {
                 self.report(Property::Validity, format!("{block:?} repeats transaction {id:?}"));
             }
         }

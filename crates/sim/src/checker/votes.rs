@@ -8,7 +8,7 @@ use tiercert_types::{
 };
 
 use super::{Checker, Property};
-use crate::{DiskFault, disk::Disk};
+use crate::disk::Disk;
 
 /// The most that a slot may be ahead of the clock of a validator that votes for it.
 const MAX_SLOT_LEAD_MS: u64 = 100;
@@ -58,10 +58,8 @@ fn get_proved_view(state: &DurableState) -> View {
 impl Checker {
     pub fn check_record(&mut self, index: ValidatorIndex, record: &Record, wall_us: u64) {
         match record {
-            Record::Block(block) => drop(self.blocks.insert(block.hash, block.clone())),
-            Record::Floor(view) => {
-                self.restorations.entry(index).and_modify(|entry| entry.floor = Some(*view));
-            }
+            Record::Floor(view) => self.check_floor(index, *view),
+            Record::Proof(proof) => self.check_verified(index, proof.statement, &proof.aggregate),
             Record::Vote(Vote { kind: VoteKind::Prepare(hash), .. }) => {
                 let slot = self.blocks.get(hash).map_or(0, |block| block.header.slot);
                 if self.keys.genesis.get_slot_time_ms(slot) > wall_us / 1000 + MAX_SLOT_LEAD_MS {
@@ -80,9 +78,29 @@ impl Checker {
         }
     }
 
-    pub fn check_message(&mut self, sender: ValidatorIndex, disk: &Disk, message: &Message) {
+    fn check_verified(&mut self, index: ValidatorIndex, statement: Statement, aggregate: &Aggregate) {
+        if !self.byzantine.contains(index)
+            && !self.verify(statement, Some(&aggregate.signers), aggregate.signature)
+        {
+            self.report(
+                Property::Verification,
+                format!("validator {index} passes on a forged aggregate for {statement:?}"),
+            );
+        }
+    }
+
+    pub fn check_message(
+        &mut self,
+        sender: ValidatorIndex,
+        recipients: &[ValidatorIndex],
+        disk: &Disk,
+        message: &Message,
+    ) {
         let is_correct = !self.byzantine.contains(sender);
-        for (statement, Aggregate { signers, signature }) in list_aggregates(message) {
+        for (statement, aggregate @ Aggregate { signers, signature }) in list_aggregates(message) {
+            if !matches!(message, Message::ShardVotes { is_relayed: true, .. }) {
+                self.check_verified(sender, statement, aggregate);
+            }
             // A combiner's own vote may first leave it inside an aggregate.
             let has_new_vote = is_correct && signers.contains(sender) && !self.has_voted(sender, &statement);
             let is_new_certificate = matches!(statement, Statement::Commit { .. })
@@ -113,6 +131,27 @@ impl Checker {
                 );
                 self.report(Property::P3, detail);
             }
+            Message::PartialSum { subject, sum: Some(_), .. }
+                if !self.published.contains(&subject.to_statement()) =>
+            {
+                let detail = format!(
+                    "validator {sender} sends a partial sum for {subject:?} without a preliminary certificate"
+                );
+                self.report(Property::P3, detail);
+            }
+            Message::Full { subject, certificate } => {
+                if !self.verify(subject.to_statement(), None, certificate.signature) {
+                    self.report(
+                        Property::Verification,
+                        format!("validator {sender} passes on a forged full certificate"),
+                    );
+                }
+            }
+            Message::RecoveryRequest { .. } | Message::RecoveryResponse(_) => {
+                for &recipient in recipients {
+                    self.record_recovery_message((sender, recipient), &disk.state, message);
+                }
+            }
             _ => {}
         }
     }
@@ -135,6 +174,14 @@ impl Checker {
         let is_store_vote = matches!(statement, Statement::Store { .. });
         if voters.count() == if is_store_vote { self.fault_bound + 1 } else { self.keys.genesis.threshold } {
             self.new_quorums.push((statement, level));
+            if let Some(view) = statement.get_view() {
+                (self.highest_view, self.last_quorum_us) = (self.highest_view.max(view), self.now_us);
+                let block = match statement {
+                    Statement::Prepare { block_hash, .. } => self.blocks.get(&block_hash),
+                    _ => None,
+                };
+                self.memory_budget.record_quorum(view, block.map(|block| &**block), self.keys.schemes.len());
+            }
             if let Statement::Commit { height, block_hash } = statement {
                 assert!(
                     self.assemble_certificate(statement, voters, level),
@@ -211,32 +258,5 @@ impl Checker {
             self.report_rule(Property::VotingRules, detail);
         }
         self.check_consistency(voter, state, vote);
-    }
-
-    fn check_consistency(&mut self, voter: ValidatorIndex, state: &DurableState, vote: Vote) {
-        let restoration = self.restorations.get(&voter);
-        // The documented limit: an old log may be resumed in a stalled cluster.
-        let is_excused = restoration.is_some_and(|entry| {
-            entry.fault == DiskFault::Old && entry.floor.is_none_or(|floor| vote.view <= floor)
-        });
-        let has_recovered = restoration.is_some_and(|entry| {
-            entry.floor.is_some_and(|floor| vote.view > floor) && state.get_tip_height() >= entry.lost_height
-        });
-        if has_recovered && matches!(vote.kind, VoteKind::Prepare(_)) {
-            self.restorations.remove(&voter);
-        }
-        let earlier = self.decisions.entry((voter, vote.view)).or_default();
-        let is_prepare = |kind| matches!(kind, VoteKind::Prepare(_));
-        let conflict = earlier
-            .iter()
-            .copied()
-            .find(|&kind| kind != vote.kind && is_prepare(kind) == is_prepare(vote.kind));
-        earlier.push(vote.kind);
-        if let Some(conflict) = conflict.filter(|_| !is_excused) {
-            self.report_rule(
-                Property::VotingRules,
-                format!("validator {voter} sent {vote:?} after {conflict:?}"),
-            );
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tiercert_protocol::Message;
-use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Tactics, Traffic};
+use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Simulation, Tactics, Traffic};
 use tiercert_types::{
     Certificate, Height, Level, Refusal, State, Statement, ValidatorIndex, View, development::Faults,
 };
@@ -67,7 +67,7 @@ fn votes_and_proofs_are_sent_again_after_a_restart() -> TestResult {
         let mut simulation = start_cluster(Config::new(4))?;
         drop_traffic(&mut simulation, &ALL, &ALL, &[lost, SkipProofs]);
         simulation.run_for(4 * SECOND)?;
-        ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+        ALL.into_iter().for_each(|process| simulation.crash(process));
         simulation.network.drop_rules.clear();
         (0..3).for_each(|process| simulation.start(process));
         simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 15 * SECOND)?;
@@ -78,7 +78,7 @@ fn votes_and_proofs_are_sent_again_after_a_restart() -> TestResult {
 #[test]
 fn block_with_a_distant_slot_gets_no_vote() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
-    simulation.processes[3].clock_offset_us = 3600 * SECOND as i64;
+    simulation.set_clock_offset(3, 3600 * SECOND as i64);
     let distant_proposals = record_messages(&mut simulation, |_, message| {
         matches!(message, Message::Stripe { proposal, .. } if proposal.header.slot > 7000).then_some(())
     });
@@ -93,7 +93,7 @@ fn block_with_a_distant_slot_gets_no_vote() -> TestResult {
 #[test]
 fn only_valid_blocks_of_a_byzantine_proposer_become_final() -> TestResult {
     let mut simulation = start_cluster(build_config(4, &[3]))?;
-    simulation.set_tactics(Tactics { crafts_proposals: true, ..Tactics::default() });
+    simulation.set_tactics(Tactics { proposals: ProposalTactic::Variants, ..Tactics::default() });
     for _ in 0..300 {
         let transaction = simulation.create_transaction(20, 60_000);
         simulation.submit(0, &transaction);
@@ -168,7 +168,7 @@ fn timeouts_are_capped() -> TestResult {
 #[test]
 fn faulty_proposers_cannot_capture_the_schedule() -> TestResult {
     let mut simulation = start_cluster(build_config(10, &[7, 8, 9]))?;
-    simulation.set_tactics(Tactics { crafts_proposals: true, ..Tactics::default() });
+    simulation.set_tactics(Tactics { proposals: ProposalTactic::Variants, ..Tactics::default() });
     simulation.run_for(120 * SECOND)?;
     for blocks in simulation.get_chain().windows(20) {
         let proposers: BTreeSet<_> = blocks
@@ -247,7 +247,7 @@ fn late_certificate_does_not_end_the_refusals() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     simulation.partition(&[0], false, 4 * SECOND);
     simulation.run_for(SECOND)?;
-    (2..4).for_each(|process| drop(simulation.crash(process)));
+    (2..4).for_each(|process| simulation.crash(process));
     simulation.run_for(2 * SECOND)?;
     let view = View(get_diagnostics(&simulation, 0).roles.view);
     for _ in 0..100 {

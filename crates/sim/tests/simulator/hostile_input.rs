@@ -15,7 +15,7 @@ use tiercert_types::{
 use crate::support::*;
 
 /// Returns the heap bytes of a validator after a flood of 4,000 messages a second.
-fn measure_flooded_validator(duration_us: u64, has_quorum: bool) -> Result<i64, Violation> {
+fn measure_flooded_validator(duration_us: u64, has_quorum: bool) -> Result<usize, Violation> {
     let mut config = build_config(4, &[3]);
     config.parameters.max_block_bytes = 4096;
     let mut simulation = start_cluster(config)?;
@@ -27,8 +27,7 @@ fn measure_flooded_validator(duration_us: u64, has_quorum: bool) -> Result<i64, 
     simulation.run_for(duration_us)?;
     assert!(!has_quorum || simulation.get_height(0, Level::Saved) > height + duration_us / SECOND / 2);
     simulation.finish()?;
-    let validator = simulation.crash(0);
-    Ok(-allocation_counter::measure(|| drop(validator)).bytes_current)
+    Ok(simulation.get_heap_usage(0).current_bytes)
 }
 
 #[test]

@@ -1,9 +1,17 @@
-//! Tests of the protocol code in simulated time. The checker judges P1 to P4 and the voting rules in all.
+//! Tests of the protocol code in simulated time. The checker judges every [`tiercert_sim::Property`] in all.
 
+mod catch_up;
+mod censorship;
 mod consensus;
+mod disk_sequence;
 mod hostile_input;
+mod outages;
 mod overlay;
+mod parameters;
+mod readiness;
 mod restart;
 mod seeds;
 mod support;
 mod timing;
+mod trials;
+mod unverified_input;

@@ -130,7 +130,7 @@ fn silent_relays_do_not_block_every_proposal() -> TestResult {
 #[test]
 fn lost_and_rejected_shares_are_requested_again() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
-    (5..7).for_each(|process| drop(simulation.crash(process)));
+    (5..7).for_each(|process| simulation.crash(process));
     let running = list_others(&simulation, &[5, 6]);
     let faults = Faults { forge_probability: 0.2, ..Faults::default() };
     running.iter().for_each(|&process| simulation.set_faults(process, faults.clone()));
@@ -198,7 +198,7 @@ fn checking_and_merging_are_split_at_every_size() -> TestResult {
 fn small_cluster_merges_without_a_hedge_once_a_crash_is_reported() -> TestResult {
     for target in 0..4 {
         let mut simulation = start_cluster(Config::new(4))?;
-        drop(simulation.crash(target));
+        simulation.crash(target);
         simulation.run_for(2 * SECOND)?;
         let running = list_others(&simulation, &[target]);
         for trace in get_diagnostics(&simulation, running[0]).traces.iter().filter(|trace| trace.slot > 9) {

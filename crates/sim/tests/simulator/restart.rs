@@ -59,7 +59,7 @@ fn empty_disk_needs_t_answers_even_in_a_stalled_cluster() -> TestResult {
 #[test]
 fn stalled_cluster_resumes_only_after_t_minus_1_answers() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
-    (0..7).for_each(|process| drop(simulation.crash(process)));
+    (0..7).for_each(|process| simulation.crash(process));
     (0..4).for_each(|process| simulation.start(process));
     simulation.run_for(20 * SECOND)?;
     assert!((0..4).all(|process| !is_voting(&simulation, process)));
@@ -95,7 +95,7 @@ fn resumed_validator_casts_no_commit_vote_in_a_view_that_has_ended() -> TestResu
     drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::CommitVotes]);
     simulation.run_for(1500 * MILLISECOND)?;
     let last_missed = get_diagnostics(&simulation, 1).traces.last().unwrap().height;
-    ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+    ALL.into_iter().for_each(|process| simulation.crash(process));
     let heights = record_messages(&mut simulation, |sender, message| match message {
         Message::Vote { statement: Statement::Commit { height, .. }, .. } if sender == 0 => Some(*height),
         _ => None,
@@ -118,7 +118,7 @@ fn restart_and_f_later_failures_do_not_halt_the_chain() -> TestResult {
         simulation.run_for(delay_ms * MILLISECOND)?;
         simulation.crash(3);
         if delay_ms % 100 == 0 {
-            (0..3).for_each(|process| drop(simulation.crash(process)));
+            (0..3).for_each(|process| simulation.crash(process));
             (0..3).for_each(|process| simulation.start(process));
         }
         simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 15 * SECOND)?;
@@ -136,7 +136,7 @@ fn floor_is_recorded_with_the_proof_that_passed_it() -> TestResult {
         simulation.start(0);
         simulation
             .wait_until("validator 0 passes its floor", 10 * SECOND, |simulation| is_voting(simulation, 0))?;
-        ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+        ALL.into_iter().for_each(|process| simulation.crash(process));
         simulation.network.drop_rules.clear();
         let running = list_others(&simulation, &[failed]);
         running.iter().for_each(|&process| simulation.start(process));
@@ -172,7 +172,7 @@ fn final_header_in_an_answer_opens_no_view() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
     simulation.crash(0);
     simulation.run_for(8200 * MILLISECOND)?;
-    ALL.into_iter().for_each(|process| drop(simulation.crash(process)));
+    ALL.into_iter().for_each(|process| simulation.crash(process));
     drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::Proposals, Traffic::Blocks, Traffic::SkipVotes]);
     ALL.into_iter().for_each(|process| simulation.start(process));
     simulation.run_for(5 * SECOND)?;
@@ -209,5 +209,40 @@ fn damaged_block_is_repaired_from_peers_before_the_next_store_vote() -> TestResu
     simulation.network.drop_rules.clear();
     simulation.run_for(3 * SECOND)?;
     assert!(simulation.get_stored_height(0) > height && !store_votes.borrow().is_empty());
+    Ok(())
+}
+
+/// The copy is 13 heights old, and the cluster stops just after the validator has proposed and prepared a block.
+/// The checker rejects a second prepare vote in that view if a peer could prove the log old.
+#[test]
+fn old_log_that_a_saved_certificate_exposes_is_not_resumed() -> TestResult {
+    let mut exposed_count = 0;
+    for (seed, victim) in (0..12).zip((0..4).cycle()) {
+        let mut simulation = start_cluster(Config { seed, regions: vec![0; 4], ..Config::new(4) })?;
+        simulation.back_up_disk(victim);
+        simulation.run_for(5700 * MILLISECOND)?;
+        let saved_signers = record_messages(&mut simulation, |_, message| match message {
+            Message::Certificate(certificate) => {
+                get_saved_height(message).map(|_| certificate.aggregate.signers.clone())
+            }
+            _ => None,
+        });
+        simulation.run_for(SECOND / 2)?;
+        while to_processes(get_diagnostics(&simulation, victim).roles.proposers)[0] != victim {
+            simulation.run_for(SECOND / 2)?;
+        }
+        drop_traffic(&mut simulation, &[victim], &ALL, &[Traffic::Proposals]);
+        simulation.run_for(SECOND / 2)?;
+        let is_exposed = saved_signers.take().last().unwrap().contains(to_index(victim));
+        exposed_count += usize::from(is_exposed);
+        simulation.replace_disk(victim, DiskFault::Old);
+        simulation.network.drop_rules.clear();
+        simulation.run_for(0)?;
+        ALL.into_iter().for_each(|process| simulation.crash(process));
+        simulation.run_for(SECOND)?;
+        restart_processes(&mut simulation, &ALL);
+        simulation.wait_for_new_block(&ALL, Level::Saved, 20 * SECOND)?;
+    }
+    assert!(exposed_count >= 4, "only {exposed_count} saved certificates list the restored validator");
     Ok(())
 }

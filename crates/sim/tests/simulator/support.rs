@@ -3,9 +3,9 @@
 use std::{cell::RefCell, rc::Rc};
 
 use tiercert_protocol::Message;
-use tiercert_sim::{Config, DropRule, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{
-    Height, Level, State, ValidatorIndex,
+    Certificate, Height, Level, State, Statement, ValidatorIndex,
     development::{Diagnostics, RoleAssignment},
 };
 
@@ -50,8 +50,33 @@ pub fn drop_traffic(
     recipients: &[ProcessId],
     traffic: &[Traffic],
 ) {
-    let (senders, recipients, traffic) = (senders.to_vec(), recipients.to_vec(), traffic.to_vec());
-    simulation.network.drop_rules.push(DropRule { senders, recipients, traffic, until_us: u64::MAX });
+    simulation.drop_traffic(senders, recipients, traffic, u64::MAX);
+}
+
+/// Stops all of `processes` at once, and starts them again.
+pub fn restart_processes(simulation: &mut Simulation, processes: &[ProcessId]) {
+    processes.iter().for_each(|&process| simulation.crash(process));
+    processes.iter().for_each(|&process| simulation.start(process));
+}
+
+pub fn to_index(process: ProcessId) -> ValidatorIndex {
+    ValidatorIndex::from_usize(process)
+}
+
+/// The height of the stored block that `message` carries.
+pub fn get_final_height(message: &Message) -> Option<Height> {
+    match message {
+        Message::Final(stored) => Some(stored.block.header.get_height()),
+        _ => None,
+    }
+}
+
+/// The height of the saved certificate that `message` carries.
+pub fn get_saved_height(message: &Message) -> Option<Height> {
+    match message {
+        Message::Certificate(Certificate { statement: Statement::Store { height }, .. }) => Some(*height),
+        _ => None,
+    }
 }
 
 /// Collects what `select` returns for each later message and its sender.
@@ -91,19 +116,29 @@ pub fn measure_rounds(
     measure_rounds_at_level(simulation, observers, Level::Full, duration_us)
 }
 
-/// Runs for `duration_us`, then until the last of those slots is complete, and measures all of them.
+/// Runs for `duration_us`, and measures those slots.
 pub fn measure_rounds_at_level(
     simulation: &mut Simulation,
     observers: &[ProcessId],
     level: Level,
     duration_us: u64,
 ) -> Result<Rounds, Violation> {
-    let (interval_us, start_us) =
-        (simulation.config.block_interval_ms * MILLISECOND, simulation.get_time_us());
+    let start_us = simulation.get_time_us();
     simulation.run_for(duration_us)?;
+    measure_past_rounds(simulation, observers, level, start_us)
+}
+
+/// Runs until the slots from `start_us` until now are complete, and measures all of them.
+pub fn measure_past_rounds(
+    simulation: &mut Simulation,
+    observers: &[ProcessId],
+    level: Level,
+    start_us: u64,
+) -> Result<Rounds, Violation> {
+    let (interval_us, end_us) = (simulation.config.block_interval_ms * MILLISECOND, simulation.get_time_us());
     simulation.wait_for_new_block(observers, level, 60 * SECOND)?;
     let mut rounds = Rounds { max_latency_ms: 0, missed_slot_count: 0 };
-    for slot in start_us.div_ceil(interval_us)..(start_us + duration_us) / interval_us {
+    for slot in start_us.div_ceil(interval_us)..end_us / interval_us {
         let block = simulation
             .get_chain()
             .iter()
@@ -118,6 +153,6 @@ pub fn measure_rounds_at_level(
         rounds.max_latency_ms = rounds.max_latency_ms.max((end_us - slot * interval_us) / MILLISECOND);
         rounds.missed_slot_count += usize::from(block.header.slot != slot);
     }
-    println!("{rounds:?}");
+
     Ok(rounds)
 }

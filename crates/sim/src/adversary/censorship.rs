@@ -1,0 +1,71 @@
+//! Attempts to keep the transactions of correct validators out of the chain.
+
+use rand::RngExt;
+use tiercert_protocol::{Hop, Message, Proposal};
+use tiercert_types::{Bitmap, Block, Hash, Header, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex, View};
+
+use super::{Adversary, proposals::Metadata};
+use crate::{MILLISECOND, config::GENESIS_TIME_MS};
+
+/// A pool holds a few blocks' worth of entries of at least this size.
+const MIN_POOL_ENTRY_BYTES: usize = 48;
+/// How far ahead of the cluster the claimed views are.
+const CLAIMED_VIEW_COUNT: u64 = 3;
+
+impl Adversary {
+    fn compute_proposer_order(&self) -> Vec<ValidatorIndex> {
+        let mut order = Vec::from_iter(ValidatorIndex::iter_all(self.keys.schemes.len()));
+        order.sort_by_cached_key(|index| {
+            Hash::compute(&[&self.keys.genesis.chain_id.0, &index.0.to_be_bytes()])
+        });
+        order
+    }
+
+    /// Sends every validator more transactions than its pool holds. No block may hold any of them.
+    pub(super) fn fill_pools(&mut self, now_us: u64) {
+        let now_ms = GENESIS_TIME_MS + now_us / MILLISECOND;
+        let expiries_ms = [u64::MAX, now_ms + 2 * MAX_BLOCK_EXPIRY_MS, now_ms - 10_000];
+        let expires_at_ms = expiries_ms[self.rng.random_range(0..expiries_ms.len())];
+        let build_transaction =
+            |_| Transaction { payload: self.rng.random::<[u8; 4]>().to_vec().into(), expires_at_ms };
+        let transaction_count = self.keys.genesis.parameters.max_block_bytes / MIN_POOL_ENTRY_BYTES;
+        let transactions = (0..transaction_count).map(build_transaction).collect();
+        let (sender, hop) = (self.draw_sender(), [Hop::Direct, Hop::Region][self.rng.random_range(0..2)]);
+        self.broadcast(sender, Message::Transactions { transactions, attempt: 0, hop });
+    }
+
+    /// Proposes in one more view, up to a few after `highest_view`. Each block has a distant slot, so it is never
+    /// validated, and a cursor that makes its proposer the proposer of its child.
+    pub(super) fn claim_views(&mut self, highest_view: View) {
+        let Some(mut header) = self.next_claim.take() else { return };
+        let (order, proposer) = (self.compute_proposer_order(), header.get_proposer());
+        let position = order.iter().position(|&index| index == proposer).expect("order has every validator");
+        let all = Bitmap::full(order.len());
+        let metadata = Metadata {
+            position: (position + order.len() - 1) as u64,
+            passed_over_count: 0,
+            report: all.clone(),
+            parent_report: all.clone(),
+            proposers: all,
+        };
+        if header.get_view() <= highest_view + CLAIMED_VIEW_COUNT {
+            // A low hash precedes the real proposal in any map by hash.
+            let seal = |slot| Block::seal(Header { slot, ..header.clone() }, metadata.encode(), []);
+            let block =
+                (1 << 40..).take(64).map(seal).min_by_key(|block| block.hash).expect("64 is positive");
+            (header.parent_hash, header.view) = (block.hash, header.view + 1);
+            self.broadcast(proposer, self.sign_block(&block, Vec::new()));
+        }
+        self.next_claim = Some(header);
+    }
+
+    /// Returns an empty variant of `original` that passes the turn over as many correct validators as it may.
+    pub(super) fn build_steering_block(&self, original: &Proposal) -> Block {
+        let (mut metadata, order) = (Metadata::decode(&original.metadata), self.compute_proposer_order());
+        let following = order.iter().cycle().skip((metadata.position % order.len() as u64) as usize);
+        let correct = following.filter(|index| !self.byzantine.contains(index));
+        metadata.proposers = Bitmap::full(order.len());
+        correct.take(self.keys.genesis.get_fault_bound()).for_each(|&index| metadata.proposers.remove(index));
+        Block::seal(original.header.clone(), metadata.encode(), [])
+    }
+}

@@ -1,0 +1,63 @@
+//! Faulty validators cannot keep the transactions of correct ones out of the chain.
+
+use tiercert_sim::{Config, ProcessId, ProposalTactic, SECOND, Simulation, Tactics};
+use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: usize = 40;
+
+/// One of 40 validators uses `tactics`, from before its turn to propose.
+fn check_inclusion(tactics: Tactics) -> TestResult {
+    let mut config = Config::new(VALIDATOR_COUNT);
+    config.parameters.max_block_bytes = 128 << 10;
+    let attacker = to_processes(get_diagnostics(&start_cluster(config.clone())?, 0).roles.proposers)[2];
+    let mut simulation = start_cluster(Config {
+        parameters: config.parameters,
+        ..build_config(VALIDATOR_COUNT, &[attacker])
+    })?;
+    simulation.set_tactics(tactics);
+    simulation.run_for(4 * SECOND)?;
+    let entries = list_others(&simulation, &[attacker]);
+    for round in 1..=2 {
+        simulation.require_inclusion(&entries)?;
+        assert_eq!(count_transactions(&simulation), round * entries.len());
+    }
+    simulation.finish()
+}
+
+fn count_transactions(simulation: &Simulation) -> usize {
+    simulation.get_chain().iter().map(|block| block.transaction_ids.len()).sum()
+}
+
+#[test]
+fn transactions_are_forwarded_to_the_next_proposers() -> TestResult {
+    check_inclusion(Tactics::default())
+}
+
+#[test]
+fn transactions_that_no_block_may_hold_do_not_fill_the_pools() -> TestResult {
+    check_inclusion(Tactics { fills_pools: true, ..Tactics::default() })
+}
+
+#[test]
+fn unvalidated_block_does_not_name_the_next_proposer() -> TestResult {
+    check_inclusion(Tactics { proposals: ProposalTactic::ClaimedViews, ..Tactics::default() })
+}
+
+/// At this block interval, 100 validators take as long for a cycle of proposers as 2,000 do by default.
+#[test]
+fn faulty_proposers_cannot_keep_the_turn_until_a_transaction_expires() -> TestResult {
+    let byzantine: Vec<ProcessId> = (0..99).step_by(3).collect();
+    let mut simulation =
+        Simulation::new(Config { block_interval_ms: 10_000, ..build_config(100, &byzantine) });
+    simulation.set_tactics(Tactics { proposals: ProposalTactic::SteeredSchedule, ..Tactics::default() });
+    simulation
+        .wait_until("a cycle has ended", 1200 * SECOND, |simulation| simulation.get_chain().len() > 110)?;
+    let correct =
+        simulation.get_chain().iter().filter(|block| simulation.is_correct(block.header.proposer as usize));
+    let slots: Vec<_> = correct.map(|block| block.header.slot).collect();
+    let max_gap_ms = slots.windows(2).map(|pair| (pair[1] - pair[0]) * 10_000).max().unwrap();
+    assert!(max_gap_ms < MAX_SUBMISSION_EXPIRY_MS, "{max_gap_ms} ms without a block of a correct proposer");
+    simulation.finish()
+}

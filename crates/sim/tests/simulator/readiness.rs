@@ -1,0 +1,105 @@
+//! A `ready` validator's answers are current. The checker judges its heights, its index and its clock.
+
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
+use tiercert_types::{Height, Level, State};
+
+use crate::support::*;
+
+const ALL: [usize; 4] = [0, 1, 2, 3];
+
+fn assert_never_ready(simulation: &mut Simulation, processes: &[ProcessId], duration_s: u64) -> TestResult {
+    for _ in 0..duration_s * 100 {
+        simulation.run_for(10 * MILLISECOND)?;
+        for &process in processes {
+            assert_ne!(
+                simulation.get_state(process),
+                Some(State::Ready),
+                "{}",
+                simulation.describe_processes()
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn validator_with_a_damaged_recent_block_is_not_ready_until_the_repair() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let transaction = simulation.create_transaction(50, 60_000);
+    assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
+    simulation.run_for(5 * SECOND)?;
+    let block = simulation.get_chain().iter().find(|block| !block.transaction_ids.is_empty()).unwrap();
+    let height = block.header.get_height();
+    simulation.crash(0);
+    simulation.damage_block(0, height);
+    simulation.network.filter = Some(Box::new(move |message| get_final_height(message) != Some(height)));
+    simulation.start(0);
+    assert_never_ready(&mut simulation, &[0], 10)?;
+    simulation.submit(0, &transaction);
+    assert_eq!(get_diagnostics(&simulation, 0).statistics.pool_transactions, 0);
+
+    simulation.network.filter = None;
+    wait_until_ready(&mut simulation, &[0], 5 * SECOND)?;
+    assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
+    assert_eq!(get_diagnostics(&simulation, 0).statistics.pool_transactions, 0);
+    Ok(())
+}
+
+/// The validator that was cut off first then receives several new blocks, all of them old.
+#[test]
+fn validators_that_reach_only_each_other_are_not_ready() -> TestResult {
+    let mut advanced_count = 0;
+    for seed in 0..42 {
+        let (first, gap_ms) = (seed % 7, 1500 + seed as u64 * 37);
+        let second = (first + 1 + seed / 7) % 7;
+        let mut simulation = start_cluster(Config { seed: seed as u64, ..Config::new(7) })?;
+        simulation.partition(&[first], false, u64::MAX);
+        simulation.run_for(gap_ms * MILLISECOND)?;
+        simulation.partition(&[second], false, u64::MAX);
+        simulation.run_for(10 * SECOND)?;
+        let height = simulation.get_height(first, Level::Preliminary);
+        simulation.network.drop_rules.clear();
+        simulation.partition(&[first, second], false, 15 * SECOND);
+        assert_never_ready(&mut simulation, &[first, second], 15)?;
+        advanced_count += usize::from(simulation.get_height(first, Level::Preliminary) > height);
+        wait_until_ready(&mut simulation, &[first, second], 10 * SECOND)?;
+    }
+    assert!(advanced_count > 21, "the first validator received blocks in only {advanced_count} runs");
+    Ok(())
+}
+
+/// An old saved certificate arrives before the current one.
+#[test]
+fn validator_is_not_ready_before_its_saved_height_has_caught_up() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.crash(0);
+    let certificates = record_messages(&mut simulation, |sender, message| {
+        Some((sender, get_saved_height(message)?, message.clone()))
+    });
+    simulation.run_for(60 * SECOND)?;
+    let (sender, old_height, message) = certificates.take().swap_remove(20);
+    drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::SavedCertificates, Traffic::StoreVotes]);
+    simulation.start(0);
+    simulation.wait_for_new_block(&[0], Level::Full, 10 * SECOND)?;
+    simulation.run_for(3 * SECOND)?;
+    assert!(simulation.get_height(0, Level::Saved) < old_height && old_height < Height(40));
+    simulation.deliver_message(to_index(sender), 0, message);
+    assert_never_ready(&mut simulation, &[0], 3)?;
+    simulation.network.drop_rules.clear();
+    wait_until_ready(&mut simulation, &[0], 3 * SECOND).map(drop)
+}
+
+#[test]
+fn validator_with_a_wrong_clock_is_not_ready() -> TestResult {
+    for offset_s in [-5 * 3600, -60, -3, 4, 60, 5 * 3600] {
+        let mut simulation = start_cluster(Config::new(4))?;
+        simulation.set_clock_offset(0, offset_s * SECOND as i64);
+        simulation.run_for(3 * SECOND)?;
+        assert_never_ready(&mut simulation, &[0], 5)?;
+        restart_processes(&mut simulation, &[0]);
+        assert_never_ready(&mut simulation, &[0], 5)?;
+        simulation.set_clock_offset(0, 0);
+        wait_until_ready(&mut simulation, &ALL, 6 * SECOND)?;
+    }
+    Ok(())
+}
