@@ -221,7 +221,6 @@ impl Adversary {
             }
             ProposalTactic::ClaimedViews => {
                 self.next_claim = Some(Header { height: u64::MAX / 2, ..original.header.clone() });
-                self.claim_views(original.header.get_view());
             }
             ProposalTactic::SteeredSchedule => {
                 let block = self.build_steering_block(original);

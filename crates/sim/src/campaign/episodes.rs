@@ -76,13 +76,14 @@ impl Campaign {
         let slot_count = match self.rng.random_range(0..200) {
             0 if self.simulation.processes.len() <= 5 => 5000,
             ..20 => 450,
-            20..60 => 100,
+            20..140 => 100,
             _ => 50,
         };
         let duration_us = slot_count * self.simulation.config.block_interval_ms.max(250) * MILLISECOND;
         let (group, all) = (self.draw_group(), self.list_processes(|_, _| true));
         let byzantine = self.list_processes(|simulation, process| !simulation.is_correct(process));
-        let kind = self.rng.random_range(0..7);
+        let kind =
+            if !byzantine.is_empty() && self.rng.random_bool(0.3) { 1 } else { self.rng.random_range(0..7) };
         self.log(format_args!("outage {kind} on {group:?} for {duration_us} us"));
         match kind {
             0 => self.simulation.drop_traffic(&all, &all, &COMMIT_TRAFFIC, duration_us),

@@ -201,7 +201,7 @@ impl Campaign {
         self.configure_processes();
         self.inject_faults()?;
         if !self.exceeds_fault_bound {
-            if self.rng.random_bool(0.3) {
+            if self.rng.random_bool(0.35) {
                 self.run_episode()?;
                 if self.rng.random_bool(0.3) {
                     self.inject_faults()?;
