@@ -97,6 +97,13 @@ impl Keys {
         Self { genesis, schemes }
     }
 
+    /// The permutation that the schedule follows.
+    pub fn compute_proposer_order(&self) -> Vec<ValidatorIndex> {
+        let mut order = Vec::from_iter(ValidatorIndex::iter_all(self.schemes.len()));
+        order.sort_by_cached_key(|index| Hash::compute(&[&self.genesis.chain_id.0, &index.0.to_be_bytes()]));
+        order
+    }
+
     /// Signatures are deterministic, so this equals the sum of the votes that `signers` sent.
     pub fn assemble_aggregate(&self, statement: &Statement, signers: Bitmap) -> Option<Aggregate> {
         let votes: Vec<_> =

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tiercert_protocol::{Hop, Message, Proposal};
-use tiercert_types::{Bitmap, Block, Hash, Header, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex, View};
+use tiercert_types::{Bitmap, Block, Header, MAX_BLOCK_EXPIRY_MS, Transaction, View};
 
 use super::{Adversary, proposals::Metadata};
 use crate::{MILLISECOND, config::GENESIS_TIME_MS};
@@ -13,14 +13,6 @@ const MIN_POOL_ENTRY_BYTES: usize = 48;
 const CLAIMED_VIEW_COUNT: u64 = 3;
 
 impl Adversary {
-    fn compute_proposer_order(&self) -> Vec<ValidatorIndex> {
-        let mut order = Vec::from_iter(ValidatorIndex::iter_all(self.keys.schemes.len()));
-        order.sort_by_cached_key(|index| {
-            Hash::compute(&[&self.keys.genesis.chain_id.0, &index.0.to_be_bytes()])
-        });
-        order
-    }
-
     /// Sends every validator more transactions than its pool holds. No block may hold any of them.
     pub(super) fn fill_pools(&mut self, now_us: u64) {
         let now_ms = GENESIS_TIME_MS + now_us / MILLISECOND;
@@ -38,7 +30,7 @@ impl Adversary {
     /// validated, and a cursor that makes its proposer the proposer of its child.
     pub(super) fn claim_views(&mut self, highest_view: View) {
         let Some(mut header) = self.next_claim.take() else { return };
-        let (order, proposer) = (self.compute_proposer_order(), header.get_proposer());
+        let (order, proposer) = (self.keys.compute_proposer_order(), header.get_proposer());
         let position = order.iter().position(|&index| index == proposer).expect("order has every validator");
         let all = Bitmap::full(order.len());
         let metadata = Metadata {
@@ -61,7 +53,8 @@ impl Adversary {
 
     /// Returns an empty variant of `original` that passes the turn over as many correct validators as it may.
     pub(super) fn build_steering_block(&self, original: &Proposal) -> Block {
-        let (mut metadata, order) = (Metadata::decode(&original.metadata), self.compute_proposer_order());
+        let (mut metadata, order) =
+            (Metadata::decode(&original.metadata), self.keys.compute_proposer_order());
         let following = order.iter().cycle().skip((metadata.position % order.len() as u64) as usize);
         let correct = following.filter(|index| !self.byzantine.contains(index));
         metadata.proposers = Bitmap::full(order.len());

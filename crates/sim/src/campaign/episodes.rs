@@ -79,7 +79,8 @@ impl Campaign {
             20..140 => 100,
             _ => 50,
         };
-        let duration_us = slot_count * self.simulation.config.block_interval_ms.max(250) * MILLISECOND;
+        let duration_us =
+            slot_count * self.simulation.config.block_interval_ms.clamp(250, 2000) * MILLISECOND;
         let (group, all) = (self.draw_group(), self.list_processes(|_, _| true));
         let byzantine = self.list_processes(|simulation, process| !simulation.is_correct(process));
         let kind =

@@ -84,12 +84,15 @@ impl Campaign {
     pub(super) fn inject_faults(&mut self) -> Result<(), Violation> {
         let mut enabled: Vec<_> = FAULTS.into_iter().filter(|_| self.rng.random_bool(0.45)).collect();
         enabled.push(if self.exceeds_fault_bound { Fault::ReplaceDisk } else { Fault::DropTraffic });
-        let max_gap_us = pick(&mut self.rng, &[200 * MILLISECOND, 600 * MILLISECOND, 2 * SECOND]);
-        let span_us = if self.rng.random_bool(0.03) {
-            40 * SECOND
-        } else {
-            self.rng.random_range(2 * SECOND..10 * SECOND)
-        };
+        let time_scale = (self.simulation.config.block_interval_ms / 2000).max(1);
+        let max_gap_us =
+            time_scale * pick(&mut self.rng, &[200 * MILLISECOND, 600 * MILLISECOND, 2 * SECOND]);
+        let span_us = time_scale
+            * if self.rng.random_bool(0.03) {
+                40 * SECOND
+            } else {
+                self.rng.random_range(2 * SECOND..10 * SECOND)
+            };
         let end_us = self.simulation.get_time_us() + span_us;
         while self.simulation.get_time_us() < end_us {
             let gap_us = self.rng.random_range(0..max_gap_us);

@@ -9,6 +9,9 @@ use crate::{MILLISECOND, ProcessId, Property, ProposalTactic, SECOND, Simulation
 /// The 3 s until a refusal, after 2 s in which votes from before the partition may still form certificates.
 const REFUSAL_TIMEOUT_US: u64 = 5 * SECOND;
 
+/// With longer slots, a transaction may expire during the turns of a few faulty proposers.
+const MAX_SHORT_INTERVAL_MS: u64 = 2000;
+
 impl Campaign {
     pub(super) fn end_faults(&mut self) {
         std::mem::take(&mut self.undos).into_values().for_each(|undo| undo(&mut self.simulation));
@@ -43,7 +46,11 @@ impl Campaign {
 
     /// Each of f consecutive faulty proposers may cost the longest view timeout.
     fn get_progress_timeout_us(&self) -> u64 {
-        (60 + 15 * self.fault_bound as u64) * SECOND
+        let fault_bound = self.fault_bound as u64;
+        (60 + 15 * fault_bound) * SECOND
+            + (8 + 2 * fault_bound)
+                * self.simulation.config.block_interval_ms.saturating_sub(500)
+                * MILLISECOND
     }
 
     fn list_running(&self) -> Vec<ProcessId> {
@@ -68,7 +75,9 @@ impl Campaign {
             },
         )?;
         let transaction = simulation.create_transaction(100, 120_000);
-        if simulation.submit(entry, &transaction) == Some(Ok(())) {
+        if simulation.config.block_interval_ms <= MAX_SHORT_INTERVAL_MS
+            && simulation.submit(entry, &transaction) == Some(Ok(()))
+        {
             let id = transaction.compute_id();
             simulation.wait_until("an accepted transaction is final", timeout_us, |simulation| {
                 simulation.is_included(&id)
@@ -101,6 +110,9 @@ impl Campaign {
         let cycle_us =
             simulation.processes.len().min(20) as u64 * simulation.config.block_interval_ms * MILLISECOND;
         simulation.run_for(3 * SECOND + cycle_us)?;
+        if simulation.config.block_interval_ms > MAX_SHORT_INTERVAL_MS {
+            return simulation.require_fair_schedule();
+        }
         simulation.require_inclusion(&correct[..correct.len().min(8)])
     }
 
