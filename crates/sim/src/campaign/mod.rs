@@ -101,8 +101,8 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             max_delay_ms,
             global_merge: rng.random_bool(0.15),
         },
-        block_interval_ms: if rng.random_bool(0.06) {
-            pick(rng, &[100, 2000, 30_000])
+        block_interval_ms: if rng.random_bool(if validator_count < 14 { 0.06 } else { 0.2 }) {
+            pick(rng, &[100, 2000, 30_000, 60_000])
         } else {
             pick(rng, &[250, 500, 500])
         },

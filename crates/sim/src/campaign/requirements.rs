@@ -88,13 +88,18 @@ impl Campaign {
 
     /// Starts all validators. The Byzantine ones perform their roles, and censor in all other ways.
     pub(super) fn require_inclusion(&mut self) -> Result<(), Violation> {
-        let tactics = Tactics {
-            fills_pools: self.rng.random(),
-            proposals: pick(
-                &mut self.rng,
-                &[ProposalTactic::Correct, ProposalTactic::ClaimedViews, ProposalTactic::SteeredSchedule],
-            ),
-            ..Tactics::default()
+        let has_long_slots = self.simulation.config.block_interval_ms > MAX_SHORT_INTERVAL_MS;
+        let tactics = if has_long_slots {
+            Tactics { proposals: ProposalTactic::SteeredSchedule, ..Tactics::default() }
+        } else {
+            Tactics {
+                fills_pools: self.rng.random(),
+                proposals: pick(
+                    &mut self.rng,
+                    &[ProposalTactic::Correct, ProposalTactic::ClaimedViews, ProposalTactic::SteeredSchedule],
+                ),
+                ..Tactics::default()
+            }
         };
         self.log(format_args!("all validators run, with {tactics:?}"));
         let (correct, timeout_us) =
@@ -107,12 +112,12 @@ impl Campaign {
         }
         simulation.set_tactics(tactics);
         simulation.wait_for_new_block(&correct, Level::Saved, timeout_us)?;
+        if has_long_slots {
+            return simulation.require_fair_schedule();
+        }
         let cycle_us =
             simulation.processes.len().min(20) as u64 * simulation.config.block_interval_ms * MILLISECOND;
         simulation.run_for(3 * SECOND + cycle_us)?;
-        if simulation.config.block_interval_ms > MAX_SHORT_INTERVAL_MS {
-            return simulation.require_fair_schedule();
-        }
         simulation.require_inclusion(&correct[..correct.len().min(8)])
     }
 
