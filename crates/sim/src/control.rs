@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::RwLock;
 use rand::RngExt;
-use tiercert_protocol::{Input, Message, Setup, Validator};
+use tiercert_faults::FaultInjector;
+use tiercert_protocol::{Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::{
     Block, Genesis, Hash, Height, Level, Parameters, Refusal, State, Transaction, ValidatorIndex,
     development::Faults,
@@ -45,27 +46,33 @@ impl Simulation {
         let (clocks, mut heap) = (self.get_clocks(process), HeapUsage::default());
         let transaction_index =
             heap.measure(|| Arc::new(RwLock::new(disk.build_transaction_index(&self.genesis))));
+        let scheme = &self.keys.schemes[*index];
+        let mut injector =
+            FaultInjector::new(self.genesis.clone(), *index, scheme.clone(), self.rng.random());
+        injector.set_faults(faults.clone());
         let validator = heap.measure(|| {
             let setup = Setup {
-                genesis: self.genesis.clone(),
-                index: *index,
-                scheme: self.keys.schemes[*index].clone(),
+                chain: (&*self.genesis).into(),
+                validators: (&*self.genesis).into(),
+                node: NodeIdentity { index: *index, scheme: scheme.clone() },
+                unindexed_heights: disk.list_unindexed_heights(&self.genesis),
                 durable_state: disk.state.clone(),
                 transaction_index: transaction_index.clone(),
                 seed: self.rng.random(),
             };
             let mut validator = Validator::new(setup, clocks);
-            validator.handle(Input::Faults(faults.clone()), clocks);
+
             validator.handle(Input::DamagedHeights(disk.damaged_heights.iter().copied().collect()), clocks);
             validator
         });
         self.sequence_number += 1;
         self.processes[process].instance = Some(Instance {
             validator,
+            injector,
             transaction_index,
             heap,
             is_ready: false,
-            has_demand: true,
+
             id: self.sequence_number,
             started_at_us: self.now_us,
             wake_at_us: u64::MAX,
@@ -147,7 +154,7 @@ impl Simulation {
         let damaged_heights = &mut self.processes[process].disk.damaged_heights;
         damaged_heights.insert(height);
         let input = Input::DamagedHeights(damaged_heights.iter().copied().collect());
-        self.apply_input(process, input);
+        self.schedule(self.now_us, process, Event::Input(input));
     }
 
     pub fn pause(&mut self, process: ProcessId) {
@@ -162,19 +169,15 @@ impl Simulation {
         events.into_iter().flatten().for_each(|event| self.dispatch(process, event));
     }
 
-    /// Sets the faults of the protocol's injector and `delay_ms`. They outlast restarts.
+    /// Sets the faults of the injector and `delay_ms`. They outlast restarts.
     pub fn set_faults(&mut self, process: ProcessId, faults: Faults) {
         if faults.forge_probability + faults.stale_probability > 0.0 {
             self.checker.record_forger(self.processes[process].index);
         }
         self.processes[process].faults = faults.clone();
-        self.apply_input(process, Input::Faults(faults));
-    }
-
-    /// Tells the running `process` whether it has clients. Without any, it defers some verifications.
-    pub fn set_demand(&mut self, process: ProcessId, has_demand: bool) {
-        self.get_instance(process).has_demand = has_demand;
-        self.apply_input(process, Input::Demand(has_demand));
+        if let Some(instance) = &mut self.processes[process].instance {
+            instance.injector.set_faults(faults);
+        }
     }
 
     pub fn set_tactics(&mut self, tactics: Tactics) {
@@ -190,10 +193,6 @@ impl Simulation {
     /// Delivers `message` to `process` at once. If `sender` is correct, it must have sent `message` earlier.
     pub fn deliver_message(&mut self, sender: ValidatorIndex, process: ProcessId, message: Message) {
         self.schedule(self.now_us, process, Event::Message { sender, packet: Packet::new(message) });
-    }
-
-    fn apply_input(&mut self, process: ProcessId, input: Input) {
-        self.schedule(self.now_us, process, Event::Input(input));
     }
 
     /// Drops all messages from `group` to the other processes, and unless `is_one_way` the reverse too.

@@ -65,6 +65,12 @@ impl Disk {
         index
     }
 
+    /// The damaged heights within that horizon.
+    pub fn list_unindexed_heights(&self, genesis: &Genesis) -> Vec<Height> {
+        let first_height = TransactionIndex::get_first_height(genesis, self.state.get_tip_height());
+        self.damaged_heights.range(first_height..).copied().collect()
+    }
+
     /// Returns the blocks from `from_height` on, up to the first damaged one.
     pub fn read_blocks(&self, from_height: Height) -> impl Iterator<Item = &FinalBlock> {
         let blocks = self.blocks.iter().skip(from_height.0 as usize - 1);

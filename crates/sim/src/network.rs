@@ -72,10 +72,12 @@ impl Traffic {
             Message::Vote { statement, .. } => classify_statement(statement).0,
             Message::ShardVotes { votes, .. } => classify_statement(&votes.statement).0,
             Message::Certificate(certificate) => classify_statement(&certificate.statement).1,
-            Message::Full { .. } => Self::FullCertificates,
+            Message::Full(_) => Self::FullCertificates,
             Message::Share { .. } | Message::CheckedShares { .. } => Self::Shares,
-            Message::Holdings { .. } | Message::MergeRequest(_) | Message::PartialSum { .. } => Self::Merging,
-            Message::Block(_) | Message::Final(_) => Self::Blocks,
+            Message::HeldShares { .. } | Message::MergeRequest { .. } | Message::PartialSum { .. } => {
+                Self::Merging
+            }
+            Message::Block(_) | Message::Final { .. } => Self::Blocks,
             Message::RecoveryRequest { .. }
             | Message::RecoveryResponse(_)
             | Message::AttestationRequest { .. }

@@ -7,10 +7,12 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use parking_lot::RwLock;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_protocol::{Input, Job, Message, Output, SyncId, Time, Validator};
+use tiercert_faults::FaultInjector;
+use tiercert_protocol::{Input, Job, MAX_ANSWER_BYTES, Message, Output, SyncId, Time, Validator};
 use tiercert_types::{Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults};
 
 use crate::{
@@ -39,11 +41,12 @@ pub(crate) enum Event {
 /// What a crash discards.
 pub(crate) struct Instance {
     pub validator: Validator,
+    pub injector: FaultInjector,
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
     pub heap: HeapUsage,
     /// Whether it was `ready` when it last advanced, and has not been paused since.
     pub is_ready: bool,
-    pub has_demand: bool,
+
     /// Unique for each start, so that no event of an earlier start is delivered.
     pub id: u64,
     pub started_at_us: u64,
@@ -62,6 +65,10 @@ impl Instance {
     /// Every call that may allocate or free the validator's memory passes through here.
     pub fn call<T>(&mut self, action: impl FnOnce(&mut Validator) -> T) -> T {
         self.heap.measure(|| action(&mut self.validator))
+    }
+
+    fn take_output(&mut self) -> Option<Output> {
+        self.heap.measure(|| self.injector.take_output(&mut self.validator))
     }
 }
 
@@ -219,13 +226,16 @@ impl Simulation {
                 if self.checker.is_restoring(*index) && !instance.validator.is_voting() {
                     self.checker.record_arrival((sender, *index), &packet.message);
                 }
-                instance.call(|validator| {
-                    let message = Message::decode(&packet.bytes).expect("a packet holds an encoded message");
-                    validator.handle(Input::Message { sender, message }, clocks)
+                instance.heap.measure(|| {
+                    instance.injector.observe_message(&packet.bytes);
+                    instance.validator.handle(
+                        Input::Message { sender, bytes: Bytes::copy_from_slice(&packet.bytes) },
+                        clocks,
+                    )
                 });
             }
             Event::JobFinished(job) => instance.call(|validator| {
-                let result = job.run(&self.genesis, &*self.keys.schemes[*index]);
+                let result = job.run(&*self.keys.schemes[*index]);
                 validator.handle(Input::JobFinished(result), clocks)
             }),
             Event::Synced { sync_id, record_count } => {
@@ -267,10 +277,7 @@ impl Simulation {
         self.checker.check_heap(process, instance.heap.current_bytes);
         let was_ready = instance.is_ready;
         instance.is_ready = instance.validator.get_state() == State::Ready;
-        let mut heights = instance.heights;
-        if !instance.has_demand {
-            heights[2] = Height::MAX;
-        }
+        let heights = instance.heights;
         if instance.is_ready {
             self.checker.check_ready_state(ReadyState { process, heights, clock_offset_us, clock_set_at_us });
         }
@@ -281,7 +288,7 @@ impl Simulation {
     }
 
     fn execute_outputs(&mut self, process: ProcessId) {
-        while let Some(output) = self.get_instance(process).validator.take_output() {
+        while let Some(output) = self.get_instance(process).take_output() {
             if let Output::Job(job) = output {
                 let max_job_us = self.processes[process].max_job_us;
                 let duration_us = self.rng.random_range(max_job_us / 2..=max_job_us);
@@ -298,7 +305,9 @@ impl Simulation {
         let (now_us, wall_us) = (self.now_us, self.get_clocks(process).wall_us);
         let Process { index, disk, max_sync_us, instance, .. } = &mut self.processes[process];
         match output {
-            Output::Send { recipients, message } => self.send(process, recipients, message),
+            Output::Send { recipients, bytes, .. } => {
+                self.send(process, recipients, Bytes::copy_from_slice(bytes))
+            }
             Output::Append(record) => {
                 let record = self.checker.copy_record(record);
                 self.checker.check_record(*index, &record, wall_us);
@@ -313,9 +322,15 @@ impl Simulation {
             }
             Output::Job(_) => unreachable!("execute_outputs schedules jobs"),
             &Output::SendFinalBlocks { recipient, from_height, block_count } => {
-                let blocks: Vec<_> =
-                    disk.read_blocks(from_height).take(block_count as usize).cloned().collect();
-                blocks.into_iter().for_each(|block| self.send(process, &[recipient], &Message::Final(block)));
+                let (mut answer, mut answer_bytes) = (Vec::new(), 0);
+                let mut blocks = disk.read_blocks(from_height).take(block_count as usize);
+                while let Some(stored) = blocks.next().filter(|_| answer_bytes < MAX_ANSWER_BYTES) {
+                    let encoded = borsh::to_vec(stored).expect("encoding into a vector cannot fail");
+                    answer_bytes += encoded.len();
+                    answer.push(Message::encode_stored(&encoded).expect("a stored block has a header"));
+                }
+                drop(blocks);
+                answer.into_iter().for_each(|bytes| self.send(process, &[recipient], bytes));
             }
             Output::Peers(peers) => {
                 peers.iter().for_each(|&peer| self.probe_peer(process, peer.as_usize()));
@@ -364,17 +379,12 @@ impl Simulation {
         }
     }
 
-    fn send(&mut self, process: ProcessId, recipients: &[ValidatorIndex], original: &Message) {
+    fn send(&mut self, process: ProcessId, recipients: &[ValidatorIndex], bytes: Bytes) {
         let Process { index: sender, ref disk, .. } = self.processes[process];
-        let bytes = original.encode();
+
         (self.now_us, process, recipients, &bytes).hash(&mut self.trace);
-        let message = Message::decode(&bytes).ok().filter(|message| message == original);
-        let message = message.expect("the wire encoding is lossless");
-        if bytes.len() > Message::get_max_size(&self.genesis) {
-            let detail =
-                format!("process {process} sends {} bytes, which the transport rejects", bytes.len());
-            return self.checker.report(Property::Progress, detail);
-        }
+        let message =
+            Message::decode(&bytes).expect("a process sends only messages that its peers can decode");
         if let Some(observer) = &mut self.observer {
             observer(self.now_us, process, recipients, &message);
         }

@@ -35,7 +35,7 @@ impl Adversary {
         let all = Bitmap::full(order.len());
         let metadata = Metadata {
             position: (position + order.len() - 1) as u64,
-            passed_over_count: 0,
+            debt: 0,
             report: all.clone(),
             parent_report: all.clone(),
             proposers: all,

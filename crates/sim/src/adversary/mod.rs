@@ -11,8 +11,8 @@ use std::rc::Rc;
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_protocol::{Answer, Attestation, Condition, Message, Proposal, RecoveryResponse, Subject};
-use tiercert_types::{Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
+use tiercert_protocol::{Answer, Attestation, BlockId, Condition, Message, Proposal, RecoveryResponse};
+use tiercert_types::{Header, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
 use crate::{Config, MILLISECOND, SECOND, checker::Checker, config::Keys};
@@ -50,7 +50,7 @@ pub struct Tactics {
     pub fills_pools: bool,
     /// Adds a forged proof to the proposals of correct validators.
     pub attaches_forged_proofs: bool,
-    /// Asks every merger for a partial sum, without a role or a preliminary certificate.
+    /// Asks every merger for a partial sum, without that role, and as soon as it holds shares.
     pub requests_merges: bool,
     /// Answers recovery requests with an arbitrary condition, a false view and no proofs.
     pub lies_in_recovery: bool,
@@ -84,7 +84,7 @@ pub struct Adversary {
     rng: ChaCha8Rng,
     recorded: Vec<Message>,
     /// The view and the block of the latest proposal.
-    latest: (View, Subject),
+    latest: (View, BlockId),
     crafted_view: View,
     /// The header of the next block of [`ProposalTactic::ClaimedViews`].
     next_claim: Option<Header>,
@@ -97,7 +97,7 @@ impl Adversary {
             attack_at_us: u64::MAX,
             tactics: Tactics::default(),
             byzantine: config.byzantine.clone(),
-            latest: (View(1), Subject { height: Height(1), block_hash: keys.genesis.chain_id }),
+            latest: (View(1), BlockId { height: Height(1), block_hash: keys.genesis.chain_id }),
             keys,
             rng: ChaCha8Rng::seed_from_u64(seed),
             recorded: Vec::new(),
@@ -129,7 +129,11 @@ impl Adversary {
     fn draw_answer(&mut self) -> Answer {
         let conditions = [Condition::Running, Condition::Stalled, Condition::Recovering];
         let highest_view = if self.rng.random_bool(0.2) { View::MAX } else { View::ZERO };
-        Answer { condition: conditions[self.rng.random_range(0..3)], highest_view }
+        Answer {
+            condition: conditions[self.rng.random_range(0..3)],
+            highest_view,
+            incarnation: self.rng.random_range(0..2),
+        }
     }
 
     fn inject(&mut self, sender: ValidatorIndex, delay_us: u64, message: Message) {
@@ -164,7 +168,7 @@ impl Adversary {
             self.record_message(message);
         }
         if !self.byzantine.contains(&sender) {
-            self.observe_correct_message(sender, message);
+            self.observe_correct_message(sender, message, checker);
             return Interception::Deliver;
         }
         match message {
@@ -182,13 +186,12 @@ impl Adversary {
                 }
             }
             Message::RecoveryResponse(response) if self.tactics.lies_in_recovery => {
-                Interception::Replace(Message::RecoveryResponse(Box::new(RecoveryResponse {
+                Interception::Replace(Message::RecoveryResponse(RecoveryResponse {
                     nonce: response.nonce,
                     answer: self.draw_answer(),
-                    highest_proof: None,
-                    highest_final: None,
-                    evidence: None,
-                })))
+                    certificates: Vec::new(),
+                    evidence: Vec::new(),
+                }))
             }
             &Message::Attestation { challenge, .. } if self.tactics.lies_in_recovery => {
                 let answer = self.draw_answer();
@@ -229,20 +232,20 @@ impl Adversary {
         }
     }
 
-    fn observe_correct_message(&mut self, sender: ValidatorIndex, message: &Message) {
+    fn observe_correct_message(&mut self, sender: ValidatorIndex, message: &Message, checker: &Checker) {
         match message {
             Message::Stripe { proposal, .. } if proposal.header.get_proposer() == sender => {
                 let header = &proposal.header;
                 if header.get_view() > self.latest.0 {
-                    let subject = Subject { height: header.get_height(), block_hash: header.compute_hash() };
-                    self.latest = (header.get_view(), subject);
+                    let block_id = BlockId { height: header.get_height(), block_hash: header.compute_hash() };
+                    self.latest = (header.get_view(), block_id);
                     if self.tactics.attaches_forged_proofs {
                         self.attach_forged_proof(message);
                     }
                 }
             }
-            Message::Holdings { subject, owners } if self.tactics.requests_merges => {
-                self.request_merge(sender, *subject, owners)
+            Message::HeldShares { block_id, owners } if self.tactics.requests_merges => {
+                self.request_merge(sender, *block_id, owners, checker)
             }
             _ => {}
         }
@@ -258,16 +261,13 @@ impl Adversary {
 
     fn show_certificate(&mut self, statement: Statement, level: Level, checker: &Checker) {
         let message = match statement {
-            Statement::Commit { height, block_hash } if level == Level::Full => {
-                let certificate = self.keys.assemble_full(&statement, &checker.share_owners[&statement]);
-                certificate
-                    .map(|certificate| Message::Full { subject: Subject { height, block_hash }, certificate })
-            }
+            Statement::Commit { height, block_hash } if level == Level::Full => Some(self.build_full(
+                BlockId { height, block_hash },
+                &checker.share_owners[&statement],
+                checker,
+            )),
             Statement::Commit { .. } if self.tactics.withholds_preliminary => None,
-            _ => {
-                let aggregate = self.keys.assemble_aggregate(&statement, checker.voters[&statement].clone());
-                aggregate.map(|aggregate| Message::Certificate(Certificate { statement, aggregate }))
-            }
+            _ => Some(Message::Certificate(self.assemble_votes(statement, checker))),
         };
         for max_delay_us in [10 * MILLISECOND, 3 * SECOND] {
             if let Some(message) = message.clone().filter(|_| self.rng.random_bool(0.7)) {
@@ -282,7 +282,7 @@ impl Adversary {
         self.attack_at_us = checker.now_us + ATTACK_INTERVAL_US;
         self.claim_views(checker.highest_view);
         if self.tactics.holds_group_secret && self.rng.random_bool(0.2) {
-            self.forge_full_certificate();
+            self.forge_full_certificate(checker);
         }
         if self.tactics.fills_pools
             && (checker.now_us / ATTACK_INTERVAL_US).is_multiple_of(POOL_ATTACK_PERIOD)

@@ -2,7 +2,7 @@
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{Hop, MergeRequest, Message, Progress, Subject};
+use tiercert_protocol::{BlockId, Hop, MergeRequest, Message, Progress};
 use tiercert_types::{
     Aggregate, Bitmap, ByteArray, Certificate, Genesis, Height, Statement, Transaction, ValidatorIndex, View,
 };
@@ -33,12 +33,12 @@ pub fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut impl Rng) {
     }
 }
 
-/// Returns a well-formed message about a view and a height that are near `subject` and `view`, or far ahead.
+/// Returns a well-formed message about a view and a height that are near `block_id` and `view`, or far ahead.
 pub fn generate_message(
     rng: &mut impl Rng,
     genesis: &Genesis,
     scheme: &dyn Scheme,
-    (view, subject): (View, Subject),
+    (view, block_id): (View, BlockId),
 ) -> Message {
     let validator_count = genesis.validators.len();
     let mut draw_number = |current: u64| match rng.random_range(0..8) {
@@ -47,13 +47,14 @@ pub fn generate_message(
         2 => current + rng.random_range(0..40),
         _ => current + rng.random_range(0..2),
     };
-    let (view, height, attempt) = (draw_number(view.0), draw_number(subject.height.0), draw_number(0) as u32);
-    let block_hash = if rng.random() { subject.block_hash } else { ByteArray(rng.random()) };
-    let subject = Subject { height: Height(height), block_hash };
+    let (view, height, attempt) =
+        (draw_number(view.0), draw_number(block_id.height.0), draw_number(0) as u32);
+    let block_hash = if rng.random() { block_id.block_hash } else { ByteArray(rng.random()) };
+    let block_id = BlockId { height: Height(height), block_hash };
     let statements = [
         Statement::Prepare { view: View(view), block_hash },
         Statement::Skip { view: View(view) },
-        subject.to_statement(),
+        block_id.to_statement(),
         Statement::Store { height: Height(height) },
     ];
     let (statement, signed) = (statements[rng.random_range(0..4)], statements[rng.random_range(0..4)]);
@@ -69,25 +70,20 @@ pub fn generate_message(
         0 | 1 => Message::Vote { statement, signature, attempt, is_direct: rng.random() },
         2 | 3 => Message::ShardVotes { votes, is_relayed: rng.random() },
         4 => Message::Certificate(votes),
-        5 => Message::Share { subject, share, attempt, is_direct: rng.random() },
+        5 => Message::Share { block_id, share, attempt, is_direct: rng.random() },
         6 => {
             let shares =
                 signers.iter_validators().filter_map(|owner| Some((owner, scheme.decode_unchecked(&share)?)));
-            Message::CheckedShares { subject, shares: shares.collect() }
+            Message::CheckedShares { block_id, shares: shares.collect() }
         }
-        7 => Message::Holdings { subject, owners: signers },
+        7 => Message::HeldShares { block_id, owners: signers },
         8 => {
             let part =
                 Bitmap::from_indices(validator_count, signers.iter_validators().take(rng.random_range(0..3)));
-            Message::MergeRequest(MergeRequest {
-                subject,
-                attempt,
-                contributors: signers,
-                part,
-                recheck: rng.random(),
-            })
+            let request = MergeRequest { attempt, contributors: signers, part, recheck: rng.random() };
+            Message::MergeRequest { preliminary: votes, request }
         }
-        9 => Message::PartialSum { subject, attempt, sum: rng.random::<bool>().then_some(signature) },
+        9 => Message::PartialSum { block_id, attempt, sum: rng.random::<bool>().then_some(signature) },
         10 => Message::Activity { voters: signers, hop },
         11 => {
             let expires_at_ms = genesis.get_slot_time_ms(view);

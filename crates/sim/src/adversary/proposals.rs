@@ -22,7 +22,7 @@ const FABRICATED_BLOCK_INTERVAL_US: u64 = 6 * MILLISECOND;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {
     pub position: u64,
-    pub passed_over_count: u32,
+    pub debt: u32,
     pub report: Bitmap,
     pub parent_report: Bitmap,
     pub proposers: Bitmap,
@@ -122,7 +122,7 @@ impl Adversary {
                 let ancestor = Header { view: header.view + distance, ..header.clone() };
                 let block = Block::seal(ancestor, metadata, transactions.iter().copied());
                 (header.parent_hash, header.height) = (block.hash, header.height + 1);
-                Message::Block(Arc::new(block))
+                Message::Block((&block).into())
             };
             let delay_us = depth * FABRICATED_BLOCK_INTERVAL_US;
             self.injections.push(Injection { sender, recipients: vec![victim], delay_us, message });

@@ -1,7 +1,7 @@
 //! Checks the restart rule, and tracks which validators count among the f because of their disks.
 
 use tiercert_protocol::Message;
-use tiercert_types::{DurableState, Height, Statement, ValidatorIndex, View, Vote, VoteKind};
+use tiercert_types::{Block, DurableState, Height, Statement, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Checker, Property};
 use crate::DiskFault;
@@ -32,14 +32,21 @@ pub(super) struct Start {
 fn proves_log_old(peer_log: &DurableState, signer: ValidatorIndex, log: &DurableState) -> bool {
     let pruned_view = log.floor.max(log.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()));
     let lacks_vote = |view, kind| view > pruned_view && !log.votes.contains(&Vote { view, kind });
+    let lacks_commit = |block: &Block| lacks_vote(block.header.get_view(), VoteKind::Commit(block.hash));
     let mut proofs = peer_log.proofs.values().filter(|proof| proof.aggregate.signers.contains(signer));
     let has_proof = proofs.any(|proof| match proof.statement {
         Statement::Prepare { view, block_hash } => lacks_vote(view, VoteKind::Prepare(block_hash)),
         Statement::Skip { view } => lacks_vote(view, VoteKind::Skip),
-        Statement::Commit { .. } | Statement::Store { .. } => false,
+        Statement::Commit { block_hash, .. } => {
+            peer_log.blocks.get(&block_hash).is_some_and(|block| lacks_commit(block))
+        }
+        Statement::Store { .. } => false,
     });
+    let tip = peer_log.tip.as_ref().filter(|tip| tip.preliminary.signers.contains(signer));
     let saved = peer_log.saved.as_ref().filter(|saved| saved.signers.contains(signer));
-    has_proof || saved.is_some_and(|saved| saved.get_height() > log.get_tip_height())
+    has_proof
+        || tip.is_some_and(|tip| lacks_commit(&tip.block))
+        || saved.is_some_and(|saved| saved.get_height() > log.get_tip_height())
 }
 
 impl Checker {

@@ -18,23 +18,16 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
         Message::Certificate(votes) | Message::ShardVotes { votes, .. } => {
             vec![(votes.statement, &votes.aggregate)]
         }
-        Message::Final(stored) => {
-            let statement =
-                Statement::Commit { height: stored.block.header.get_height(), block_hash: stored.block.hash };
-            vec![(statement, &stored.preliminary)]
+        Message::MergeRequest { preliminary, .. } => vec![(preliminary.statement, &preliminary.aggregate)],
+        Message::Final { proof, .. } | Message::Full(proof) => {
+            vec![(proof.block_id.to_statement(), &proof.preliminary)]
         }
         Message::Stripe { proposal, .. } => {
             proposal.proofs.iter().map(|proof| (proof.statement, &proof.aggregate)).collect()
         }
         Message::RecoveryResponse(response) => {
-            let certificates = response.highest_proof.iter().chain(&response.evidence);
-            let highest_final = response.highest_final.iter().map(|(header, aggregate)| {
-                (
-                    Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() },
-                    aggregate,
-                )
-            });
-            certificates.map(|votes| (votes.statement, &votes.aggregate)).chain(highest_final).collect()
+            let certificates = response.certificates.iter().chain(&response.evidence);
+            certificates.map(|votes| (votes.statement, &votes.aggregate)).collect()
         }
         _ => Vec::new(),
     }
@@ -116,31 +109,31 @@ impl Checker {
         match message {
             _ if !is_correct => {}
             Message::Vote { statement, .. } => self.record_vote(sender, disk, *statement, Level::Preliminary),
-            Message::Share { subject, .. } => {
-                self.record_vote(sender, disk, subject.to_statement(), Level::Full)
+            Message::Share { block_id, .. } => {
+                self.record_vote(sender, disk, block_id.to_statement(), Level::Full)
             }
-            Message::CheckedShares { subject, shares }
+            Message::CheckedShares { block_id, shares }
                 if shares.iter().any(|(owner, _)| *owner == sender) =>
             {
-                self.record_vote(sender, disk, subject.to_statement(), Level::Full);
+                self.record_vote(sender, disk, block_id.to_statement(), Level::Full);
             }
-            Message::MergeRequest(request) if !self.published.contains(&request.subject.to_statement()) => {
+            Message::MergeRequest { preliminary, .. } if !self.published.contains(&preliminary.statement) => {
                 let detail = format!(
                     "validator {sender} merges {:?} without a preliminary certificate",
-                    request.subject
+                    preliminary.statement
                 );
                 self.report(Property::P3, detail);
             }
-            Message::PartialSum { subject, sum: Some(_), .. }
-                if !self.published.contains(&subject.to_statement()) =>
+            Message::PartialSum { block_id, sum: Some(_), .. }
+                if !self.published.contains(&block_id.to_statement()) =>
             {
                 let detail = format!(
-                    "validator {sender} sends a partial sum for {subject:?} without a preliminary certificate"
+                    "validator {sender} sends a partial sum for {block_id:?} without a preliminary certificate"
                 );
                 self.report(Property::P3, detail);
             }
-            Message::Full { subject, certificate } => {
-                if !self.verify(subject.to_statement(), None, certificate.signature) {
+            Message::Final { proof, .. } | Message::Full(proof) => {
+                if !self.verify(proof.block_id.to_statement(), None, proof.full.signature) {
                     self.report(
                         Property::Verification,
                         format!("validator {sender} passes on a forged full certificate"),

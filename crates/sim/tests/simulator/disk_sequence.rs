@@ -95,7 +95,12 @@ fn is_pull(message: &Message) -> bool {
     use Message::*;
     matches!(
         message,
-        Progress(_) | StripeRequest { .. } | BlockRequest { .. } | Block(_) | FinalRequest { .. } | Final(_)
+        Progress(_)
+            | StripeRequest { .. }
+            | BlockRequest { .. }
+            | Block(_)
+            | FinalRequest { .. }
+            | Final { .. }
     )
 }
 
@@ -148,7 +153,7 @@ fn prepare_two_blocks(seed: u64) -> Result<(Script, [ProcessId; 4], View, [Hash;
     script.deliver_until(
         "A has the floor v and the old blocks",
         |_, to, message| {
-            is_recovery(message) || is_pull(message) || (to == a && matches!(message, Message::Full { .. }))
+            is_recovery(message) || is_pull(message) || (to == a && matches!(message, Message::Full(_)))
         },
         |script| script.simulation.get_height(a, Level::Full) == tip_height,
     )?;

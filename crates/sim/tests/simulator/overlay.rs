@@ -162,10 +162,10 @@ fn checking_and_merging_are_split_at_every_size() -> TestResult {
         let mut simulation = start_cluster(Config::new(validator_count))?;
         let threshold = get_threshold(validator_count);
         let work = record_messages(&mut simulation, |sender, message| match message {
-            Message::CheckedShares { subject, shares } => {
-                Some((Some((subject.height, sender)), shares.len()))
+            Message::CheckedShares { block_id, shares } => {
+                Some((Some((block_id.height, sender)), shares.len()))
             }
-            Message::MergeRequest(request) => Some((None, request.part.count())),
+            Message::MergeRequest { request, .. } => Some((None, request.part.count())),
             _ => None,
         });
         simulation.run_for(2 * SECOND)?;

@@ -13,7 +13,7 @@ fn is_voting(simulation: &Simulation, process: usize) -> bool {
 }
 
 #[test]
-fn restarted_validator_casts_no_vote_up_to_p_plus_2() -> TestResult {
+fn restarted_validator_casts_no_vote_up_to_p_plus_3() -> TestResult {
     for fault in [None, Some(DiskFault::Old), Some(DiskFault::Empty)] {
         let mut simulation = start_cluster(Config {
             block_interval_ms: 1000,
@@ -32,7 +32,7 @@ fn restarted_validator_casts_no_vote_up_to_p_plus_2() -> TestResult {
         simulation.run_for(5 * SECOND)?;
         assert_eq!(
             views.take().into_iter().find(|&view| view > highest_view),
-            Some(highest_view + 3),
+            Some(highest_view + 4),
             "{fault:?}"
         );
     }

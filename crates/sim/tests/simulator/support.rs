@@ -66,7 +66,7 @@ pub fn to_index(process: ProcessId) -> ValidatorIndex {
 /// The height of the stored block that `message` carries.
 pub fn get_final_height(message: &Message) -> Option<Height> {
     match message {
-        Message::Final(stored) => Some(stored.block.header.get_height()),
+        Message::Final { proof, .. } => Some(proof.block_id.height),
         _ => None,
     }
 }

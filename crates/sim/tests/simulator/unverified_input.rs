@@ -1,7 +1,5 @@
 //! A correct validator neither relays nor acts on what it has not verified.
 
-use std::sync::Arc;
-
 use tiercert_protocol::{MergeRequest, Message};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, ProposalTactic, SECOND, Tactics, Traffic, Violation};
 use tiercert_types::{
@@ -57,7 +55,7 @@ fn measure_with_forged_preliminary(is_attacking: bool) -> Result<u64, Violation>
     let byzantine: Vec<ProcessId> = (0..39).step_by(3).collect();
     let mut simulation = start_cluster(build_config(40, &byzantine))?;
     let observers = list_others(&simulation, &byzantine);
-    observers.iter().for_each(|&process| simulation.set_demand(process, false));
+
     let heights = record_messages(&mut simulation, |_, message| match message {
         Message::Certificate(Certificate { statement: Statement::Commit { height, .. }, .. }) => {
             Some(*height)
@@ -94,7 +92,7 @@ fn forged_saved_certificate_does_not_extend_readiness() -> TestResult {
     let (all, roles) = (list_others(&simulation, &[]), get_initial_roles(31));
     let role_holders = to_processes(roles.combiners.into_iter().chain(roles.aggregators));
     let victim = (0..30).rfind(|process| !role_holders.contains(process)).unwrap();
-    simulation.set_demand(victim, false);
+
     drop_traffic(&mut simulation, &all, &[victim], &[Traffic::SavedCertificates, Traffic::StoreVotes]);
     for _ in 0..30 {
         let height = simulation.get_height(victim, Level::Full);
@@ -122,19 +120,29 @@ fn merge_request_of_a_validator_without_that_role_is_not_served() -> TestResult 
     let aggregators = to_processes(get_initial_roles(31).aggregators);
     let attacker = (0..31).rfind(|process| !aggregators.contains(process)).unwrap();
     let mut simulation = start_cluster(build_config(31, &[attacker]))?;
-    simulation.network.filter = Some(Box::new(|message| !matches!(message, Message::MergeRequest(_))));
+    simulation.network.filter = Some(Box::new(|message| !matches!(message, Message::MergeRequest { .. })));
     let messages = record_messages(&mut simulation, |sender, message| Some((sender, message.clone())));
     simulation.run_for(400 * MILLISECOND)?;
+    let find_preliminary = |(_, message): &(_, Message)| match message {
+        Message::MergeRequest { preliminary, .. } => Some(preliminary.clone()),
+        _ => None,
+    };
+    let preliminary = messages.borrow().iter().rev().find_map(find_preliminary).unwrap();
     let mut request_count = 0;
     for (merger, message) in messages.take() {
-        if let Message::Holdings { subject, owners } = message
+        if let Message::HeldShares { block_id, owners } = message
             && merger != attacker
-            && simulation.get_height(merger, Level::Preliminary) == subject.height
+            && block_id.to_statement() == preliminary.statement
+            && simulation.get_height(merger, Level::Preliminary) == block_id.height
         {
             let others = (0..31u32).filter(|&index| !owners.contains(index));
             let contributors = Bitmap::from_indices(31, owners.iter().chain(others).take(21));
-            let request = MergeRequest { subject, attempt: 1, contributors, part: owners, recheck: false };
-            simulation.inject_message(to_index(attacker), merger, Message::MergeRequest(request));
+            let request = MergeRequest { attempt: 1, contributors, part: owners, recheck: false };
+            simulation.inject_message(
+                to_index(attacker),
+                merger,
+                Message::MergeRequest { preliminary: preliminary.clone(), request },
+            );
             request_count += 1;
         }
     }
@@ -156,7 +164,7 @@ fn unsolicited_block_is_not_hashed() -> TestResult {
     let header = Header { height: simulation.get_height(0, Level::Full).0 + 1, ..Header::default() };
     let block = Block::seal(header, Default::default(), std::iter::repeat_n(&transaction, (2 << 20) / 12));
     let id_bytes = size_of_val(&block.transaction_ids[..]);
-    simulation.inject_message(to_index(3), 0, Message::Block(Arc::new(block)));
+    simulation.inject_message(to_index(3), 0, Message::Block((&block).into()));
     simulation.run_for(SECOND)?;
     let heap = simulation.get_heap_usage(0);
     assert!(heap.peak_bytes < (2 << 20) + id_bytes, "{heap:?}");
