@@ -71,6 +71,7 @@ impl Simulation {
             injector,
             transaction_index,
             heap,
+            max_wall_us: 0,
             is_ready: false,
 
             id: self.sequence_number,

@@ -44,6 +44,8 @@ pub(crate) struct Instance {
     pub injector: FaultInjector,
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
     pub heap: HeapUsage,
+    /// The highest time that its wall clock has shown. A slot that has come stays so if the clock is set back.
+    pub max_wall_us: u64,
     /// Whether it was `ready` when it last advanced, and has not been paused since.
     pub is_ready: bool,
 
@@ -249,6 +251,8 @@ impl Simulation {
 
     fn advance(&mut self, process: ProcessId) {
         let clocks = self.get_clocks(process);
+        let max_wall_us = &mut self.get_instance(process).max_wall_us;
+        *max_wall_us = clocks.wall_us.max(*max_wall_us);
         for _ in 0..MAX_STEPS_PER_INSTANT {
             let has_more_work = self.get_instance(process).call(|validator| validator.advance(clocks));
             self.execute_outputs(process);
@@ -302,7 +306,7 @@ impl Simulation {
 
     /// Retains nothing that shares memory with `output`.
     fn execute_output(&mut self, process: ProcessId, output: &Output) {
-        let (now_us, wall_us) = (self.now_us, self.get_clocks(process).wall_us);
+        let (now_us, wall_us) = (self.now_us, self.get_instance(process).max_wall_us);
         let Process { index, disk, max_sync_us, instance, .. } = &mut self.processes[process];
         match output {
             Output::Send { recipients, bytes, .. } => {

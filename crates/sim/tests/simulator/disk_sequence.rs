@@ -1,4 +1,7 @@
 //! Sequential disk faults at n = 4. At most one validator counts as faulty at any time, and none is Byzantine.
+//!
+//! Each test follows a counterexample to the floor P+2 as far as the fault bound allows. With P+3, the validator
+//! that voted twice still counts as faulty when the counterexample needs the next disk fault.
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -15,28 +18,48 @@ struct Script {
 }
 
 impl Script {
+    /// Returns whether `condition` came to hold within 10 s.
+    fn try_deliver_until(
+        &mut self,
+        is_allowed: impl Fn(ProcessId, ProcessId, &Message) -> bool,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        for _ in 0..10_000 {
+            if condition(self) {
+                return self.simulation.run_for(10 * MILLISECOND).map(|()| true);
+            }
+            let mut pending = self.pending.borrow_mut();
+            for (sender, recipient, message) in
+                pending.extract_if(.., |(from, to, message)| is_allowed(*from, *to, message))
+            {
+                self.simulation.deliver_message(to_index(sender), recipient, message);
+            }
+            drop(pending);
+            self.simulation.run_for(MILLISECOND)?;
+        }
+        Ok(false)
+    }
+
     fn deliver_until(
         &mut self,
         goal: &str,
         is_allowed: impl Fn(ProcessId, ProcessId, &Message) -> bool,
         condition: impl Fn(&Self) -> bool,
     ) -> TestResult {
-        for _ in 0..10_000 {
-            if condition(self) {
-                println!("{} ms: {goal}", self.simulation.get_time_us() / MILLISECOND);
-                return self.simulation.run_for(10 * MILLISECOND);
-            }
-            let allowed: Vec<_> = self
-                .pending
-                .borrow_mut()
-                .extract_if(.., |(from, to, message)| is_allowed(*from, *to, message))
-                .collect();
-            for (sender, recipient, message) in allowed {
-                self.simulation.deliver_message(to_index(sender), recipient, message);
-            }
-            self.simulation.run_for(MILLISECOND)?;
+        let is_reached = self.try_deliver_until(is_allowed, condition)?;
+        assert!(is_reached, "timeout: {goal}\n{}", self.simulation.describe_processes());
+        Ok(())
+    }
+
+    /// Ends the script. All validators must then finalize blocks, also after a restart of all.
+    fn require_progress(mut self) -> TestResult {
+        (self.simulation.network.filter, self.simulation.observer) = (None, None);
+        for _ in 0..2 {
+            (0..4).for_each(|process| self.simulation.start(process));
+            self.simulation.wait_for_new_block(&[0, 1, 2, 3], Level::Saved, 120 * SECOND)?;
+            (0..4).for_each(|process| self.simulation.crash(process));
         }
-        panic!("the script is stuck before: {goal}\n{}", self.simulation.describe_processes());
+        Ok(())
     }
 
     /// Returns the block of a hedged prepare vote of `view` from `sender` to `recipient`, other than `excluded`.
@@ -71,7 +94,6 @@ impl Script {
         );
         self.simulation.replace_disk(process, fault);
         self.simulation.start(process);
-        println!("{fault:?} disk on process {process}");
     }
 }
 
@@ -104,15 +126,13 @@ fn is_pull(message: &Message) -> bool {
     )
 }
 
-/// Returns validators A to D, the view v, and two blocks X and Y that are both prepared in v.
-fn prepare_two_blocks(seed: u64) -> Result<(Script, [ProcessId; 4], View, [Hash; 2]), Violation> {
-    let config = Config {
-        seed,
-        regions: vec![0; 4],
-        reports_reachability: false,
-        checks_rules: false,
-        ..Config::new(4)
-    };
+/// Tries to have two blocks X and Y prepared in one view v. If that succeeds, it calls `continuation` with the
+/// validators A to D, v and both blocks.
+fn prepare_two_blocks(
+    continuation: impl FnOnce(&mut Script, [ProcessId; 4], View, [Hash; 2]) -> TestResult,
+) -> TestResult {
+    let config =
+        Config { regions: vec![0; 4], reports_reachability: false, checks_rules: false, ..Config::new(4) };
     let mut simulation = start_cluster(config)?;
     simulation.run_for(300 * MILLISECOND)?;
     let roles = get_diagnostics(&simulation, 0).roles;
@@ -166,8 +186,7 @@ fn prepare_two_blocks(seed: u64) -> Result<(Script, [ProcessId; 4], View, [Hash;
         |script| script.get_view(b) > view,
     )?;
     script.simulation.crash(c);
-    script.deliver_until(
-        "A passes its floor, votes again, and no longer counts among the f",
+    let has_passed_floor = script.try_deliver_until(
         |from, to, message| {
             let is_next_proposal =
                 matches!(message, Message::Stripe { proposal, .. } if proposal.header.get_view() > view);
@@ -176,6 +195,9 @@ fn prepare_two_blocks(seed: u64) -> Result<(Script, [ProcessId; 4], View, [Hash;
         },
         |script| !script.simulation.is_faulty(a),
     )?;
+    if !has_passed_floor {
+        return script.require_progress();
+    }
     script.replace_disk(b, DiskFault::Old);
     script.simulation.crash(d);
     [c, d].into_iter().for_each(|process| script.simulation.start(process));
@@ -193,58 +215,57 @@ fn prepare_two_blocks(seed: u64) -> Result<(Script, [ProcessId; 4], View, [Hash;
         },
         |script| script.get_view(b) > view && script.get_view(c) > view,
     )?;
-    Ok((script, [a, b, c, d], view, [x, y]))
+    continuation(&mut script, [a, b, c, d], view, [x, y])?;
+    script.require_progress()
 }
 
-/// A and C hold the proof of X, B and D that of Y, and `Chain::is_certified` rejects the other one.
+/// A and C hold the proof of X, B and D that of Y, and each rejects the other proof.
 #[test]
 fn three_sequential_disk_faults_cause_no_permanent_halt() -> TestResult {
-    let (mut script, [_, b, _, d], view, [_, y]) = prepare_two_blocks(1)?;
-    script.deliver_until(
-        "D holds the proof of Y",
-        |from, to, message| {
-            (from, to) == (b, d) && is_certificate(message, Statement::Prepare { view, block_hash: y })
-        },
-        |script| script.get_view(d) > view,
-    )?;
-    let mut simulation = script.simulation;
-    (simulation.network.filter, simulation.observer) = (None, None);
-    simulation.run_for(60 * SECOND)?;
-    (0..4).for_each(|process| simulation.crash(process));
-    (0..4).for_each(|process| simulation.start(process));
-    simulation.wait_for_new_block(&[0, 1, 2, 3], Level::Preliminary, 600 * SECOND).map(drop)
+    prepare_two_blocks(|script, [_, b, _, d], view, [_, y]| {
+        script.deliver_until(
+            "D holds the proof of Y",
+            |from, to, message| {
+                (from, to) == (b, d) && is_certificate(message, Statement::Prepare { view, block_hash: y })
+            },
+            |script| script.get_view(d) > view,
+        )
+    })
 }
 
 /// C delivers X. Then A and D lose the proof of X with their disks, one after the other, and extend Y.
 #[test]
 fn five_sequential_disk_faults_keep_p1() -> TestResult {
-    let (mut script, [a, b, c, d], view, [x, _]) = prepare_two_blocks(1)?;
-    let height = script.simulation.get_height(c, Level::Preliminary) + 1;
-    script.deliver_until(
-        "C delivers X at the preliminary level",
-        |from, to, message| {
-            (to == d && is_certificate(message, Statement::Prepare { view, block_hash: x }))
-                || (from != b && to != b && is_pull(message))
-                || (to == c && is_vote(message, Statement::Commit { height, block_hash: x }))
-        },
-        |script| script.simulation.get_height(c, Level::Preliminary) == height,
-    )?;
-    script.simulation.observer = None;
-    script.simulation.network.filter =
-        Some(Box::new(move |message| !message.encode().windows(32).any(|window| window == x.0)));
-    // B needs the first path, which it abandons once a view lasts 2.2 s. Restarts reset the view timeouts.
-    for _ in 0..20 {
-        if script.simulation.is_faulty(b) {
-            (0..4).for_each(|process| script.simulation.crash(process));
-            (0..4).for_each(|process| script.simulation.start(process));
-            script.simulation.run_for(700 * MILLISECOND)?;
-            script.simulation.crash(b);
-            script.simulation.start(b);
-            script.simulation.run_for(20 * SECOND)?;
+    prepare_two_blocks(|script, [a, b, c, d], view, [x, _]| {
+        let height = script.simulation.get_height(c, Level::Preliminary) + 1;
+        script.deliver_until(
+            "C delivers X at the preliminary level",
+            |from, to, message| {
+                (to == d && is_certificate(message, Statement::Prepare { view, block_hash: x }))
+                    || (from != b && to != b && is_pull(message))
+                    || (to == c && is_vote(message, Statement::Commit { height, block_hash: x }))
+            },
+            |script| script.simulation.get_height(c, Level::Preliminary) == height,
+        )?;
+        script.simulation.observer = None;
+        script.simulation.network.filter =
+            Some(Box::new(move |message| !message.encode().windows(32).any(|window| window == x.0)));
+        // B needs the first path, which it abandons once a view lasts 2.2 s. Restarts reset the view timeouts.
+        for _ in 0..20 {
+            if script.simulation.is_faulty(b) {
+                (0..4).for_each(|process| script.simulation.crash(process));
+                (0..4).for_each(|process| script.simulation.start(process));
+                script.simulation.run_for(700 * MILLISECOND)?;
+                script.simulation.crash(b);
+                script.simulation.start(b);
+                script.simulation.run_for(20 * SECOND)?;
+            }
         }
-    }
-    script.replace_disk(a, DiskFault::Empty);
-    script.simulation.wait_until("A passes a floor", 300 * SECOND, |simulation| !simulation.is_faulty(a))?;
-    script.replace_disk(d, DiskFault::Empty);
-    script.simulation.run_for(300 * SECOND)
+        script.replace_disk(a, DiskFault::Empty);
+        script
+            .simulation
+            .wait_until("A passes a floor", 300 * SECOND, |simulation| !simulation.is_faulty(a))?;
+        script.replace_disk(d, DiskFault::Empty);
+        script.simulation.run_for(300 * SECOND)
+    })
 }

@@ -142,7 +142,8 @@ fn lost_and_rejected_shares_are_requested_again() -> TestResult {
     }
     let rejected =
         running.iter().map(|&process| get_diagnostics(&simulation, process).statistics.bad_shares_rejected);
-    assert!(rejected.sum::<u64>() > 5);
+    let rejected_count: u64 = rejected.sum();
+    assert!(rejected_count > 5, "only {rejected_count} shares were rejected");
     Ok(())
 }
 

@@ -76,7 +76,7 @@ fn check_ordinary_load(config: Config) -> Result<(), Violation> {
         ids.push(transaction.compute_id());
         simulation.run_for(step_us)?;
     }
-    simulation.run_for(2 * interval_us + 2 * SECOND)?;
+    simulation.run_for(2 * view_us + SECOND)?;
     assert_eq!(
         ids.iter().filter(|id| !simulation.is_included(id)).count(),
         0,

@@ -72,14 +72,18 @@ fn validators_that_reach_only_each_other_are_not_ready() -> TestResult {
 #[test]
 fn validator_is_not_ready_before_its_saved_height_has_caught_up() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
-    simulation.crash(0);
+    simulation.partition(&[0], false, 60 * SECOND);
     let certificates = record_messages(&mut simulation, |sender, message| {
         Some((sender, get_saved_height(message)?, message.clone()))
     });
     simulation.run_for(60 * SECOND)?;
     let (sender, old_height, message) = certificates.take().swap_remove(20);
-    drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::SavedCertificates, Traffic::StoreVotes]);
-    simulation.start(0);
+    drop_traffic(
+        &mut simulation,
+        &ALL,
+        &[0],
+        &[Traffic::SavedCertificates, Traffic::StoreVotes, Traffic::Recovery],
+    );
     simulation.wait_for_new_block(&[0], Level::Full, 10 * SECOND)?;
     simulation.run_for(3 * SECOND)?;
     assert!(simulation.get_height(0, Level::Saved) < old_height && old_height < Height(40));
