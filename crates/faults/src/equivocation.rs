@@ -65,7 +65,9 @@ impl Equivocator {
     pub fn rewrite_message(&mut self, recipients: Vec<ValidatorIndex>, message: Message) -> Vec<Outgoing> {
         let mut outgoing = Vec::new();
         match &message {
-            Message::Vote { is_direct: false, .. } => self.combiners.clone_from(&recipients),
+            Message::Vote { is_direct: false, .. } if recipients != [self.index] => {
+                self.combiners.clone_from(&recipients)
+            }
             Message::Share { is_direct: false, .. } => self.checkers.clone_from(&recipients),
             Message::Stripe { proposal, hop: Hop::Transit, .. }
                 if proposal.header.get_proposer() == self.index =>

@@ -73,30 +73,35 @@ impl FaultInjector {
     pub fn take_output(&mut self, validator: &mut Validator) -> Option<Output> {
         let Faults { forge_probability, stale_probability, equivocate, corrupt_combine, withhold, .. } =
             self.faults;
-        let changes_control = forge_probability + stale_probability > 0.0 || corrupt_combine;
+        let changes_all = equivocate || withhold;
+        let changes_control = changes_all || forge_probability + stale_probability > 0.0 || corrupt_combine;
         loop {
-            if let Some((recipients, mut message)) = self.pending.pop_front() {
+            while let Some((recipients, mut message)) = self.pending.pop_front() {
                 if !(withhold && is_withheld(&message, self.index)) {
                     self.forger.apply(&self.faults, &mut message);
-                    return Some(Output::Send {
-                        recipients,
-                        bytes: message.encode(),
-                        is_bulk: message.is_bulk(),
+                    let (bytes, is_bulk) = (message.encode(), message.is_bulk());
+                    let is_loopback = recipients == [self.index];
+                    return Some(if is_loopback {
+                        Output::Loopback(bytes)
+                    } else {
+                        Output::Send { recipients, bytes, is_bulk }
                     });
                 }
-                continue;
             }
-            match validator.take_output()? {
+            let (recipients, bytes) = match validator.take_output()? {
                 Output::Send { recipients, bytes, is_bulk }
-                    if equivocate || withhold || (changes_control && !is_bulk) =>
+                    if changes_all || (changes_control && !is_bulk) =>
                 {
-                    let message = Message::decode(&bytes).expect("the validator's own message decodes");
-                    match equivocate {
-                        true => self.pending.extend(self.equivocator.rewrite_message(recipients, message)),
-                        false => self.pending.push_back((recipients, message)),
-                    }
+                    (recipients, bytes)
                 }
+                Output::Loopback(bytes) if changes_control => (vec![self.index], bytes),
                 output => return Some(output),
+            };
+            let message = Message::decode(&bytes).expect("the validator's own message decodes");
+            if equivocate {
+                self.pending.extend(self.equivocator.rewrite_message(recipients, message));
+            } else {
+                self.pending.push_back((recipients, message));
             }
         }
     }

@@ -6,7 +6,10 @@ use tiercert_api::{Command, Ledger};
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Network, Priority};
 use tiercert_protocol::{Input, Output, Validator};
-use tiercert_types::development::{Diagnostics, Faults};
+use tiercert_types::{
+    ValidatorIndex,
+    development::{Diagnostics, Faults},
+};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -18,6 +21,7 @@ use crate::{clock::Clock, completion::Completion, history::History, log_writer::
 const MAX_BATCH_LENGTH: usize = 64;
 
 pub struct Driver {
+    pub index: ValidatorIndex,
     pub validator: Validator,
     pub network: Network,
     pub ledger: std::sync::Arc<Ledger>,
@@ -151,6 +155,9 @@ impl Driver {
                     recipients
                         .into_iter()
                         .for_each(|recipient| self.network.enqueue(recipient, bytes.clone(), priority));
+                }
+                Output::Loopback(bytes) => {
+                    self.validator.handle(Input::Message { sender: self.index, bytes }, self.clock.read())
                 }
                 Output::Append(record) => self.log.append(record),
                 Output::Sync(sync_id) => self.log.request_sync(sync_id),

@@ -98,6 +98,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     validator.handle(Input::DamagedHeights(reader.get_damaged_heights()), clock.read());
     let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
     let mut driver = Driver {
+        index,
         validator,
         network,
         ledger,

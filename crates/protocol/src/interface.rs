@@ -59,6 +59,8 @@ pub enum Output {
         bytes: Bytes,
         is_bulk: bool,
     },
+    /// A message to this validator in another role. Pass it back at once as an [`Input::Message`] from itself.
+    Loopback(Bytes),
     Append(Record),
     Sync(SyncId),
     /// Run on another thread, and answer with [`Input::JobFinished`]. At most one job is outstanding.

@@ -116,10 +116,7 @@ impl Validator {
     /// Runs steps until one has an effect. Returns `false` when nothing is left to do before the deadline.
     pub fn advance(&mut self, now: Time) -> bool {
         self.router.set_time(now);
-        if let Some(bytes) = self.router.take_loopback() {
-            self.handle_bytes(self.config.index, &bytes);
-            return true;
-        }
+
         let (mut timers, revision) = (Timers::new(now), self.chain.get_revision());
         let has_effect = STEPS.iter().any(|step| {
             step(self, &mut timers);

@@ -312,6 +312,12 @@ impl Simulation {
             Output::Send { recipients, bytes, .. } => {
                 self.send(process, recipients, Bytes::copy_from_slice(bytes))
             }
+            Output::Loopback(bytes) => {
+                let (sender, clocks) = (*index, self.get_clocks(process));
+                self.get_instance(process).call(|validator| {
+                    validator.handle(Input::Message { sender, bytes: bytes.clone() }, clocks)
+                });
+            }
             Output::Append(record) => {
                 let record = self.checker.copy_record(record);
                 self.checker.check_record(*index, &record, wall_us);

@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
@@ -42,8 +41,6 @@ pub struct Router {
     recent: RecentSigners,
     rng: ChaCha8Rng,
     outputs: VecDeque<Output>,
-    /// Messages that the validator sent to itself in another role.
-    loopback: VecDeque<Bytes>,
 }
 
 impl Router {
@@ -57,7 +54,7 @@ impl Router {
             recent: RecentSigners { signers, skip_expiry_us: 0, hedge_expiry_us: 0 },
             rng: ChaCha8Rng::seed_from_u64(seed),
             outputs: VecDeque::new(),
-            loopback: VecDeque::new(),
+
             config,
         }
     }
@@ -136,11 +133,16 @@ impl Router {
             return;
         }
         let bytes = message.encode();
-        if seen.contains(self.config.index) {
-            self.loopback.push_back(bytes.clone());
-        }
+
         if !peers.is_empty() {
-            self.outputs.push_back(Output::Send { recipients: peers, bytes, is_bulk: message.is_bulk() });
+            self.outputs.push_back(Output::Send {
+                recipients: peers,
+                bytes: bytes.clone(),
+                is_bulk: message.is_bulk(),
+            });
+        }
+        if seen.contains(self.config.index) {
+            self.outputs.push_back(Output::Loopback(bytes));
         }
     }
 
@@ -154,15 +156,11 @@ impl Router {
     }
 
     pub fn has_output(&self) -> bool {
-        !self.outputs.is_empty() || !self.loopback.is_empty()
+        !self.outputs.is_empty()
     }
 
     pub fn take_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
-    }
-
-    pub fn take_loopback(&mut self) -> Option<Bytes> {
-        self.loopback.pop_front()
     }
 
     /// Blames `signer` for an invalid vote or share, and requests it again if few validators are active.
