@@ -61,6 +61,7 @@ pub struct Tactics {
 }
 
 /// What becomes of a message that a process sends.
+#[expect(clippy::large_enum_variant)]
 pub enum Interception {
     Deliver,
     Replace(Message),

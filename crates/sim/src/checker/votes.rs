@@ -132,13 +132,13 @@ impl Checker {
                 );
                 self.report(Property::P3, detail);
             }
-            Message::Final { proof, .. } | Message::Full(proof) => {
-                if !self.verify(proof.block_id.to_statement(), None, proof.full.signature) {
-                    self.report(
-                        Property::Verification,
-                        format!("validator {sender} passes on a forged full certificate"),
-                    );
-                }
+            Message::Final { proof, .. } | Message::Full(proof)
+                if !self.verify(proof.block_id.to_statement(), None, proof.full.signature) =>
+            {
+                self.report(
+                    Property::Verification,
+                    format!("validator {sender} passes on a forged full certificate"),
+                );
             }
             Message::RecoveryRequest { .. } | Message::RecoveryResponse(_) => {
                 for &recipient in recipients {
