@@ -1,4 +1,4 @@
-//! Admits, decodes and verifies a peer's bytes: the result is a verified message, or a rejection that names a peer.
+//! Admits, decodes and verifies a peer's bytes: the result is a verified message, or a rejection of the sender.
 //!
 //! Cheap checks come first. Nothing is hashed or paired unless the validator needs it, and whatever then fails
 //! counts against its sender. Votes and shares are checked here only for their form and their sender, because their
@@ -30,8 +30,6 @@ pub enum Rejection {
     Unneeded,
     /// The sender should have verified what it passed on.
     Invalid,
-    /// This proposer signed a stripe beyond the size limit.
-    Oversized(ValidatorIndex),
 }
 
 use Rejection::{Invalid, Unneeded};
@@ -51,7 +49,7 @@ pub struct Ingress<'a> {
 }
 
 impl Ingress<'_> {
-    /// Returns `None` for a rejected message, after charging the peer at fault.
+    /// Returns `None` for a rejected message, after charging `sender` if it is at fault.
     pub fn admit(
         &self,
         sender: ValidatorIndex,
@@ -71,7 +69,6 @@ impl Ingress<'_> {
             Ok(message) => return Some(message),
             Err(Unneeded) => {}
             Err(Invalid) => router.health.blame_relay(sender),
-            Err(Rejection::Oversized(proposer)) => router.health.blame_signer(proposer),
         }
         None
     }
@@ -236,6 +233,11 @@ impl Ingress<'_> {
         index: u8,
         bytes: Bytes,
     ) -> Result<(Arc<VerifiedProposal>, Bytes), Rejection> {
+        // A correct peer can send a larger one while `max_block_bytes` is being lowered.
+        require(
+            bytes.len() <= self.config.parameters.max_block_bytes.div_ceil(proposal.stripe_hashes.len()),
+            Unneeded,
+        )?;
         let proposal = match self.proposals.get_assembly(&proposal.header) {
             Some(assembly) => {
                 require(assembly.get_proposal().stripe_hashes == proposal.stripe_hashes, Unneeded)?;
@@ -246,9 +248,9 @@ impl Ingress<'_> {
             }
             None => Arc::new(self.verify_proposal(proposal)?),
         };
-        let max_bytes = self.config.parameters.max_block_bytes.div_ceil(proposal.stripe_hashes.len());
+
         require(Hash::compute(&[&bytes]) == proposal.stripe_hashes[usize::from(index)], Invalid)?;
-        require(bytes.len() <= max_bytes, Rejection::Oversized(proposal.header.get_proposer()))?;
+
         Ok((proposal, bytes))
     }
 
