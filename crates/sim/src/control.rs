@@ -131,11 +131,6 @@ impl Simulation {
         Arc::make_mut(&mut self.genesis).parameters = parameters;
     }
 
-    pub fn set_clock_offset(&mut self, process: ProcessId, offset_us: i64) {
-        (self.processes[process].clock_offset_us, self.processes[process].clock_set_at_us) =
-            (offset_us, self.now_us);
-    }
-
     pub fn back_up_disk(&mut self, process: ProcessId) {
         let Process { disk, backup, .. } = &mut self.processes[process];
         backup.clone_from(disk);

@@ -46,7 +46,7 @@ pub(crate) struct Instance {
     pub heap: HeapUsage,
     /// The highest time that its wall clock has shown. A slot that has come stays so if the clock is set back.
     pub max_wall_us: u64,
-    /// Whether it was `ready` when it last advanced, and has not been paused since.
+    /// Whether it was `ready` when it last advanced.
     pub is_ready: bool,
 
     /// Unique for each start, so that no event of an earlier start is delivered.
@@ -77,12 +77,12 @@ impl Instance {
 /// One machine. The public fields may be changed at any time.
 pub struct Process {
     pub index: ValidatorIndex,
+    pub clock_offset_us: i64,
 
     /// A sync takes between half of this and all of it.
     pub max_sync_us: u64,
     pub max_job_us: u64,
-    pub(crate) clock_offset_us: i64,
-    pub(crate) clock_set_at_us: u64,
+
     pub(crate) faults: Faults,
     pub(crate) disk: Disk,
     pub(crate) backup: Disk,
@@ -119,7 +119,7 @@ impl Simulation {
         let build_process = |index| Process {
             index,
             clock_offset_us: 0,
-            clock_set_at_us: 0,
+
             max_sync_us: 4 * MILLISECOND,
             max_job_us: 4 * MILLISECOND,
             faults: Faults::default(),
@@ -273,17 +273,14 @@ impl Simulation {
         if !self.is_correct(process) {
             return;
         }
-        let Process { clock_offset_us, clock_set_at_us, instance: Some(ref mut instance), .. } =
-            self.processes[process]
-        else {
-            return;
-        };
+        let wall_us = self.get_clocks(process).wall_us;
+        let Some(instance) = &mut self.processes[process].instance else { return };
         self.checker.check_heap(process, instance.heap.current_bytes);
         let was_ready = instance.is_ready;
         instance.is_ready = instance.validator.get_state() == State::Ready;
         let heights = instance.heights;
         if instance.is_ready {
-            self.checker.check_ready_state(ReadyState { process, heights, clock_offset_us, clock_set_at_us });
+            self.checker.check_ready_state(ReadyState { process, heights, wall_us });
         }
         if instance.is_ready && !was_ready {
             let height = heights[Level::Preliminary as usize];

@@ -203,8 +203,8 @@ impl Campaign {
         let process = self.rng.random_range(0..self.fault_bound);
         let offset_us = pick(&mut self.rng, &[-5 * 3600, -60, -6, -2, 3, 6, 60, 5 * 3600]) * SECOND as i64;
         self.log(format_args!("process {process} has the clock offset {offset_us} us"));
-        self.simulation.set_clock_offset(process, offset_us);
-        self.defer(6 * SECOND, move |simulation| simulation.set_clock_offset(process, 0));
+        self.simulation.processes[process].clock_offset_us = offset_us;
+        self.defer(6 * SECOND, move |simulation| simulation.processes[process].clock_offset_us = 0);
         self.run_with_load(6 * SECOND, 6, 1)
     }
 

@@ -54,7 +54,7 @@ impl Campaign {
                     ..Faults::default()
                 },
             };
-            self.simulation.set_clock_offset(process, rng.random_range(-10_000..=10_000));
+            self.simulation.processes[process].clock_offset_us = rng.random_range(-10_000..=10_000);
             self.log(format_args!("process {process}: {faults:?}"));
             self.simulation.set_faults(process, faults);
         }
@@ -219,8 +219,8 @@ impl Campaign {
                 let max_offset_us =
                     if process < self.fault_bound { 5 * 3600 * SECOND } else { SECOND } as i64;
                 let offset_us = rng.random_range(-max_offset_us..=max_offset_us);
-                simulation.set_clock_offset(process, offset_us);
-                self.defer(duration_us, move |simulation| simulation.set_clock_offset(process, 0));
+                simulation.processes[process].clock_offset_us = offset_us;
+                self.defer(duration_us, move |simulation| simulation.processes[process].clock_offset_us = 0);
             }
         }
     }

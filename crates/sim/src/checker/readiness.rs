@@ -7,24 +7,24 @@ use crate::{MILLISECOND, ProcessId, SECOND};
 
 /// For this long after its expiry, a final transaction gets its proof instead of an error.
 const RETENTION_MS: u64 = 60_000;
-/// A clock that is further from the chain's time than this and the grace period is wrong.
-const MAX_CLOCK_ERROR_US: u64 = 2 * SECOND;
+/// The most by which the clock may be behind the slot of the validator's latest block.
+const MAX_CLOCK_LAG_US: u64 = SECOND;
+/// The most by which the chain's time can be ahead of the true time in a simulation.
+const MAX_CHAIN_LEAD_US: u64 = SECOND;
 
 /// What a `ready` validator shows to its clients.
 pub struct ReadyState {
     pub process: ProcessId,
     pub heights: [Height; 3],
-    pub clock_offset_us: i64,
-    /// Since when `clock_offset_us` has had this value.
-    pub clock_set_at_us: u64,
+    pub wall_us: u64,
 }
 
 impl Checker {
     /// How long a validator may stay `ready` without a quorum or a new height: 3 s at the default parameters.
     fn get_grace_period_us(&self) -> u64 {
         let genesis = &self.keys.genesis;
-        let view_ms = genesis.block_interval_ms + 8 * genesis.parameters.max_delay_ms;
-        (view_ms + 1300).max(3000) * MILLISECOND
+        (genesis.block_interval_ms.max(500) + (8 * genesis.parameters.max_delay_ms + 1300).max(2500))
+            * MILLISECOND
     }
 
     /// Records that a correct validator delivered `height` at `level`.
@@ -38,16 +38,20 @@ impl Checker {
         }
     }
 
-    pub fn check_ready_state(
-        &mut self,
-        ReadyState { process, heights, clock_offset_us, clock_set_at_us }: ReadyState,
-    ) {
-        let grace_us = self.get_grace_period_us();
-        let Some(earliest_us) = self.now_us.checked_sub(grace_us) else { return };
-        if clock_offset_us.unsigned_abs() > MAX_CLOCK_ERROR_US + grace_us && clock_set_at_us < earliest_us {
-            let detail = format!("process {process} is ready with a clock offset of {clock_offset_us} us");
+    pub fn check_ready_state(&mut self, ReadyState { process, heights, wall_us }: ReadyState) {
+        let (genesis, grace_us) = (self.keys.genesis.clone(), self.get_grace_period_us());
+        let latest = self.chain[..heights[Level::Preliminary as usize].0 as usize].last();
+        let slot_time_us =
+            genesis.get_slot_time_ms(latest.map_or(0, |block| block.header.slot)) * MILLISECOND;
+        let true_time_us = genesis.genesis_time_ms * MILLISECOND + self.now_us;
+        if wall_us + MAX_CLOCK_LAG_US < slot_time_us || wall_us > true_time_us + MAX_CHAIN_LEAD_US + grace_us
+        {
+            let detail = format!(
+                "process {process} is ready with the clock at {wall_us} us, and a slot at {slot_time_us} us"
+            );
             self.report(Property::Clock, detail);
         }
+        let earliest_us = self.now_us.saturating_sub(grace_us);
         if self.last_quorum_us < earliest_us {
             let detail =
                 format!("process {process} is ready, and the last quorum was at {} us", self.last_quorum_us);
@@ -55,6 +59,10 @@ impl Checker {
         }
         for level in Level::ALL {
             let (deliveries, height) = (&self.first_deliveries[level as usize], heights[level as usize]);
+            // The two higher levels may take several delays longer.
+            let delay_count = if level == Level::Preliminary { 0 } else { 8 };
+            let earliest_us =
+                earliest_us.saturating_sub(delay_count * genesis.parameters.max_delay_ms * MILLISECOND);
             let next = deliveries.get(deliveries.partition_point(|&(_, delivered)| delivered <= height));
             if let Some(&(time_us, next_height)) = next.filter(|&&(time_us, _)| time_us < earliest_us) {
                 let detail = format!(

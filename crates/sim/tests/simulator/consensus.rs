@@ -78,7 +78,7 @@ fn votes_and_proofs_are_sent_again_after_a_restart() -> TestResult {
 #[test]
 fn block_with_a_distant_slot_gets_no_vote() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
-    simulation.set_clock_offset(3, 3600 * SECOND as i64);
+    simulation.processes[3].clock_offset_us = 3600 * SECOND as i64;
     let distant_proposals = record_messages(&mut simulation, |_, message| {
         matches!(message, Message::Stripe { proposal, .. } if proposal.header.slot > 7000).then_some(())
     });

@@ -97,12 +97,12 @@ fn validator_is_not_ready_before_its_saved_height_has_caught_up() -> TestResult 
 fn validator_with_a_wrong_clock_is_not_ready() -> TestResult {
     for offset_s in [-5 * 3600, -60, -3, 4, 60, 5 * 3600] {
         let mut simulation = start_cluster(Config::new(4))?;
-        simulation.set_clock_offset(0, offset_s * SECOND as i64);
+        simulation.processes[0].clock_offset_us = offset_s * SECOND as i64;
         simulation.run_for(3 * SECOND)?;
         assert_never_ready(&mut simulation, &[0], 5)?;
         restart_processes(&mut simulation, &[0]);
         assert_never_ready(&mut simulation, &[0], 5)?;
-        simulation.set_clock_offset(0, 0);
+        simulation.processes[0].clock_offset_us = 0;
         wait_until_ready(&mut simulation, &ALL, 6 * SECOND)?;
     }
     Ok(())

@@ -241,10 +241,10 @@ fn restored_validator_catches_up_at_50_times_the_block_rate_beside_lying_twins(
 fn clock_that_is_hours_ahead_affects_only_its_validator(trial: &mut Trial) -> TestResult {
     let mut simulation = trial.start_cluster(&[])?;
     let target = to_processes(get_diagnostics(&simulation, 0).roles.proposers)[4];
-    simulation.set_clock_offset(target, 5 * 3600 * SECOND as i64);
+    simulation.processes[target].clock_offset_us = 5 * 3600 * SECOND as i64;
     let observers = list_others(&simulation, &[target]);
     trial.record_slowest_round(&mut simulation, &observers, 10, 1500)?;
-    simulation.set_clock_offset(target, 0);
+    simulation.processes[target].clock_offset_us = 0;
     wait_until_ready(&mut simulation, &[target], 3 * SECOND)?;
     let height = simulation.get_chain().len();
     let has_proposed = |simulation: &Simulation| {
