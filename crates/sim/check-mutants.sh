@@ -1,44 +1,46 @@
 #!/usr/bin/env bash
-# Shows that the simulator can fail. Applies each defect of mutants.tsv (or only those named as arguments)
-# to a copy of the sources, and requires that some seed reports a violation: first with all checks, then,
-# where the table names a promise, of that promise with the checks of the voting rules turned off.
+# Shows that the simulator can fail. Applies each defect of mutants.tsv (or only those named as arguments) to a
+# copy of the sources, and requires that some random seed violates the named property. Where the table also names
+# a promise, some seed must break that with the checks of the rules turned off. Rows of one name form one defect.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
+table=crates/sim/mutants.tsv
 copy="$PWD/target/mutants"
 seed_count=${SEED_COUNT:-50000}
 thread_count=${THREAD_COUNT:-4}
+export RUSTFLAGS=-Awarnings CARGO_PROFILE_SIMULATION_LTO=off CARGO_PROFILE_SIMULATION_INCREMENTAL=true
+
+# Prints the first violation of the property $1. Further arguments go to the simulator.
+find_violation() {
+  local output
+  output=$("$copy/target/simulation/tiercert-sim" --threads "$thread_count" seeds \
+    --count "$seed_count" --max-failures 1 --only "$@" 2>/dev/null || true)
+  grep -m1 -E '^seed [0-9]+: ' <<<"$output" || { echo "SURVIVED $seed_count seeds" && return 1; }
+}
 
 rm -rf "$copy/crates"
 mkdir -p "$copy"
 cp -r Cargo.toml Cargo.lock crates "$copy"
-
-# Prints the first line of a violation that matches $1. Further arguments go to the simulator.
-find_violation() {
-  local pattern=$1 output
-  shift
-  for ((first = 0; first < seed_count; first += 500)); do
-    output=$("$copy/target/simulation/tiercert-sim" --threads "$thread_count" seeds \
-      --first "$first" --count 500 --max-failures 50 "$@" 2>/dev/null || true)
-    grep -m1 -E "^seed [0-9]+: ($pattern) violated" <<<"$output" && return
-  done
-  echo "SURVIVED $seed_count seeds"
-  return 1
-}
-
 status=0
-while IFS=$'\t' read -r name file original replacement promise; do
-  [[ $name == \#* || ($# -gt 0 && " $* " != *" $name "*) ]] && continue
-  source_text=$(<"crates/$file")
-  [[ $source_text == *"$original"* ]] || { echo "$name: crates/$file lacks: $original" >&2; exit 2; }
-  printf '%s\n' "${source_text/"$original"/"$replacement"}" >"$copy/crates/$file"
-  (cd "$copy" && RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation -p tiercert-sim --target-dir target)
+while IFS=$'\t' read -r name property promise; do
+  [[ $# -gt 0 && " $* " != *" $name "* ]] && continue
+  edited_files=()
+  while IFS=$'\t' read -r _ _ _ file original replacement; do
+    source_text=$(<"$copy/crates/$file")
+    [[ $source_text == *"$original"* ]] || { echo "$name: crates/$file lacks: $original" >&2 && exit 2; }
+    printf '%s\n' "${source_text/"$original"/"$replacement"}" >"$copy/crates/$file"
+    edited_files+=("$file")
+  done < <(grep "^$name"$'\t' "$table")
+  (cd "$copy" && cargo build --quiet --profile simulation -p tiercert-sim --target-dir target)
   echo "$name"
   printf '  all checks:    '
-  find_violation 'P[1-5]|Validity|VotingRules' || status=1
+  find_violation "$property" || status=1
   if [[ $promise != - ]]; then
     printf '  promises only: '
     find_violation "$promise" --promises-only || status=1
   fi
-  cp "crates/$file" "$copy/crates/$file"
-done <crates/sim/mutants.tsv
+  for file in "${edited_files[@]}"; do
+    cp "crates/$file" "$copy/crates/$file"
+  done
+done < <(tail -n +2 "$table" | cut -f 1-3 | uniq)
 exit $status
