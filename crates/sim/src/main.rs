@@ -6,7 +6,7 @@ use clap::{Parser, Subcommand};
 use tiercert_sim::{
     SECOND,
     campaign::{Options, run_seeds},
-    model::Bounds,
+    model::{ChainModel, ConformanceModel, Outcome, WindowModel, check_model},
 };
 
 /// Verifies the tiercert protocol.
@@ -21,8 +21,14 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Visit every state of the voting and restart rules at n = 4, within the given bounds.
-    Model(Bounds),
+    /// Visit every state of the voting and restart rules on whole chains at n = 4, within the given bounds.
+    #[command(args_conflicts_with_subcommands = true)]
+    Model {
+        #[command(flatten)]
+        chain_model: ChainModel,
+        #[command(subcommand)]
+        other_model: Option<OtherModel>,
+    },
     /// Simulate the protocol code under the random faults of each seed.
     Seeds {
         #[arg(long, default_value_t = 0)]
@@ -37,14 +43,25 @@ enum Command {
     },
 }
 
-fn check_model(bounds: Bounds, thread_count: usize) -> bool {
-    let outcome = bounds.check(thread_count);
+#[derive(Subcommand)]
+enum OtherModel {
+    /// Search any number of views, disk faults and restarts for two conflicting quorums in a view.
+    Window(WindowModel),
+    /// Compare every decision of the real voter with that of the models.
+    Conformance(ConformanceModel),
+}
+
+fn print_outcome(outcome: Outcome) -> bool {
     println!("{} distinct states", outcome.state_count);
     match &outcome.counterexample {
         Some((property, actions)) => println!("{property} is violated by:\n  {}", actions.join("\n  ")),
         None => println!("no violation"),
     }
-    outcome.counterexample.is_none()
+    if outcome.counterexample.is_some() {
+        return false;
+    }
+    outcome.coverage_gaps.iter().for_each(|situation| println!("not reached: {situation}"));
+    true
 }
 
 fn check_seeds(
@@ -73,7 +90,11 @@ fn check_seeds(
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let has_passed = match arguments.command {
-        Command::Model(bounds) => check_model(bounds, arguments.threads.into()),
+        Command::Model { chain_model, other_model } => print_outcome(match other_model {
+            None => check_model(chain_model, arguments.threads.into()),
+            Some(OtherModel::Window(model)) => check_model(model, arguments.threads.into()),
+            Some(OtherModel::Conformance(model)) => check_model(model, arguments.threads.into()),
+        }),
         Command::Seeds { first, count, max_failures, options } => {
             check_seeds(first..first.saturating_add(count), options, arguments.threads.into(), max_failures)
         }

@@ -1,8 +1,14 @@
-//! The exhaustive model at small bounds, and the counterexample for each weakened rule.
+//! The exhaustive searches at small bounds, and the counterexample for each weakened rule.
 
-use tiercert_sim::model::{AGREEMENT, Bounds, DEADLOCK_FREEDOM, Weakening};
+use std::{collections::HashSet, fmt::Debug, fs, path::Path};
 
-const BYZANTINE: Bounds = Bounds {
+use stateright::Model;
+use tiercert_sim::model::{
+    AGREEMENT, CONFORMANCE, ChainModel, Conflict, ConformanceModel, DEADLOCK_FREEDOM, NO_CONFLICT, Outcome,
+    Weakening, WindowModel, check_model,
+};
+
+const BYZANTINE: ChainModel = ChainModel {
     views: 2,
     byzantine: true,
     restarts: 0,
@@ -11,44 +17,70 @@ const BYZANTINE: Bounds = Bounds {
     deadlock: false,
     weakening: None,
 };
-const RESTART: Bounds = Bounds { restarts: 1, deadlock: true, ..BYZANTINE };
-const LOST_DISK: Bounds = Bounds { disk_faults: 1, ..BYZANTINE };
-const LOST_DISK_THREE_VIEWS: Bounds = Bounds { views: 3, single_payload: true, ..LOST_DISK };
+const RESTART: ChainModel = ChainModel { restarts: 1, deadlock: true, ..BYZANTINE };
+const LOST_DISK: ChainModel = ChainModel { disk_faults: 1, ..BYZANTINE };
+const LOST_DISK_THREE_VIEWS: ChainModel = ChainModel { views: 3, single_payload: true, ..LOST_DISK };
 
-fn find_violation(bounds: Bounds) -> Option<&'static str> {
-    let outcome = bounds.check(2);
-    println!("{bounds:?}: {outcome:?}");
+const DISK_FAULTS: WindowModel = WindowModel {
+    validators: 4,
+    byzantine: 0,
+    conflict: Conflict::TwoBlocks,
+    views_below: 4,
+    views_above: 1,
+    fixed_window: false,
+    restarts: 0,
+    empty_disks: false,
+    deadlock: true,
+    weakening: None,
+};
+const DISK_FAULTS_WITH_COMMITS: WindowModel =
+    WindowModel { conflict: Conflict::CommitAndSkip, ..DISK_FAULTS };
+const EMPTY_DISKS: WindowModel =
+    WindowModel { byzantine: 1, empty_disks: true, deadlock: false, ..DISK_FAULTS };
+const TWO_FAULTY: WindowModel =
+    WindowModel { validators: 7, views_below: 2, fixed_window: true, deadlock: false, ..DISK_FAULTS };
+
+const VOTER: ConformanceModel = ConformanceModel { views: 3, weakening: None };
+
+/// Returns the violated invariant. A search without one must have no coverage gap.
+fn get_violation(outcome: Outcome) -> Option<&'static str> {
+    println!("{outcome:?}");
+    assert!(outcome.counterexample.is_some() || outcome.coverage_gaps.is_empty());
     outcome.counterexample.map(|(property, _)| property)
 }
 
-#[test]
-fn rules_hold_with_a_byzantine_validator() {
-    assert_eq!(find_violation(Bounds { views: 3, ..BYZANTINE }), None);
+macro_rules! test_searches {
+    ($($name:ident: $($model:expr),+;)*) => {$(
+        #[test]
+        fn $name() {
+            $(assert_eq!(get_violation(check_model($model, 2)), None);)+
+        }
+    )*};
 }
 
-#[test]
-fn rules_hold_with_a_byzantine_validator_and_restarts() {
-    assert_eq!(find_violation(Bounds { restarts: 2, ..RESTART }), None);
-}
-
-#[test]
-fn first_path_is_safe_even_beside_a_byzantine_validator() {
-    assert_eq!(find_violation(LOST_DISK), None);
-    assert_eq!(find_violation(LOST_DISK_THREE_VIEWS), None);
-}
-
-#[test]
-fn rules_hold_with_an_old_or_empty_disk_on_both_paths() {
-    let bounds = Bounds { byzantine: false, deadlock: true, single_payload: true, ..LOST_DISK };
-    assert_eq!(find_violation(bounds), None);
+test_searches! {
+    rules_hold_with_a_byzantine_validator: ChainModel { views: 3, ..BYZANTINE };
+    rules_hold_with_a_byzantine_validator_and_restarts: ChainModel { restarts: 2, ..RESTART };
+    first_path_is_safe_even_beside_a_byzantine_validator: LOST_DISK, LOST_DISK_THREE_VIEWS, EMPTY_DISKS,
+        WindowModel { conflict: Conflict::CommitAndSkip, ..EMPTY_DISKS };
+    rules_hold_with_an_old_or_empty_disk_on_both_paths:
+        ChainModel { byzantine: false, deadlock: true, single_payload: true, ..LOST_DISK };
+    rules_hold_with_any_number_of_disk_faults_in_sequence: DISK_FAULTS, DISK_FAULTS_WITH_COMMITS;
+    rules_hold_in_a_wider_window: WindowModel { views_below: 6, views_above: 3, ..DISK_FAULTS };
+    rules_hold_with_any_number_of_restarts:
+        WindowModel { restarts: 2, ..DISK_FAULTS }, WindowModel { byzantine: 1, restarts: 3, ..DISK_FAULTS_WITH_COMMITS };
+    rules_hold_with_two_of_seven_faulty_at_a_time: TWO_FAULTY, WindowModel { validators: 7, byzantine: 1, ..DISK_FAULTS };
+    real_voter_makes_the_decisions_of_the_model: VOTER;
 }
 
 /// Each entry weakens a search that a test above shows to be free of violations.
 macro_rules! test_weakenings {
-    ($($name:ident: $weakening:ident, $bounds:expr, $property:expr;)*) => {$(
+    ($($name:ident: $weakening:ident, $model:expr, $property:expr;)*) => {$(
         #[test]
         fn $name() {
-            assert_eq!(find_violation(Bounds { weakening: Some(Weakening::$weakening), ..$bounds }), Some($property));
+            let mut model = $model;
+            model.weakening = Some(Weakening::$weakening);
+            assert_eq!(get_violation(check_model(model, 2)), Some($property));
         }
     )*};
 }
@@ -56,11 +88,85 @@ macro_rules! test_weakenings {
 test_weakenings! {
     commit_after_skip_breaks_p1: CommitAfterSkip, BYZANTINE, AGREEMENT;
     threshold_t_minus_1_breaks_p1: LowerThreshold, BYZANTINE, AGREEMENT;
-    vote_before_sync_breaks_p1: VoteBeforeSync, Bounds { deadlock: false, ..RESTART }, AGREEMENT;
+    vote_before_sync_breaks_p1: VoteBeforeSync, ChainModel { deadlock: false, ..RESTART }, AGREEMENT;
     no_restart_rule_breaks_p1: NoRestartRule, LOST_DISK, AGREEMENT;
-    floor_p_plus_1_breaks_p1: LowerFloor, LOST_DISK_THREE_VIEWS, AGREEMENT;
-    t_minus_1_answers_break_p1: FewerAnswers, LOST_DISK_THREE_VIEWS, AGREEMENT;
+    floor_p_plus_1_breaks_p1: FloorPlusOne, LOST_DISK_THREE_VIEWS, AGREEMENT;
     resumed_old_log_counts_among_the_f: ExceedFaultBound, LOST_DISK, AGREEMENT;
     vote_without_durable_proofs_deadlocks: VolatileProofs, RESTART, DEADLOCK_FREEDOM;
     permanent_floor_of_an_intact_log_deadlocks: PermanentFloor, RESTART, DEADLOCK_FREEDOM;
+
+    floor_p_plus_2_prepares_two_blocks: FloorPlusTwo, DISK_FAULTS, NO_CONFLICT;
+    t_minus_1_answers_prepare_two_blocks: FewerAnswers, EMPTY_DISKS, NO_CONFLICT;
+    commit_in_past_views_conflicts_with_a_skip_proof: ResumeInPastViews, DISK_FAULTS_WITH_COMMITS, NO_CONFLICT;
+    answers_of_restarted_peers_prepare_two_blocks: UnconfirmedAnswers, TWO_FAULTY, NO_CONFLICT;
+    floor_without_justification_deadlocks: PassWithoutJustification, DISK_FAULTS, DEADLOCK_FREEDOM;
+
+    real_voter_does_not_commit_after_skip: CommitAfterSkip, VOTER, CONFORMANCE;
+    real_voter_does_not_vote_without_recovery: NoRestartRule, VOTER, CONFORMANCE;
+    real_floor_is_not_p_plus_2: FloorPlusTwo, VOTER, CONFORMANCE;
+    real_voter_does_not_take_t_minus_1_answers: FewerAnswers, VOTER, CONFORMANCE;
+    real_voter_does_not_resume_in_past_views: ResumeInPastViews, VOTER, CONFORMANCE;
+    real_floor_is_not_permanent: PermanentFloor, VOTER, CONFORMANCE;
+}
+
+/// Formats an action of the chain model without the index of its validator, such as `Cast Skip(1)`.
+fn format_action(action: impl Debug) -> String {
+    let text = format!("{action:?}");
+    let ((name, _), (_, argument)) = (text.split_once('(').unwrap(), text.split_once(", ").unwrap());
+    format!("{name} {}", argument.strip_suffix(')').unwrap())
+}
+
+/// Replays three disk faults in sequence, with every choice of validator for each action. Returns whether they
+/// break P1, or else the first action that is not enabled.
+fn replay_sequential_disk_faults(weakening: Option<Weakening>) -> Result<bool, &'static str> {
+    // The check for deadlock keeps the model within the fault bound.
+    let model =
+        ChainModel { views: 3, byzantine: false, disk_faults: 3, deadlock: true, weakening, ..BYZANTINE };
+    let trace = [
+        ("Cast Skip(1)", 3),
+        ("Cast Prepare(-A)", 1),
+        ("Restart Old", 1),
+        ("Resume 0", 1),
+        ("Cast Prepare(-B)", 1),
+        ("Restart Empty", 1),
+        ("SetFloor 0", 1),
+        ("Cast Prepare(-A)", 2),
+        ("PassFloor", 1),
+        ("Cast Commit(-A)", 1),
+        ("Restart Old", 1),
+        ("Resume 1", 1),
+        ("Cast Prepare(-B)", 2),
+        ("Cast Commit(-A)", 2),
+        ("Cast Prepare(-BA)", 3),
+        ("Cast Commit(-BA)", 3),
+    ];
+    let mut states: HashSet<_> = model.init_states().into_iter().collect();
+    for expected in trace.into_iter().flat_map(|(action, count)| std::iter::repeat_n(action, count)) {
+        let steps = states.iter().flat_map(|state| model.next_steps(state));
+        states = steps
+            .filter(|(action, _)| format_action(action).starts_with(expected))
+            .map(|(_, state)| state)
+            .collect();
+        if states.is_empty() {
+            return Err(expected);
+        }
+    }
+    Ok(states.iter().any(|state| !(model.property(AGREEMENT).condition)(&model, state)))
+}
+
+#[test]
+fn three_sequential_disk_faults_break_p1_only_with_floor_p_plus_2() {
+    assert_eq!(replay_sequential_disk_faults(Some(Weakening::FloorPlusTwo)), Ok(true));
+    assert_eq!(replay_sequential_disk_faults(None), Err("PassFloor"));
+}
+
+/// Keeps the table of `check-conformance.sh` in step with the sources that it patches.
+#[test]
+fn every_voter_mutant_matches_its_source_exactly_once() {
+    let crates_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    for line in include_str!("../voter-mutants.tsv").lines().skip(1) {
+        let fields: Vec<_> = line.split('\t').collect();
+        let source_text = fs::read_to_string(crates_directory.join(fields[1])).unwrap();
+        assert_eq!(source_text.matches(fields[2]).count(), 1, "update crates/sim/voter-mutants.tsv: {line}");
+    }
 }

@@ -1,4 +1,6 @@
-//! The states of the model.
+//! Blocks, votes and sets of certificates, for models with whole chains.
+
+use super::replica::VoteKind;
 
 /// A block with its ancestry: two bits for each view, which are 0 if the chain omits that view, and
 /// otherwise distinguish two blocks with the same parent. The genesis is 0.
@@ -19,6 +21,19 @@ impl Chain {
 
     pub fn get_parent(self) -> Self {
         Self(self.0 & !(3 << (2 * (self.get_view() - 1))))
+    }
+
+    /// Iterates from this block towards the genesis, which is excluded.
+    pub fn iter_ancestry(self) -> impl Iterator<Item = Self> {
+        let get_parent = |block: &Self| (*block != Self::GENESIS).then(|| block.get_parent());
+        std::iter::successors(Some(self), get_parent).filter(|block| *block != Self::GENESIS)
+    }
+
+    /// Lists the proofs that rule 1 requires for this block.
+    pub fn iter_justification(self) -> impl Iterator<Item = Vote> {
+        let parent = self.get_parent();
+        let parent_proof = (parent != Self::GENESIS).then_some(Vote::Prepare(parent));
+        (parent.get_view() + 1..self.get_view()).map(Vote::Skip).chain(parent_proof)
     }
 
     pub fn is_prefix_of(self, other: Self) -> bool {
@@ -42,6 +57,14 @@ pub enum Vote {
 }
 
 impl Vote {
+    pub fn get_kind(self) -> VoteKind {
+        match self {
+            Self::Prepare(_) => VoteKind::Prepare,
+            Self::Commit(_) => VoteKind::Commit,
+            Self::Skip(_) => VoteKind::Skip,
+        }
+    }
+
     pub fn get_view(self) -> u8 {
         match self {
             Self::Prepare(block) | Self::Commit(block) => block.get_view(),
@@ -72,52 +95,28 @@ impl VoteSet {
     pub fn get_highest_view(&self) -> u8 {
         self.iter().map(Vote::get_view).max().unwrap_or(0)
     }
-}
 
-/// The part of a vote log that decides the next vote.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Log {
-    /// The highest view with a proof. The validator is in the next view.
-    pub proof_view: u8,
-    pub has_prepared: bool,
-    /// Bit v is set if view v permits no further commit vote.
-    pub closed_views: u8,
-    pub floor: u8,
-    pub is_lost: bool,
-}
+    /// Iterates over the blocks that these certificates show to be prepared, and then the genesis.
+    pub fn iter_parents(&self) -> impl Iterator<Item = Chain> + '_ {
+        let prepared =
+            self.iter().filter_map(|vote| if let Vote::Prepare(block) = vote { Some(block) } else { None });
+        prepared.chain([Chain::GENESIS])
+    }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Phase {
-    #[default]
-    Voting,
-    /// Restarted, and without enough answers for either recovery path.
-    Querying,
-    /// On the first path, and not yet past this floor.
-    BelowFloor(u8),
-}
+    /// Whether these certificates hold the proofs that `vote` needs, apart from the proof that opens its view.
+    pub fn justifies_vote(&self, vote: Vote) -> bool {
+        match vote {
+            Vote::Prepare(block) => block.iter_justification().all(|proof| self.contains(proof)),
+            Vote::Commit(block) => self.contains(Vote::Prepare(block)),
+            Vote::Skip(_) => true,
+        }
+    }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Validator {
-    pub phase: Phase,
-    pub log: Log,
-    /// The log before the last vote, if that vote left before the sync.
-    pub synced_log: Option<Log>,
-    /// Whether it counts among the f: it had an old or empty disk, and has passed no floor since.
-    pub is_faulty: bool,
-    /// Its votes in the network that are not part of a certificate.
-    pub sent: VoteSet,
-    /// The proofs on its disk. Only a check for deadlock fills this.
-    pub proofs: VoteSet,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
-    /// The validators that follow the rules, sorted because they are interchangeable.
-    pub validators: Vec<Validator>,
-    /// Every statement for which the adversary can assemble a quorum.
-    pub certificates: VoteSet,
-    /// The Byzantine validator, which signs every statement and gives any answer.
-    pub has_byzantine: bool,
-    pub remaining_restarts: u8,
-    pub remaining_disk_faults: u8,
+    /// Iterates over the blocks of `view` with the first payload that these certificates justify.
+    pub fn iter_proposals(&self, view: u8) -> impl Iterator<Item = Chain> + '_ {
+        let parents = self.iter_parents().filter(move |parent| parent.get_view() < view);
+        parents
+            .map(move |parent| parent.extend(view, 1))
+            .filter(|&block| self.justifies_vote(Vote::Prepare(block)))
+    }
 }

@@ -1,0 +1,467 @@
+//! Runs the voter of `tiercert-consensus` in lockstep with a [`Replica`].
+//!
+//! A search starts from every history of proofs, which are delivered when a step needs them. In each state it
+//! attempts every step on both, permitted or not. They must accept the same steps, and then agree on the
+//! phase, the floor and the view. The real log must hold the proofs that the models assume it to hold.
+
+use std::{
+    collections::BTreeMap,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use stateright::{Model, Property};
+use tiercert_consensus::{
+    self as consensus, BlockId, BlockTree, Event, RecoveryEvent, SlotSchedule, Verified, Verify, Voter,
+};
+use tiercert_types::{
+    Aggregate, Bitmap, Block, Certificate, DurableState, EPOCH, Header, Height, Statement, TransactionIndex,
+    View,
+};
+
+use super::{
+    replica::{Disk, Log, Path, Phase, Replica, Rules, Weakening},
+    search::CONFORMANCE,
+    votes::{Chain, Vote, VoteSet},
+};
+
+const THRESHOLD: usize = 3;
+const MAX_VIEW: u8 = 6;
+
+/// The parameters of one comparison.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct ConformanceModel {
+    /// The number of views with a proof. Votes go one view further.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..i64::from(MAX_VIEW)))]
+    pub views: u8,
+    /// Relax one rule of the model, to see the difference.
+    #[arg(long, value_enum)]
+    pub weakening: Option<Weakening>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// The proofs that the vote needs, and then the event that asks for it.
+    Cast(Vote),
+    /// The event alone, for a vote whose view the validator has not entered.
+    CastEarly(Vote),
+    Restart(Disk),
+    /// The proofs up to a view, and then this many answers.
+    Query(Path, u8, usize),
+    /// The proofs up to a view.
+    CatchUp(u8),
+    /// The skip proof of a view, without the proofs that justify a proposal after it.
+    SkipAhead(u8),
+    /// Rule 5, after the preliminary certificate of this block. The genesis stands for no certificate.
+    Finalize(Chain),
+}
+
+/// The real block for every [`Chain`].
+static BLOCKS: std::sync::LazyLock<BTreeMap<Chain, Arc<Block>>> = std::sync::LazyLock::new(|| {
+    let seal = |header| Arc::new(Block::seal(header, Default::default(), []));
+    let mut blocks = BTreeMap::from([(Chain::GENESIS, seal(Header::default()))]);
+    for view in 1..=MAX_VIEW {
+        for (chain, parent) in blocks.clone() {
+            for variant in [1, 2] {
+                let (height, view_number) = (parent.header.height + 1, u64::from(view));
+                let header = Header {
+                    height,
+                    view: view_number,
+                    slot: view_number,
+                    proposer: variant.into(),
+                    parent_hash: parent.hash,
+                    ..Header::default()
+                };
+                blocks.insert(chain.extend(view, variant), seal(header));
+            }
+        }
+    }
+    blocks
+});
+
+fn get_statement(vote: Vote) -> Statement {
+    let view = View(vote.get_view().into());
+    match vote {
+        Vote::Prepare(block) => Statement::Prepare { view, block_hash: BLOCKS[&block].hash },
+        Vote::Commit(block) => BlockId::new(&BLOCKS[&block]).to_statement(),
+        Vote::Skip(_) => Statement::Skip { view },
+    }
+}
+
+struct AcceptAll;
+
+impl Verify<Certificate> for AcceptAll {
+    fn verify(&self, _: &Certificate) -> bool {
+        true
+    }
+}
+
+fn certify_statement(statement: Statement) -> Verified<Certificate> {
+    let aggregate = Aggregate { signers: Bitmap::full(4), signature: Default::default() };
+    Verified::new(Certificate { statement, aggregate }, &AcceptAll).expect("the verifier accepts all")
+}
+
+/// The real voter, with its tree and its log.
+#[derive(Clone, Debug)]
+struct Process {
+    voter: Voter,
+    tree: BlockTree,
+    log: DurableState,
+}
+
+impl Process {
+    fn start(log: DurableState) -> Self {
+        let proofs = log.proofs.keys().copied().map(certify_statement);
+        let tree = BlockTree::restore(BLOCKS[&Chain::GENESIS].clone(), log.blocks.values().cloned(), proofs);
+        Self { voter: Voter::restore(THRESHOLD, &log, &tree).0, tree, log }
+    }
+
+    /// Lists the votes that a restart would send again.
+    fn list_logged_votes(&self) -> Vec<Statement> {
+        let actions = Voter::restore(THRESHOLD, &self.log, &self.tree).1.into_iter();
+        actions
+            .filter_map(|action| {
+                if let consensus::Action::SignVote(permit) = action {
+                    Some(permit.get_statement())
+                } else {
+                    None
+                }
+            })
+            .collect()
+    }
+
+    fn insert_proofs(&mut self, history: &VoteSet, last_view: u8) {
+        for proof in history.iter().filter(|proof| proof.get_view() <= last_view) {
+            self.tree.insert_certificate(certify_statement(get_statement(proof)));
+            if let Vote::Prepare(block) = proof {
+                self.tree.insert_proven_block(&BLOCKS[&block]);
+            }
+        }
+    }
+
+    /// Completes every sync. Returns the permitted votes, each with whether it waited for a sync.
+    fn handle_event(&mut self, event: Event) -> Vec<(Statement, bool)> {
+        let (is_synced, mut votes) = (event == Event::Synced, Vec::new());
+        for action in self.voter.handle(event, &mut self.tree) {
+            match action {
+                consensus::Action::Persist(records) => {
+                    records.iter().for_each(|record| self.log.apply(record));
+                    votes.extend(self.handle_event(Event::Synced));
+                }
+                consensus::Action::SignVote(permit) => votes.push((permit.get_statement(), is_synced)),
+                consensus::Action::SignShare(_) | consensus::Action::Propose(_) => {}
+            }
+        }
+        votes
+    }
+
+    fn request_vote(&mut self, vote: Vote) -> Vec<(Statement, bool)> {
+        let view = View(vote.get_view().into());
+        let event = match vote {
+            Vote::Prepare(block) => {
+                let clock = (EPOCH, &SlotSchedule { origin_ms: 0, interval_ms: 1 }, MAX_VIEW.into());
+                match consensus::validate_block(
+                    &BLOCKS[&block],
+                    &self.tree,
+                    &TransactionIndex::default(),
+                    clock,
+                ) {
+                    Ok(block) => Event::Proposal(block),
+                    Err(_) => return Vec::new(),
+                }
+            }
+            Vote::Commit(_) => Event::Prepared(view),
+            Vote::Skip(_) => Event::Timeout(view),
+        };
+        self.handle_event(event)
+    }
+
+    fn get_phase(&self) -> Option<Phase> {
+        match self.voter.get_recovery().get_phase() {
+            consensus::Phase::Querying => Some(Phase::Querying),
+            consensus::Phase::BelowFloor(floor) => floor.0.try_into().ok().map(Phase::BelowFloor),
+            consensus::Phase::RecordingFloor => None,
+            consensus::Phase::Recovered | consensus::Phase::Resumed(_) => Some(Phase::Voting),
+        }
+    }
+
+    /// Whether the log holds the proofs that `block` needs, and its ancestors.
+    fn has_logged_justification(&self, block: Chain) -> bool {
+        block.iter_justification().all(|proof| self.log.proofs.contains_key(&get_statement(proof)))
+            && block
+                .iter_ancestry()
+                .skip(1)
+                .all(|ancestor| self.log.blocks.contains_key(&BLOCKS[&ancestor].hash))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct State {
+    /// The proofs that exist.
+    history: VoteSet,
+    replica: Replica,
+    /// The replica's log at its last vote or floor.
+    synced_log: Log,
+    process: Arc<Process>,
+    /// Whether the last step showed a difference.
+    is_different: bool,
+}
+
+impl State {
+    /// States that differ only in the votes and proofs of past views are merged.
+    fn get_key(&self) -> impl Hash + PartialEq {
+        (&self.history, self.replica, self.synced_log, self.process.voter.get_recovery(), self.is_different)
+    }
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.get_key().hash(hasher);
+    }
+}
+
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_key() == other.get_key()
+    }
+}
+
+/// One step of both. Each method returns whether they agree.
+struct Step<'a> {
+    rules: Rules,
+    history: &'a VoteSet,
+    replica: Replica,
+    synced_log: Log,
+    process: Process,
+}
+
+impl Step<'_> {
+    fn cast_vote(&mut self, vote: Vote) -> bool {
+        let (kind, view) = (vote.get_kind(), vote.get_view());
+        let proof_view = view - u8::from(!matches!(vote, Vote::Commit(_)));
+        self.process.insert_proofs(self.history, proof_view);
+        // The tree holds an unprepared parent too, so that only rule 1 can reject its child.
+        if let Vote::Prepare(block) = vote
+            && !self.history.iter_parents().any(|parent| parent == block.get_parent())
+            && !self.process.request_vote(Vote::Prepare(block.get_parent())).is_empty()
+        {
+            return false;
+        }
+        // The replica repeats a skip vote. The caller of the voter does that with the permit that it has kept.
+        let is_repeated =
+            matches!(vote, Vote::Skip(_)) && self.process.list_logged_votes().contains(&get_statement(vote));
+        let votes = self.process.request_vote(vote);
+        if is_repeated || !(self.history.justifies_vote(vote) && self.replica.permits_vote(kind, view)) {
+            self.replica.log.insert_proof(proof_view);
+            return votes.is_empty();
+        }
+        self.rules.record_vote(&mut self.replica.log, kind, view);
+        self.synced_log = self.replica.log;
+        let is_justified = match vote {
+            Vote::Prepare(block) | Vote::Commit(block) => {
+                self.process.has_logged_justification(block)
+                    && self.process.log.blocks.contains_key(&BLOCKS[&block].hash)
+            }
+            Vote::Skip(_) => true,
+        };
+        let statement = get_statement(vote);
+        votes == [(statement, true)] && is_justified && self.process.list_logged_votes().contains(&statement)
+    }
+
+    fn restart(&mut self, disk: Disk) -> bool {
+        self.replica.log = self.synced_log;
+        self.rules.restart(&mut self.replica, disk);
+        self.synced_log = self.replica.log;
+        self.process = Process::start(match disk {
+            Disk::Intact => std::mem::take(&mut self.process.log),
+            Disk::Old | Disk::Empty => {
+                DurableState { is_lost: disk == Disk::Empty, ..DurableState::default() }
+            }
+        });
+        true
+    }
+
+    fn answer_query(&mut self, path: Path, view: u8, peer_count: usize) -> bool {
+        self.process.insert_proofs(self.history, view);
+        self.replica.log.insert_proof(view);
+        if self.replica.permits_path(path) && peer_count >= self.rules.get_answer_count(path) {
+            match path {
+                Path::Floor => self.rules.set_floor(&mut self.replica, view, self.rules.get_floor(view)),
+                Path::Resume => self.rules.resume(&mut self.replica, view),
+            }
+        }
+        let event = match path {
+            Path::Floor => RecoveryEvent::VotersAnswered { peer_count },
+            Path::Resume => RecoveryEvent::Stalled { peer_count },
+        };
+        self.process.handle_event(Event::Recovery(event)).is_empty()
+    }
+
+    fn catch_up(&mut self, view: u8) -> bool {
+        self.process.insert_proofs(self.history, view);
+        self.replica.log.insert_proof(view);
+        let votes = self.process.handle_event(Event::Recovery(RecoveryEvent::TreeChanged));
+        let Some(floor) = self.replica.get_passable_floor(view) else { return votes.is_empty() };
+        self.replica.pass_floor(floor);
+        self.synced_log = self.replica.log;
+        votes.is_empty()
+            && self.history.iter_proposals(view + 1).any(|block| self.process.has_logged_justification(block))
+    }
+
+    fn skip_ahead(&mut self, view: u8) -> bool {
+        self.process.tree.insert_certificate(certify_statement(get_statement(Vote::Skip(view))));
+        self.process.handle_event(Event::Recovery(RecoveryEvent::TreeChanged));
+        self.process.get_phase() == Some(self.replica.phase)
+    }
+
+    /// Whether rule 5 yields a logged commit vote for `block` and its ancestors, and for no other block.
+    fn finalize_block(&mut self, block: Chain) -> bool {
+        self.process.insert_proofs(self.history, MAX_VIEW);
+        self.process.tree.insert_certificate(certify_statement(get_statement(Vote::Commit(block))));
+        let heights = (1..=MAX_VIEW.into()).rev().map(Height);
+        let votes = heights.flat_map(|height| self.process.handle_event(Event::Final(height)));
+        // The block's own certificate exists, so a logged vote for it is not sent again.
+        let statements: Vec<_> = votes
+            .map(|(statement, _)| statement)
+            .skip_while(|statement| *statement == get_statement(Vote::Commit(block)))
+            .collect();
+        let expected = block.iter_ancestry().skip(1).map(|ancestor| get_statement(Vote::Commit(ancestor)));
+        let logged_votes = self.process.list_logged_votes();
+        statements.iter().all(|statement| logged_votes.contains(statement))
+            && statements.into_iter().eq(expected)
+    }
+
+    fn has_equal_states(&self) -> bool {
+        let Self { replica, process, .. } = self;
+        process.get_phase() == Some(replica.phase)
+            && process.tree.get_highest_view() == View(replica.log.proof_view.into())
+            && process.voter.get_recovery().is_log_lost() == replica.log.is_lost
+    }
+}
+
+impl ConformanceModel {
+    /// Lists every history in which each view is skipped, prepared, or both.
+    fn list_histories(&self) -> Vec<VoteSet> {
+        (1..=self.views).fold(vec![VoteSet::default()], |histories, view| {
+            let mut extended_histories = Vec::new();
+            for history in histories {
+                let mut push_history = |proofs: &[Vote]| {
+                    let mut extended = history.clone();
+                    proofs.iter().for_each(|&proof| extended.insert(proof));
+                    extended_histories.push(extended);
+                };
+                push_history(&[Vote::Skip(view)]);
+                for proof in history.iter_proposals(view).map(Vote::Prepare) {
+                    push_history(&[proof]);
+                    push_history(&[proof, Vote::Skip(view)]);
+                }
+            }
+            extended_histories
+        })
+    }
+
+    /// Lists the votes of `view`, also those that `history` does not justify.
+    fn list_votes(history: &VoteSet, view: u8) -> Vec<Vote> {
+        let mut votes = vec![Vote::Skip(view)];
+        let mut parents: Vec<Chain> =
+            history.iter_parents().filter(|parent| parent.get_view() < view).collect();
+        // This parent is valid, but never prepared.
+        parents.extend(
+            (view > 1)
+                .then(|| history.iter_proposals(view - 1).next())
+                .flatten()
+                .map(|block| block.get_parent().extend(view - 1, 2)),
+        );
+        votes.extend(
+            parents
+                .iter()
+                .flat_map(|parent| [1, 2].map(|variant| Vote::Prepare(parent.extend(view, variant)))),
+        );
+        let prepared = history.iter_parents().find(|block| block.get_view() == view);
+        votes.extend(prepared.or_else(|| history.iter_proposals(view).next()).map(Vote::Commit));
+        votes
+    }
+}
+
+impl Model for ConformanceModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let process = Arc::new(Process::start(DurableState::default()));
+        let replica = Replica { phase: Phase::Querying, log: Log::default() };
+        let build_state = |history| State {
+            history,
+            replica,
+            synced_log: replica.log,
+            process: process.clone(),
+            is_different: false,
+        };
+        self.list_histories().into_iter().map(build_state).collect()
+    }
+
+    fn actions(&self, State { history, replica, is_different, .. }: &State, actions: &mut Vec<Action>) {
+        if *is_different {
+            return;
+        }
+        let proof_view = replica.log.proof_view;
+        for vote in (1..=self.views + 1).flat_map(|view| Self::list_votes(history, view)) {
+            // A commit vote in a view without a prepare proof needs the history to reach that view.
+            if vote.get_view() <= self.views || !matches!(vote, Vote::Commit(_)) {
+                actions.push(Action::Cast(vote));
+            }
+            if vote.get_view() == proof_view + 1 + u8::from(!matches!(vote, Vote::Commit(_))) {
+                actions.push(Action::CastEarly(vote));
+            }
+        }
+        actions.extend([Disk::Intact, Disk::Old, Disk::Empty].map(Action::Restart));
+        for view in proof_view..=self.views {
+            for peer_count in THRESHOLD - 2..=THRESHOLD {
+                actions.extend([Path::Floor, Path::Resume].map(|path| Action::Query(path, view, peer_count)));
+            }
+            actions.push(Action::CatchUp(view));
+        }
+        actions.push(Action::SkipAhead(proof_view + 3));
+        actions.extend(history.iter_parents().map(Action::Finalize));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut step = Step {
+            rules: Rules { validator_count: 4, weakening: self.weakening },
+            history: &state.history,
+            replica: state.replica,
+            synced_log: state.synced_log,
+            process: Process::clone(&state.process),
+        };
+        let is_equal = match action {
+            Action::Cast(vote) => step.cast_vote(vote),
+            Action::Restart(disk) => step.restart(disk),
+            Action::Query(path, view, peer_count) => step.answer_query(path, view, peer_count),
+            Action::CatchUp(view) => step.catch_up(view),
+            // The replica has no such steps, so the search goes on only to report a difference.
+            Action::CastEarly(vote) if step.process.request_vote(vote).is_empty() => return None,
+            Action::SkipAhead(view) if step.skip_ahead(view) => return None,
+            Action::Finalize(block) if step.finalize_block(block) => return None,
+            Action::CastEarly(_) | Action::SkipAhead(_) | Action::Finalize(_) => false,
+        };
+        let is_different = !(is_equal && step.has_equal_states());
+        let Step { replica, synced_log, process, .. } = step;
+        Some(State {
+            history: state.history.clone(),
+            replica,
+            synced_log,
+            process: Arc::new(process),
+            is_different,
+        })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(CONFORMANCE, |_, state: &State| !state.is_different),
+            Property::sometimes("a vote above a passed floor", |_, state: &State| {
+                state.process.log.floor > View::ZERO
+                    && state.process.log.votes.iter().any(|vote| vote.view > state.process.log.floor)
+            }),
+        ]
+    }
+}
