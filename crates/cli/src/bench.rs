@@ -1,13 +1,9 @@
 //! `bench`: runs scenarios, and judges their histories.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::{Args, Subcommand};
-use signal_hook::consts::{SIGINT, SIGTERM};
 use tiercert_bench::{
     Distribution, InputError, Recording, RunOptions, audit_run, check_promises, format_summary,
     history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, read_hosts, read_secret, run_scenario,
@@ -17,6 +13,7 @@ use tracing::info;
 
 use crate::{
     exit::BadInput,
+    interrupt::register_interrupt_flag,
     output::{print_json, print_line},
     report::{ReportArguments, SweepArguments, run_report, run_sweep},
 };
@@ -118,15 +115,6 @@ pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
         }),
     };
     result.map_err(|error| if error.is::<InputError>() { BadInput::wrap(error) } else { error })
-}
-
-/// Returns a flag that SIGINT and SIGTERM set.
-pub fn register_interrupt_flag() -> anyhow::Result<Arc<AtomicBool>> {
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, is_interrupted.clone())?;
-    }
-    Ok(is_interrupted)
 }
 
 fn run_once(arguments: RunArguments) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ mod client;
 mod credentials;
 mod devnet;
 mod exit;
+mod interrupt;
 mod node;
 mod output;
 mod report;

@@ -10,8 +10,8 @@ use tiercert_report::{Criteria, RunSet, write_report};
 use tiercert_types::development::CombineMode;
 
 use crate::{
-    bench::register_interrupt_flag,
     exit::BadInput,
+    interrupt::register_interrupt_flag,
     output::{print_json, print_line},
 };
 

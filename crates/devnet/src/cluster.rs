@@ -2,10 +2,9 @@
 
 use std::{
     collections::BTreeMap,
-    fmt,
     fs::{self, OpenOptions},
     path::{Path, PathBuf},
-    process::{Child, Command, ExitStatus, Stdio},
+    process::{Child, Command, Stdio},
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
@@ -15,7 +14,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Layout, Result, fetch_status, is_ready, process::start_spawn};
+use crate::{Error, Exit, Layout, Result, fetch_status, is_ready, process::start_spawn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long `wait_until_saving` waits for the remaining validators after a block is saved.
@@ -41,22 +40,6 @@ pub struct ManifestEntry {
     pub config: PathBuf,
     pub data_dir: PathBuf,
     pub log: PathBuf,
-}
-
-/// The end of a process that [`Cluster`] did not request.
-#[derive(Clone, Debug)]
-pub struct Exit {
-    pub index: u32,
-    pub status: ExitStatus,
-    pub log: PathBuf,
-    pub last_log_line: String,
-}
-
-impl fmt::Display for Exit {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { index, status, log, last_log_line } = self;
-        write!(formatter, "validator {index} exited ({status}); {} ends with: {last_log_line}", log.display())
-    }
 }
 
 /// Dropping it kills and reaps every process. A method that signals a validator without one does nothing.

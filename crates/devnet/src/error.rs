@@ -1,10 +1,24 @@
 //! Why a cluster cannot be prepared or run.
 
-use std::{io, path::PathBuf, time::Duration};
-
-use crate::Exit;
+use std::{fmt, io, path::PathBuf, process::ExitStatus, time::Duration};
 
 pub type Result<T> = std::result::Result<T, Error>;
+
+/// The end of a process that [`Cluster`](crate::Cluster) did not request.
+#[derive(Clone, Debug)]
+pub struct Exit {
+    pub index: u32,
+    pub status: ExitStatus,
+    pub log: PathBuf,
+    pub last_log_line: String,
+}
+
+impl fmt::Display for Exit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { index, status, log, last_log_line } = self;
+        write!(formatter, "validator {index} exited ({status}); {} ends with: {last_log_line}", log.display())
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

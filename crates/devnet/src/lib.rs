@@ -17,9 +17,9 @@ mod process;
 mod resources;
 mod spec;
 
-pub use cluster::{Cluster, Exit, Manifest, ManifestEntry};
+pub use cluster::{Cluster, Manifest, ManifestEntry};
 pub use directory::DevnetDirectory;
-pub use error::{Error, Result};
+pub use error::{Error, Exit, Result};
 pub use ports::PortRange;
 pub use prepare::{Layout, LocalValidator, prepare};
 pub use probe::{fetch_diagnostics, fetch_status, is_ready, put_faults, reset_maxima};

@@ -14,27 +14,12 @@ use tiercert_types::{
 use crate::{
     DropRule, HeapUsage, MILLISECOND, Process, ProcessId, Property, Simulation, Tactics, Traffic, Violation,
     config::GENESIS_TIME_MS,
-    disk::Disk,
+    disk::{Disk, DiskFault},
     network::Packet,
     simulation::{Event, Instance},
 };
 
 const POLL_INTERVAL_US: u64 = 20 * MILLISECOND;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Delivery {
-    pub time_us: u64,
-    pub process: ProcessId,
-    pub level: Level,
-    pub height: Height,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskFault {
-    /// The copy of the last [`Simulation::back_up_disk`], or the log written at setup.
-    Old,
-    Empty,
-}
 
 impl Simulation {
     /// Starts `process` from its disk, unless it is running.

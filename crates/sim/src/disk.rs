@@ -4,6 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 
 use tiercert_types::{DurableState, FinalBlock, Genesis, Height, Record, TransactionIndex};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// The copy of the last [`Simulation::back_up_disk`](crate::Simulation::back_up_disk), or the log written at setup.
+    Old,
+    Empty,
+}
+
 #[derive(Clone, Default)]
 pub struct Disk {
     /// The result of all synced records.

@@ -17,15 +17,19 @@ mod inclusion;
 pub mod mock;
 pub mod model;
 mod network;
+mod property;
 mod simulation;
 
 pub use adversary::{ProposalTactic, Tactics, mutation::mutate_bytes};
-pub use checker::{Property, Violation};
 pub use config::Config;
-pub use control::{Delivery, DiskFault};
+pub use disk::DiskFault;
 pub use heap::HeapUsage;
 pub use network::{Conditions, DropRule, Traffic};
-pub use simulation::{Process, ProcessId, Simulation};
+pub use property::{Property, Violation};
+pub use simulation::{Delivery, Process, Simulation};
+
+/// The validator's index, or for the second process of a twin a number above all indices.
+pub type ProcessId = usize;
 
 pub const MILLISECOND: u64 = 1000;
 pub const SECOND: u64 = 1_000_000;

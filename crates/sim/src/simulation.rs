@@ -16,7 +16,7 @@ use tiercert_protocol::{Input, Job, MAX_ANSWER_BYTES, Message, Output, SyncId, T
 use tiercert_types::{Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults};
 
 use crate::{
-    Config, Delivery, HeapUsage, MILLISECOND, Property, Violation,
+    Config, HeapUsage, MILLISECOND, ProcessId, Property, Violation,
     adversary::{Adversary, Injection, Interception},
     checker::{Checker, ReadyState},
     config::{GENESIS_TIME_MS, Keys},
@@ -24,8 +24,13 @@ use crate::{
     network::{Network, Packet},
 };
 
-/// The validator's index, or for the second process of a twin a number above all indices.
-pub type ProcessId = usize;
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    pub time_us: u64,
+    pub process: ProcessId,
+    pub level: Level,
+    pub height: Height,
+}
 
 /// More steps at one instant are a livelock.
 const MAX_STEPS_PER_INSTANT: usize = 100_000;

@@ -1,0 +1,72 @@
+//! What passes between the network and its caller.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use bytes::Bytes;
+use tiercert_types::{Genesis, ValidatorIndex, development::Shaping};
+
+pub struct NetworkConfig {
+    pub genesis: Arc<Genesis>,
+    pub index: ValidatorIndex,
+    /// The Ed25519 seed of this validator's `transport_key`.
+    pub transport_seed: [u8; 32],
+    pub listen_address: SocketAddr,
+    /// A longer message is dropped by the sender, and makes the receiver close the connection.
+    pub max_message_bytes: usize,
+    /// The size of the largest messages under the present parameters. It sizes the queues, which have
+    /// additional space for a few messages of up to `max_message_bytes`.
+    pub usual_message_bytes: usize,
+    pub shaping: Shaping,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Overtakes the queued `Bulk` messages to the same peer, and has its own queue limit.
+    Control,
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Message {
+        from: ValidatorIndex,
+        bytes: Bytes,
+    },
+    /// A dial failed, and the peer's queued messages were dropped. Reported once until `Reachable`.
+    Unreachable(ValidatorIndex),
+    /// A peer that was reported as unreachable is connected again.
+    Reachable(ValidatorIndex),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NetworkStatistics {
+    /// Authenticated connections at present.
+    pub connections: u64,
+    /// Handshakes completed since the start.
+    pub handshakes: u64,
+    /// Bytes written to sockets, TLS overhead included.
+    pub bytes_sent: u64,
+    pub cross_region_bytes_sent: u64,
+    /// Memory held by send queues and receive buffers at present.
+    pub buffered_bytes: u64,
+    /// Messages dropped because of their size, a full queue or a failed dial.
+    pub dropped_messages: u64,
+    /// Handshakes, in either direction, that failed because the other side runs another genesis.
+    pub foreign_chain_handshakes: u64,
+    /// Handshakes, in either direction, that failed because the other side has another protocol version.
+    pub other_version_handshakes: u64,
+    /// The validators of which two running processes are connected at present, ascending.
+    pub duplicate_key_validators: Vec<ValidatorIndex>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid network configuration: {0}")]
+    InvalidConfig(String),
+    #[error("cannot listen for peers on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot create the network's event loop: {0}")]
+    Io(#[from] io::Error),
+}

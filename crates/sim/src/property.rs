@@ -1,0 +1,41 @@
+//! The properties that a simulation checks.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[value(rename_all = "verbatim")]
+pub enum Property {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    /// Slots increase, and each transaction is included at most once and within its expiry window.
+    Validity,
+    /// A correct validator follows the voting rules.
+    VotingRules,
+    /// Only the sender of an invalid input is blamed.
+    Blame,
+    /// A floor lies above every earlier vote, and a log that a peer proves old causes no conflicting vote.
+    Recovery,
+    /// A correct validator sends only certificates that verify.
+    Verification,
+    /// A validator's heap is bounded.
+    Memory,
+    /// An accepted transaction is in one of the next blocks.
+    Inclusion,
+    /// The three heights of a `ready` validator are current.
+    Freshness,
+    /// A `ready` validator finds every recent final transaction.
+    TransactionIndex,
+    /// The clock of a `ready` validator is close to the chain's time.
+    Clock,
+    Progress,
+    Panic,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{property:?} violated at {time_us} us: {detail}")]
+pub struct Violation {
+    pub property: Property,
+    pub time_us: u64,
+    pub detail: String,
+}
