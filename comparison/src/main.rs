@@ -3,6 +3,8 @@
 //! Both sides start from compressed points, run on one thread, have their share keys ready, must name exactly the
 //! forged shares, and end with a verified signature. Run `cargo run --release` in this directory.
 
+#![forbid(unsafe_code)]
+
 mod commonware;
 mod tiercert;
 

@@ -1,6 +1,7 @@
 //! Measures the time from a publication until clients on loopback have read it, with certificates of 1,000
 //! validators. Run it with `cargo bench -p tiercert-api`, and a descriptor limit of at least 11,000.
 
+#![forbid(unsafe_code)]
 #![expect(dead_code, reason = "the benchmark uses a part of the tests' support modules")]
 
 #[path = "../tests/server/client.rs"]

@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p tiercert-crypto --example benchmark -- [primitives] [search] [groups] [order]`
 
+#![forbid(unsafe_code)]
+
 use std::{hint::black_box, time::Instant};
 
 use rand::seq::SliceRandom;

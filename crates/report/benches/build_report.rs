@@ -1,5 +1,7 @@
 //! Times `bench report` on 210 synthetic runs of 3,000 rounds: reading the runs, and writing the report.
 
+#![forbid(unsafe_code)]
+
 #[path = "../tests/support/mod.rs"]
 mod support;
 

@@ -1,5 +1,7 @@
 //! The long verification runs. The exit status is 1 if one finds a violation.
 
+#![forbid(unsafe_code)]
+
 use std::{process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};

@@ -1,5 +1,7 @@
 //! Measures how the time to open a log and to read old heights depends on the number of heights.
 
+#![forbid(unsafe_code)]
+
 #[path = "../tests/log/fixtures.rs"]
 mod fixtures;
 

@@ -3,6 +3,8 @@
 //! Each validator is a thread with its own directory. The layouts other than `log` write the same number
 //! of bytes to a bare file. `journal/storage-layout.md` has the results.
 
+#![forbid(unsafe_code)]
+
 #[path = "../tests/log/fixtures.rs"]
 mod fixtures;
 
