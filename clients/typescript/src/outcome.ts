@@ -63,8 +63,8 @@ export class OutcomeSearch {
 
   async #searchWindow({ value: highest, endpoint }: Served<Header>): Promise<Served<Outcome>> {
     const isExpired = this.#isPastExpiry(highest);
-    const anchor = isExpired ? await this.#findFirstHeaderPastExpiry(highest) : highest;
-    for await (const { header, ids } of this.#readAncestors(anchor)) {
+    const newest = isExpired ? await this.#findFirstHeaderPastExpiry(highest) : highest;
+    for await (const { header, ids } of this.#readAncestors(newest)) {
       const index = ids.indexOf(this.id);
       if (index >= 0) {
         const { value: finality, endpoint } = await this.#getFinality(header.height);
@@ -73,7 +73,7 @@ export class OutcomeSearch {
       }
       if (this.reader.getSlotTimeMs(header) < this.expiresAtMs - MAX_BLOCK_EXPIRY_MS) break;
     }
-    return { value: { outcome: isExpired ? "never_included" : "pending", height: anchor.height }, endpoint };
+    return { value: { outcome: isExpired ? "never_included" : "pending", height: newest.height }, endpoint };
   }
 
   /**
@@ -132,12 +132,12 @@ export class OutcomeSearch {
   }
 
   /**
-   * Yields the blocks from `anchor` downwards. Parent hashes authenticate them, so no signature is verified.
+   * Yields the blocks from `newest` downwards. Parent hashes authenticate them, so no signature is verified.
    * A batch shares the size limit of one block, and what it fails to provide is requested alone, with failover.
    */
-  async *#readAncestors(anchor: Header): AsyncGenerator<Block> {
+  async *#readAncestors(newest: Header): AsyncGenerator<Block> {
     const { reader, signal } = this;
-    let [height, expectedHash, batchLength] = [anchor.height, computeBlockHash(anchor), 1];
+    let [height, expectedHash, batchLength] = [newest.height, computeBlockHash(newest), 1];
     while (height >= 1) {
       const options = { maxBytes: Math.floor(MAX_BLOCK_RESPONSE_BYTES / batchLength), signal };
       const candidates = await Promise.all(

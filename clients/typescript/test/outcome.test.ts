@@ -85,12 +85,12 @@ test("a search outlasts an overloaded endpoint", async (context) => {
 });
 
 test("a forged header past the expiry proves nothing", async (context) => {
-  const liar = Object.assign(new MockValidator(chain), { tipHeight: 70 });
-  liar.routes.set(
+  const mock = Object.assign(new MockValidator(chain), { tipHeight: 70 });
+  mock.routes.set(
     "/v1/finality/latest",
     serveJson({ ...chain.getFinality(101), full: chain.getFinality(70).full }),
   );
-  await assert.rejects((await connect(context, [liar])).client.getOutcome(absent), /signature is invalid/);
+  await assert.rejects((await connect(context, [mock])).client.getOutcome(absent), /signature is invalid/);
 });
 
 test("submit returns the proof of an old payment from an endpoint that answers expired", async (context) => {
@@ -116,12 +116,12 @@ test("submit returns the proof of an old payment while there is no quorum", asyn
 });
 
 test("submit does not believe an expired that no certificate supports", async (context) => {
-  const liar = Object.assign(new MockValidator(chain), { tipHeight: 70 });
-  const { client, errors } = await connect(context, [liar]);
+  const mock = Object.assign(new MockValidator(chain), { tipHeight: 70 });
+  const { client, errors } = await connect(context, [mock]);
   const submission = client.submit(earliest, "full", 60_000);
-  liar.routes.set("/v1/transactions", (request, response) => {
-    assert(!liar.paths.some((path) => path.startsWith("/v1/blocks")), "a false claim causes no download");
-    if (liar.submissions.length === 3) liar.tipHeight = 200;
+  mock.routes.set("/v1/transactions", (request, response) => {
+    assert(!mock.paths.some((path) => path.startsWith("/v1/blocks")), "a false claim causes no download");
+    if (mock.submissions.length === 3) mock.tipHeight = 200;
     serveRefusal(400, "expired")(request, response);
   });
   assert.equal((await submission).value.finality.header.height, 75);

@@ -228,9 +228,9 @@ impl Progress {
                 State::NoQuorum => warn!("validator {index} cannot reach a quorum, so finality has stopped"),
             }
         }
-        let is_due = self.line_count < DETAILED_LINE_COUNT
+        let may_log = self.line_count < DETAILED_LINE_COUNT
             || self.line_time.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL);
-        if !is_due || saved_height <= self.logged_height {
+        if !may_log || saved_height <= self.logged_height {
             return Some(());
         }
         let traces = fetch_diagnostics(api_url)?.traces;

@@ -110,8 +110,8 @@ impl SendQueues {
     /// Returns the message to write next, and the same one again until `finish_message`.
     pub fn select_message(&mut self, peer: ValidatorIndex, now: Instant) -> Option<&Bytes> {
         let PeerQueue { lanes, current_lane } = &mut self.peers[peer];
-        let is_due = |lane: &Lane| lane.messages.front().is_some_and(|message| message.due <= now);
-        *current_lane = current_lane.or_else(|| lanes.iter().position(is_due));
+        let has_due_message = |lane: &Lane| lane.messages.front().is_some_and(|message| message.due <= now);
+        *current_lane = current_lane.or_else(|| lanes.iter().position(has_due_message));
         lanes[(*current_lane)?].messages.front().map(|message| &message.bytes)
     }
 

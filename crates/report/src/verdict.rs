@@ -1,6 +1,6 @@
 //! Decides whether the validator set can double.
 //!
-//! A mode's result at the doubled size counts only if nothing casts doubt on it. The answer is "no" if such a
+//! A mode's result at the doubled size counts only if no condition disqualifies it. The answer is "no" if such a
 //! result misses the target or any run broke a promise, "yes" if both required modes meet the target, and
 //! "inconclusive" otherwise. The group that decides is chosen by its evidence, never by its latency.
 
@@ -89,11 +89,11 @@ impl fmt::Display for Verdict {
 }
 
 /// Returns what keeps the latency of `point` from counting as evidence.
-fn list_doubts(point: &Point) -> Vec<String> {
+fn list_disqualifications(point: &Point) -> Vec<String> {
     let share_cost_ms = compute_median(point.runs.iter().map(|run| run.serial_share_cost_ms));
     let stated_cost_ms = point.runs[0].scenario["combine"]["share_cost_ms"].as_f64().unwrap_or(0.0);
     let [measured, stated] = [share_cost_ms, stated_cost_ms].map(format_number);
-    let doubts = [
+    let disqualifications = [
         (
             point.round_count < MIN_ROUND_COUNT,
             format!("{} rounds are too few (a p99 needs {MIN_ROUND_COUNT})", point.round_count),
@@ -108,7 +108,10 @@ fn list_doubts(point: &Point) -> Vec<String> {
             format!("a share cost {measured} ms, where the scenario states {stated} ms"),
         ),
     ];
-    doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).collect()
+    disqualifications
+        .into_iter()
+        .filter_map(|(applies, disqualification)| applies.then_some(disqualification))
+        .collect()
 }
 
 fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, String) {
@@ -116,13 +119,13 @@ fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, 
     let Some(point) = group.find_point(mode, criteria.get_doubled_size()) else {
         return (Answer::Inconclusive, format!("There is no run in {name} mode with {size} validators."));
     };
-    let (p99_ms, mut doubts) = (point.latency_ms.full.p99, list_doubts(point));
+    let (p99_ms, mut disqualifications) = (point.latency_ms.full.p99, list_disqualifications(point));
     if p99_ms.is_infinite() && (point.runs[0].layout.deadline_ms as f64) < criteria.target_p99_ms {
-        doubts.push("rounds time out before they reach the target".into());
+        disqualifications.push("rounds time out before they reach the target".into());
     }
     let is_met = p99_ms <= criteria.target_p99_ms;
     if is_met && point.runs.iter().any(|run| !run.unexpected_exits.is_empty()) {
-        doubts.push("a validator exited by itself".into());
+        disqualifications.push("a validator exited by itself".into());
     }
     let finding = format!(
         "In {name} mode with {size} validators, the p99 to the full certificate is {}{}, {} the target of {}",
@@ -131,9 +134,12 @@ fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, 
         if is_met { "within" } else { "above" },
         format_latency(criteria.target_p99_ms)
     );
-    match doubts.is_empty() {
+    match disqualifications.is_empty() {
         true => (if is_met { Answer::Yes } else { Answer::No }, finding + "."),
-        false => (Answer::Inconclusive, format!("{finding}. That does not count: {}.", doubts.join("; "))),
+        false => (
+            Answer::Inconclusive,
+            format!("{finding}. That does not count: {}.", disqualifications.join("; ")),
+        ),
     }
 }
 
@@ -152,7 +158,7 @@ fn rank_evidence(group: &Group, criteria: Criteria) -> impl Ord + use<> {
     let has_timed_fault =
         group.iter_runs().flat_map(|run| &run.faults).any(|fault| fault.start_s > Some(0.0));
     (
-        iter_points().filter(|point| list_doubts(point).is_empty()).count(),
+        iter_points().filter(|point| list_disqualifications(point).is_empty()).count(),
         iter_points().count(),
         !has_timed_fault,
         group.count_hosts() > 1,

@@ -143,18 +143,18 @@ fn the_answer_is_inconclusive_without_individual_mode_at_the_doubled_size() {
 }
 
 #[test]
-fn doubtful_evidence_is_inconclusive_whether_it_meets_the_target_or_not() {
+fn disqualified_result_is_inconclusive_whether_it_meets_the_target_or_not() {
     for full_ms in [500.0, 5000.0] {
-        let assert_doubt = |change_run: &dyn Fn(&mut Summary), expected_text| {
+        let assert_inconclusive = |change_run: &dyn Fn(&mut Summary), expected_text| {
             build_pair(full_ms, change_run).assert_verdict(Answer::Inconclusive, expected_text);
         };
-        assert_doubt(
+        assert_inconclusive(
             &|run| *run = create_run(1000, Individual, 1, 299, |_| full_ms),
             "299 rounds are too few",
         );
-        assert_doubt(&|run| run.resources.host_saturated = true, "saturated");
-        assert_doubt(&|run| run.incomplete_hosts = vec![0], "incomplete");
-        assert_doubt(&|run| run.serial_share_cost_ms = 1.3, "a share cost 1.3 ms");
+        assert_inconclusive(&|run| run.resources.host_saturated = true, "saturated");
+        assert_inconclusive(&|run| run.incomplete_hosts = vec![0], "incomplete");
+        assert_inconclusive(&|run| run.serial_share_cost_ms = 1.3, "a share cost 1.3 ms");
     }
     build_pair(20_000.0, |run| run.layout.deadline_ms = 500)
         .assert_verdict(Answer::Inconclusive, "before they reach");

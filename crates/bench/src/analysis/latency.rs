@@ -17,54 +17,54 @@ use crate::{
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Sighting {
+struct Observation {
     slot_time_us: i64,
     time_us: i64,
     height: Height,
 }
 
-/// For each level and each planned observer, its first sighting of each block, in order.
+/// For each level and each planned observer, its first observation of each block, in order.
 pub(super) struct Streams<'a> {
     recording: &'a Recording,
-    sightings: PerLevel<Vec<Vec<Sighting>>>,
+    observations: PerLevel<Vec<Vec<Observation>>>,
 }
 
 impl<'a> Streams<'a> {
     pub fn new(recording: &'a Recording) -> Self {
-        let sightings = PerLevel::from_fn(|level| {
+        let observations = PerLevel::from_fn(|level| {
             let mut streams = vec![Vec::new(); recording.plan.observers.len()];
             for observation in recording.iter_observations().filter(|observation| observation.level == level)
             {
                 let (header, time_us) = (&observation.finality.header, observation.time_us);
                 let slot_time_us = recording.get_slot_time_us(header.slot);
                 if let Some(stream) = streams.get_mut(observation.observer) {
-                    stream.push(Sighting { slot_time_us, time_us, height: header.height });
+                    stream.push(Observation { slot_time_us, time_us, height: header.height });
                 }
             }
             for stream in &mut streams {
                 stream.sort_unstable();
-                stream.dedup_by_key(|sighting| sighting.height);
+                stream.dedup_by_key(|observation| observation.height);
             }
             streams
         });
-        Self { recording, sightings }
+        Self { recording, observations }
     }
 
-    /// Iterates over each observer's sighting of the first block that `is_earlier` does not hold for.
+    /// Iterates over each observer's observation of the first block that `is_earlier` does not hold for.
     fn iter_first(
         &self,
         level: Level,
         is_earlier: impl Fn(i64) -> bool,
-    ) -> impl Iterator<Item = Option<&Sighting>> {
-        let streams = self.sightings.get(level).iter();
+    ) -> impl Iterator<Item = Option<&Observation>> {
+        let streams = self.observations.get(level).iter();
         streams.map(move |stream| {
-            stream.get(stream.partition_point(|sighting| is_earlier(sighting.slot_time_us)))
+            stream.get(stream.partition_point(|observation| is_earlier(observation.slot_time_us)))
         })
     }
 
     /// Returns when the slowest observer verified the first block whose slot time is not `is_earlier`.
     pub fn find_finality_time_us(&self, level: Level, is_earlier: impl Fn(i64) -> bool) -> Option<i64> {
-        find_slowest(self.iter_first(level, is_earlier).map(|sighting| Some(sighting?.time_us)))
+        find_slowest(self.iter_first(level, is_earlier).map(|observation| Some(observation?.time_us)))
     }
 
     pub fn list_rounds(&self) -> Vec<Round> {
@@ -98,12 +98,14 @@ impl<'a> Streams<'a> {
 
     /// Returns the number of blocks that some observer first saw as full in the measured window.
     pub fn count_full_blocks(&self) -> u64 {
-        let sightings = || self.sightings.full.iter().flatten();
-        let earlier_height =
-            sightings().filter(|sighting| sighting.time_us < 0).map(|sighting| sighting.height).max();
-        let measured = sightings().filter(|sighting| self.is_measured(sighting.time_us));
+        let observations = || self.observations.full.iter().flatten();
+        let earlier_height = observations()
+            .filter(|observation| observation.time_us < 0)
+            .map(|observation| observation.height)
+            .max();
+        let measured = observations().filter(|observation| self.is_measured(observation.time_us));
         let heights =
-            measured.map(|sighting| sighting.height).filter(|&height| Some(height) > earlier_height);
+            measured.map(|observation| observation.height).filter(|&height| Some(height) > earlier_height);
         heights.collect::<BTreeSet<_>>().len() as u64
     }
 
@@ -111,11 +113,11 @@ impl<'a> Streams<'a> {
     /// stream that fails over or replays old heights therefore does not count as a backlog.
     pub fn find_max_backlog(&self) -> u64 {
         let list_changes = |level| {
-            self.sightings
+            self.observations
                 .get(level)
                 .iter()
                 .flatten()
-                .map(move |sighting| (sighting.time_us, level, sighting.height))
+                .map(move |observation| (observation.time_us, level, observation.height))
         };
         let mut changes: Vec<_> = list_changes(Level::Preliminary).chain(list_changes(Level::Full)).collect();
         changes.sort_unstable();

@@ -27,12 +27,12 @@ fn get_staleness_limit_us(scenario: &Scenario) -> i64 {
 }
 
 /// For each level and height, when the first observer saw it.
-struct FirstSightings {
+struct FirstObservations {
     times_us: PerLevel<BTreeMap<Height, i64>>,
     staleness_limit_us: i64,
 }
 
-impl FirstSightings {
+impl FirstObservations {
     fn new(recording: &Recording) -> Self {
         let times_us = PerLevel::from_fn(|level| {
             let mut times_us = BTreeMap::new();
@@ -55,10 +55,10 @@ impl FirstSightings {
 
 /// No `latest` was superseded more than 3 s before the request. Each validator is reported once.
 pub(super) fn check_latest(recording: &Recording, violations: &mut Violations) {
-    let (sightings, mut reported) = (FirstSightings::new(recording), BTreeSet::new());
+    let (observations, mut reported) = (FirstObservations::new(recording), BTreeSet::new());
     for &Probe { validator, sent_us, request, block, .. } in recording.iter_probes() {
         if let (Request::Latest(level), Some((height, _))) = (request, block)
-            && let Some(first_us) = sightings.find_overdue_us(level, height.saturating_add(1), sent_us)
+            && let Some(first_us) = observations.find_overdue_us(level, height.saturating_add(1), sent_us)
             && reported.insert(validator)
         {
             let [time, first] = [sent_us, first_us].map(format_time);
@@ -73,10 +73,10 @@ pub(super) fn check_latest(recording: &Recording, violations: &mut Violations) {
 
 /// Nothing final is answered with 404 or `expired`. Each validator is reported once for each code.
 pub(super) fn check_negative_answers(recording: &Recording, violations: &mut Violations) {
-    let (sightings, mut reported) = (FirstSightings::new(recording), BTreeSet::new());
+    let (observations, mut reported) = (FirstObservations::new(recording), BTreeSet::new());
     for &Probe { validator, sent_us, ended_us, request, ref reason, .. } in recording.iter_probes() {
         let Some(code @ ("not_found" | "expired")) = reason.as_deref() else { continue };
-        let (subject, level, height) = match request {
+        let (description, level, height) = match request {
             Request::Latest(level) => ("`latest`, after", level, 1),
             Request::Finality(level, height) => ("the finality of", level, height),
             Request::Lookup(transaction) | Request::Resubmission(transaction)
@@ -86,11 +86,11 @@ pub(super) fn check_negative_answers(recording: &Recording, violations: &mut Vio
             }
             _ => continue,
         };
-        let is_wrong = code == "expired" || sightings.find_overdue_us(level, height, sent_us).is_some();
+        let is_wrong = code == "expired" || observations.find_overdue_us(level, height, sent_us).is_some();
         if is_wrong && reported.insert((validator, code)) {
             let time = format_time(sent_us);
             let message = format!(
-                "validator {validator} answered `{code}` at {time} for {subject} height {height} at level {level}"
+                "validator {validator} answered `{code}` at {time} for {description} height {height} at level {level}"
             );
             violations.add("answers", message);
         }
@@ -104,7 +104,7 @@ pub(super) fn check_rejections(recording: &Recording, violations: &mut Violation
         faults.iter().map(|(_, fault)| fault).filter(|fault| fault.spec.kind == FaultKind::ClockSkew),
     );
     // A validator needs time to notice a wrong clock, and more than f wrong clocks can mislead the others.
-    let is_excused = |validator: u32, time_us: i64| {
+    let is_exempt = |validator: u32, time_us: i64| {
         skews.iter().any(|skew| {
             let start_us = skew.start_us.unwrap_or(recording.get_start_us());
             let age_us = time_us.saturating_sub(start_us);
@@ -118,7 +118,7 @@ pub(super) fn check_rejections(recording: &Recording, violations: &mut Violation
         let lifetime_us = expires_us.saturating_sub(time_us);
         let is_final =
             height.is_some_and(|height| FinalTransaction { height, expires_us }.is_retained_at(time_us));
-        let subject = match code {
+        let description = match code {
             "expired" if is_final => "a transaction that has a proof",
             "expired" if lifetime_us > margin_us => "a transaction before its expiry",
             "invalid_request" if lifetime_us < MAX_SUBMISSION_EXPIRY_MS as i64 * 1000 - margin_us => {
@@ -126,10 +126,12 @@ pub(super) fn check_rejections(recording: &Recording, violations: &mut Violation
             }
             _ => return,
         };
-        if (is_final || !is_excused(validator, time_us)) && reported.insert((validator, subject)) {
+        if (is_final || !is_exempt(validator, time_us)) && reported.insert((validator, description)) {
             let time = format_time(time_us);
-            violations
-                .add("answers", format!("validator {validator} answered `{code}` at {time} for {subject}"));
+            violations.add(
+                "answers",
+                format!("validator {validator} answered `{code}` at {time} for {description}"),
+            );
         }
     };
     let proven_heights = find_proven_heights(recording);

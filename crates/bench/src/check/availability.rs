@@ -44,15 +44,15 @@ pub(super) fn get_stall_limit_us(recording: &Recording) -> i64 {
 /// Returns the times between the slots of consecutive blocks, which a pause of the harness does not affect.
 /// If the blocks end before the measured window does, the last gap lasts until the end of the run.
 pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<i64>> {
-    let (plan, mut sighting_times) = (&recording.plan, BTreeMap::new());
+    let (plan, mut observation_times) = (&recording.plan, BTreeMap::new());
     for observation in recording.iter_observations().filter(|observation| observation.level == level) {
         let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
-        let first_us = sighting_times.entry(slot_time_us).or_insert(i64::MAX);
+        let first_us = observation_times.entry(slot_time_us).or_insert(i64::MAX);
         *first_us = observation.time_us.min(*first_us);
     }
     let start_us = recording.get_start_us();
     let times = Vec::from_iter(
-        [start_us].into_iter().chain(sighting_times.range(start_us..).map(|(&time_us, _)| time_us)),
+        [start_us].into_iter().chain(observation_times.range(start_us..).map(|(&time_us, _)| time_us)),
     );
     let mut gaps = Vec::from_iter(times.windows(2).map(|pair| pair[0]..pair[1]));
 
@@ -62,13 +62,13 @@ pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<
     let is_observer_behind = find_final_heights(recording)
         .values()
         .any(|tip| tip.saturating_sub(observed_height) > MAX_UNOBSERVED_HEIGHTS);
-    let last_block = sighting_times.last_key_value();
+    let last_block = observation_times.last_key_value();
     if last_block.is_none_or(|(&slot_time_us, _)| slot_time_us < plan.scenario.get_last_slot_us())
         && plan.observers.iter().any(|observer| recording.is_complete(observer.host))
         && !is_observer_behind
     {
-        let last_sighting_us = last_block.map_or(start_us, |(_, &time_us)| time_us.max(start_us));
-        gaps.push(last_sighting_us..plan.scenario.get_last_deadline_us());
+        let last_observation_us = last_block.map_or(start_us, |(_, &time_us)| time_us.max(start_us));
+        gaps.push(last_observation_us..plan.scenario.get_last_deadline_us());
     }
     gaps
 }

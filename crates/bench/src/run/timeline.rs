@@ -195,9 +195,9 @@ impl<'a> Timeline<'a> {
             let newest_height = traces.last().map_or(0, |trace| trace.height);
             let traced_height = self.traced_heights.entry(validator).or_default();
             for trace in traces {
-                let is_due =
+                let is_complete =
                     is_last || trace.saved_us.is_some() || trace.height + MAX_TRACE_AGE < newest_height;
-                if is_due && trace.height > *traced_height {
+                if is_complete && trace.height > *traced_height {
                     *traced_height = trace.height;
                     self.context.recorder.record(Event::Trace(Box::new(trace)));
                 }

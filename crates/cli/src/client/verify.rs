@@ -131,8 +131,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match verify_document(document, &root, arguments.level, expected_id) {
         Ok(verdict) if arguments.json => print_json(&verdict),
         Ok(Verdict { level, height, block_hash, id, .. }) => {
-            let subject = id.map(|id| format!("transaction {id} in ")).unwrap_or_default();
-            print_line(format!("valid at level {level}: {subject}block {block_hash} at height {height}"))
+            let prefix = id.map(|id| format!("transaction {id} in ")).unwrap_or_default();
+            print_line(format!("valid at level {level}: {prefix}block {block_hash} at height {height}"))
         }
         Err(error) => {
             if arguments.json {

@@ -74,17 +74,20 @@ impl Client {
         highest: Header,
     ) -> Result<Option<Served<TransactionProof>>, Error> {
         let is_expired = self.get_slot_time_ms(&highest) > expires_at_ms;
-        let anchor = if is_expired {
+        let last_header = if is_expired {
             self.find_first_header_after(expires_at_ms, highest, level).await?
         } else {
             highest
         };
-        match self.find_transaction(id, &anchor, expires_at_ms.saturating_sub(MAX_BLOCK_EXPIRY_MS)).await? {
+        match self
+            .find_transaction(id, &last_header, expires_at_ms.saturating_sub(MAX_BLOCK_EXPIRY_MS))
+            .await?
+        {
             Some((block, index)) => {
                 let Served { value, endpoint_index } = self.get_finality(block.header.height, level).await?;
                 Ok(Some(Served { value: block.build_proof(index, value), endpoint_index }))
             }
-            None if is_expired => Err(Error::NeverIncluded { height: anchor.height }),
+            None if is_expired => Err(Error::NeverIncluded { height: last_header.height }),
             None => Ok(None),
         }
     }
@@ -155,15 +158,16 @@ impl Client {
         Ok(upper)
     }
 
-    /// Searches the blocks from `anchor` down to the first one before `window_start_ms`. Parent hashes
+    /// Searches the blocks from `last_header` down to the first one before `window_start_ms`. Parent hashes
     /// authenticate them, so no signature is verified.
     async fn find_transaction(
         &self,
         id: &Hash,
-        anchor: &Header,
+        last_header: &Header,
         window_start_ms: u64,
     ) -> Result<Option<(VerifiedBlock, usize)>, Error> {
-        let (mut height, mut expected_hash, mut batch_length) = (anchor.height, anchor.compute_hash(), 1);
+        let (mut height, mut expected_hash, mut batch_length) =
+            (last_header.height, last_header.compute_hash(), 1);
         while height >= 1 {
             let mut largest_bytes = 1;
             for candidate in self.prefetch_blocks(height, batch_length).await {

@@ -10,8 +10,8 @@ use crate::{LONG_TIMEOUT, SHORT_TIMEOUT, assert_invalid, get_options, start_endp
 #[tokio::test]
 async fn submission_resends_the_same_bytes_past_silent_refusing_and_lying_endpoints() {
     let (chain, transaction) = (build_chain(2), build_transaction(2, 1));
-    let lying = tamper_with(|_, value| value["index"] = 0.into());
-    let behaviors = [Behavior::Silent, Behavior::Refusing(400, "expired"), lying, Behavior::Honest];
+    let tampering = tamper_with(|_, value| value["index"] = 0.into());
+    let behaviors = [Behavior::Silent, Behavior::Refusing(400, "expired"), tampering, Behavior::Honest];
     let (client, endpoints) =
         start_endpoints(&chain, behaviors, Options { hedge_delay: SHORT_TIMEOUT, ..get_options() });
     let served = client.submit_and_wait(&transaction, Level::Saved, LONG_TIMEOUT).await.unwrap();

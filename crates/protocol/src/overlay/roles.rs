@@ -216,10 +216,10 @@ impl Roles {
 
     /// The mergers of each region to which `checker` sends its shares.
     pub fn iter_mergers(&self, checker: ValidatorIndex) -> impl Iterator<Item = &[ValidatorIndex]> {
-        let home = self.topology.get_region(checker);
+        let own_region = self.topology.get_region(checker);
         let regions = self.regions.iter().enumerate();
         regions
-            .filter(move |(index, _)| !self.topology.is_merge_global || *index == home)
+            .filter(move |(index, _)| !self.topology.is_merge_global || *index == own_region)
             .map(|(_, region)| &region.mergers[..])
     }
 

@@ -27,9 +27,9 @@ fn validator_that_hears_new_views_but_no_finality_is_not_ready() -> TestResult {
     let mut simulation = start_cluster(Config::new(10))?;
     let (others, height) = (list_others(&simulation, &[5]), simulation.get_height(5, Level::Full));
     drop_traffic(&mut simulation, &[5], &others, &Traffic::ALL);
-    let unheard =
+    let dropped =
         Traffic::ALL.into_iter().filter(|kind| ![Traffic::PrepareProofs, Traffic::SkipProofs].contains(kind));
-    drop_traffic(&mut simulation, &others, &[5], &Vec::from_iter(unheard));
+    drop_traffic(&mut simulation, &others, &[5], &Vec::from_iter(dropped));
     simulation.run_for(4 * SECOND)?;
     assert!(simulation.get_height(0, Level::Full) > height + 5);
     assert_eq!(simulation.get_state(5), Some(State::Syncing));
@@ -55,15 +55,15 @@ fn validator_whose_finality_stands_still_is_not_ready() -> TestResult {
 #[test]
 fn failure_is_traced_to_the_sender_of_the_bad_input() -> TestResult {
     let roles = get_initial_roles(31);
-    let liars = to_processes([roles.combiners[0], roles.aggregators[2], roles.mergers[5]]);
-    let mut simulation = start_cluster(build_config(31, &liars))?;
-    liars
-        .iter()
-        .for_each(|&liar| simulation.set_faults(liar, Faults { corrupt_combine: true, ..Faults::default() }));
+    let faulty = to_processes([roles.combiners[0], roles.aggregators[2], roles.mergers[5]]);
+    let mut simulation = start_cluster(build_config(31, &faulty))?;
+    faulty.iter().for_each(|&process| {
+        simulation.set_faults(process, Faults { corrupt_combine: true, ..Faults::default() })
+    });
     simulation.run_for(10 * SECOND)?;
-    let correct = list_others(&simulation, &liars);
+    let correct = list_others(&simulation, &faulty);
     let blamed = correct.iter().flat_map(|&process| get_diagnostics(&simulation, process).statistics.blamed);
-    assert_eq!(BTreeSet::from_iter(to_processes(blamed)), BTreeSet::from_iter(liars));
+    assert_eq!(BTreeSet::from_iter(to_processes(blamed)), BTreeSet::from_iter(faulty));
     simulation.wait_for_new_block(&correct, Level::Saved, 3 * SECOND).map(drop)
 }
 
