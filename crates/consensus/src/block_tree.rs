@@ -256,6 +256,18 @@ impl BlockTree {
     }
 
     /// Panics on two final blocks at one height, which takes more than f faulty vote keys.
+    ///
+    /// ```
+    /// # use {tiercert_consensus::{BlockTree, Verified}, tiercert_types::Certificate};
+    /// let trust = |tree: &mut BlockTree, proof: Verified<Certificate>| tree.insert_certificate(proof);
+    /// ```
+    ///
+    /// Trusting an unverified proof does not compile:
+    ///
+    /// ```compile_fail,E0308
+    /// # use {tiercert_consensus::BlockTree, tiercert_types::Certificate};
+    /// let trust = |tree: &mut BlockTree, proof: Certificate| tree.insert_certificate(proof);
+    /// ```
     pub fn insert_certificate(&mut self, certificate: Verified<Certificate>) {
         let statement = certificate.statement;
         if self.is_certified(&statement) {

@@ -40,7 +40,7 @@ pub use interface::{Input, Output, Setup, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     Answer, Attestation, BlockParts, Condition, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
-    Progress, Proposal, RecoveryResponse,
+    Progress, Proposal, RecoveryResponse, VerifiedMessage,
 };
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

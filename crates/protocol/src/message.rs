@@ -261,6 +261,20 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;
+
+/// The only type that the router sends.
+///
+/// ```
+/// # use {tiercert_consensus::Verified, tiercert_protocol::{Message, VerifiedMessage}, tiercert_types::Certificate};
+/// let relay = |proof: Verified<Certificate>| -> VerifiedMessage { Message::Certificate(proof) };
+/// ```
+///
+/// Relaying an unverified proof does not compile:
+///
+/// ```compile_fail,E0308
+/// # use {tiercert_protocol::{Message, VerifiedMessage}, tiercert_types::Certificate};
+/// let relay = |proof: Certificate| -> VerifiedMessage { Message::Certificate(proof) };
+/// ```
 pub type VerifiedMessage = Message<Verified<Certificate>, Verified<FullProof>, Arc<Block>>;
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
