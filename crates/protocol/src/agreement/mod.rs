@@ -222,7 +222,7 @@ impl Agreement {
     fn try_prepare(&mut self, proposals: &Proposals, chain: &mut Chain, log: &mut Log, timers: &mut Timers) {
         self.view_state.missing = None;
         for block in proposals.iter_blocks(chain.get_view()) {
-            let depth = block.header.get_height().distance_from(chain.get_preliminary_height());
+            let depth = chain.get_pending_depth(&block.header);
             let is_affordable = block.body.is_empty() || depth <= 2 * MAX_PENDING_DEPTH;
             let is_judged =
                 self.view_state.valid_block.is_some() || self.view_state.invalid_hashes.contains(&block.hash);

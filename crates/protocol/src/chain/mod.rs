@@ -133,6 +133,15 @@ impl Chain {
         self.tree.get_root_height()
     }
 
+    /// The distance of `header` from the root in heights, or in views beyond one cycle of proposers if that is more.
+    /// Views count because a block with a prepare vote stays in the tree after its view is skipped.
+    pub fn get_pending_depth(&self, header: &Header) -> u64 {
+        let root = &self.tree.get_root().header;
+        let view_distance = header.view.saturating_sub(root.view);
+        (header.height.saturating_sub(root.height))
+            .max(view_distance.saturating_sub(self.config.validator_count as u64))
+    }
+
     pub fn get_full_height(&self) -> Height {
         self.get_preliminary_height() - self.backlog.len() as u64
     }

@@ -42,7 +42,7 @@ pub fn seal_block(
         parent_hash: parent.block.hash,
         ..Header::default()
     };
-    let depth = header.get_height().distance_from(chain.get_preliminary_height());
+    let depth = chain.get_pending_depth(&header);
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
         .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain));
     Block::seal(header, metadata.encode(), selected.unwrap_or_default())

@@ -29,6 +29,8 @@ pub enum ProposalTactic {
     Correct,
     /// Sends each validator one of several blocks, of which some are invalid.
     Variants,
+    /// Proposes a valid block of the maximum size.
+    FullBlock,
     /// Makes one correct validator fetch a chain of ancestors that nobody prepared.
     FabricatedParents,
     /// Claims every later view, through a chain of blocks that cannot be validated yet.
@@ -182,8 +184,8 @@ impl Adversary {
                     self.craft_proposals(proposal, checker);
                 }
                 match self.tactics.proposals {
-                    ProposalTactic::ClaimedViews | ProposalTactic::SteeredSchedule => Interception::Drop,
-                    _ => Interception::Deliver,
+                    ProposalTactic::Variants | ProposalTactic::FabricatedParents => Interception::Deliver,
+                    _ => Interception::Drop,
                 }
             }
             Message::RecoveryResponse(response) if self.tactics.lies_in_recovery => {
@@ -217,6 +219,10 @@ impl Adversary {
                     let variant = self.build_variant(original, checker);
                     self.inject(proposer, 0, variant);
                 }
+            }
+            ProposalTactic::FullBlock => {
+                let block = self.build_full_block(original.header.clone(), original.metadata.clone());
+                self.broadcast(proposer, self.sign_block(&block, original.proofs.clone()));
             }
             ProposalTactic::FabricatedParents => {
                 let mut validators = ValidatorIndex::iter_all(self.keys.schemes.len());

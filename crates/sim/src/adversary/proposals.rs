@@ -14,6 +14,8 @@ use tiercert_types::{
 use super::{Adversary, Injection};
 use crate::{MILLISECOND, checker::Checker};
 
+/// The expiry and the length that precede each payload in a body.
+const ENTRY_HEADER_BYTES: usize = 12;
 const FABRICATED_BLOCK_COUNT: u64 = 48;
 /// Long enough for the recipient to ask for the next ancestor.
 const FABRICATED_BLOCK_INTERVAL_US: u64 = 6 * MILLISECOND;
@@ -104,12 +106,22 @@ impl Adversary {
         }
     }
 
+    /// Returns a block of `max_block_bytes` whose transactions are new and valid in its slot.
+    pub(super) fn build_full_block(&mut self, header: Header, metadata: Bytes) -> Block {
+        let (genesis, rng) = (&self.keys.genesis, &mut self.rng);
+        let transaction_bytes = genesis.parameters.max_block_bytes.min(MAX_PAYLOAD_BYTES);
+        let build_transaction = |_| {
+            let mut payload = rng.random::<[u8; 16]>().to_vec();
+            payload.resize(transaction_bytes - ENTRY_HEADER_BYTES, 0);
+            Transaction { payload: payload.into(), expires_at_ms: genesis.get_slot_time_ms(header.slot) }
+        };
+        let transactions: Vec<_> =
+            (0..genesis.parameters.max_block_bytes / transaction_bytes).map(build_transaction).collect();
+        Block::seal(header, metadata, &transactions)
+    }
+
     /// Sends `victim` a variant of `original` whose parent is unknown, and then a chain of full-size ancestors.
     pub(super) fn fabricate_parents(&mut self, original: &Proposal, victim: ValidatorIndex) {
-        let max_block_bytes = self.keys.genesis.parameters.max_block_bytes;
-        let payload = vec![0; max_block_bytes.min(MAX_PAYLOAD_BYTES) - 12].into();
-        let transaction = Transaction { payload, expires_at_ms: 0 };
-        let transactions = vec![&transaction; max_block_bytes / transaction.get_encoded_size()];
         let (sender, distance) =
             (original.header.get_proposer(), [1000, u64::MAX / 2][self.rng.random_range(0..2)]);
         let mut header = Header { parent_hash: ByteArray(self.rng.random()), ..original.header.clone() };
@@ -120,7 +132,7 @@ impl Adversary {
                 self.sign_block(&Block::seal(header.clone(), metadata, []), original.proofs.clone())
             } else {
                 let ancestor = Header { view: header.view + distance, ..header.clone() };
-                let block = Block::seal(ancestor, metadata, transactions.iter().copied());
+                let block = self.build_full_block(ancestor, metadata);
                 (header.parent_hash, header.height) = (block.hash, header.height + 1);
                 Message::Block((&block).into())
             };

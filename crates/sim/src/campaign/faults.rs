@@ -63,7 +63,8 @@ impl Campaign {
             assembles_certificates: self.rng.random_bool(0.7),
             withholds_preliminary: self.rng.random_bool(0.3),
             proposals: match self.rng.random_range(0..20) {
-                0..7 => Correct,
+                0..6 => Correct,
+                6 => FullBlock,
                 7..16 => Variants,
                 16 => FabricatedParents,
                 17 | 18 => ClaimedViews,

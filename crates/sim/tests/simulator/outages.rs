@@ -1,6 +1,6 @@
 //! Outages that outlast every window and cap of the protocol.
 
-use tiercert_sim::{Config, MILLISECOND, SECOND, Traffic};
+use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics, Traffic};
 use tiercert_types::Level;
 
 use crate::support::*;
@@ -83,4 +83,23 @@ fn long_loss_of_each_message_type_heals() -> TestResult {
         }
     }
     Ok(())
+}
+
+/// One validator is down. The Byzantine one proposes valid, full blocks, and casts skip votes but no prepare votes.
+#[test]
+fn blocks_of_skipped_views_pin_no_memory() -> TestResult {
+    let mut config = build_config(4, &[3]);
+    let max_block_bytes = 256 << 10;
+    config.parameters.max_block_bytes = max_block_bytes;
+    let mut simulation = start_cluster(config)?;
+    simulation.crash(2);
+    simulation.set_tactics(Tactics { proposals: ProposalTactic::FullBlock, ..Tactics::default() });
+    drop_traffic(&mut simulation, &[3], &ALL, &[Traffic::PrepareVotes, Traffic::PrepareProofs]);
+    drop_traffic(&mut simulation, &ALL, &[3], &[Traffic::PrepareVotes]);
+    simulation.run_for(3600 * SECOND)?;
+    assert!(get_diagnostics(&simulation, 0).roles.view > 300, "{}", simulation.describe_processes());
+    let peak_bytes = simulation.get_heap_usage(0).peak_bytes;
+    assert!(peak_bytes < 16 * max_block_bytes, "process 0 held {peak_bytes} bytes");
+    simulation.start(2);
+    simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 120 * SECOND).map(drop)
 }
