@@ -2,20 +2,23 @@
 # Shows that the simulator can fail. Applies each defect of mutants.tsv (or only those named as arguments) to a
 # copy of the sources, and requires that some random seed violates the named property. Where the table also names
 # a promise, some seed must break that with the checks of the rules turned off. Rows of one name form one defect.
+# FAILURE_COUNT above 1 continues each search to that many failing seeds, which estimates their rate.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 table=crates/sim/mutants.tsv
-copy="$PWD/target/mutants"
+copy=$(realpath -m "${CARGO_TARGET_DIR:-target}/mutants")
 seed_count=${SEED_COUNT:-50000}
+failure_count=${FAILURE_COUNT:-1}
 thread_count=${THREAD_COUNT:-4}
 export RUSTFLAGS=-Awarnings CARGO_PROFILE_SIMULATION_LTO=off CARGO_PROFILE_SIMULATION_INCREMENTAL=true
 
-# Prints the first violation of the property $1. Further arguments go to the simulator.
+# Prints the first violation of the property $1, and the seed counts. Further arguments go to the simulator.
 find_violation() {
   local output
   output=$("$copy/target/simulation/tiercert-sim" --threads "$thread_count" seeds \
-    --count "$seed_count" --max-failures 1 --only "$@" 2>/dev/null || true)
+    --count "$seed_count" --max-failures "$failure_count" --only "$@" 2>/dev/null || true)
   grep -m1 -E '^seed [0-9]+: ' <<<"$output" || { echo "SURVIVED $seed_count seeds" && return 1; }
+  echo "                 $(tail -n 1 <<<"$output" | cut -d : -f 1)"
 }
 
 rm -rf "$copy/crates"
