@@ -126,7 +126,7 @@ impl Simulation {
     pub fn replace_disk(&mut self, process: ProcessId, fault: DiskFault) {
         self.crash(process);
         let Process { index, disk, backup, .. } = &mut self.processes[process];
-        self.checker.record_disk_fault(*index, fault, disk.state.get_tip_height());
+        self.checker.record_disk_fault(*index, fault, disk.get_synced_height());
         *disk = if fault == DiskFault::Old { backup.clone() } else { Disk::new_empty() };
     }
 
@@ -136,6 +136,12 @@ impl Simulation {
         damaged_heights.insert(height);
         let input = Input::DamagedHeights(damaged_heights.iter().copied().collect());
         self.schedule(self.now_us, process, Event::Input(input));
+    }
+
+    /// Stops `process`, and makes its stored blocks from `height` on fail their checksums.
+    pub fn damage_tip(&mut self, process: ProcessId, height: Height) {
+        self.crash(process);
+        self.processes[process].disk.damage_tip(height);
     }
 
     pub fn pause(&mut self, process: ProcessId) {

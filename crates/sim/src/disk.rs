@@ -18,6 +18,8 @@ pub struct Disk {
     /// Every appended final block, synced or not.
     pub blocks: Vec<FinalBlock>,
     pub damaged_heights: BTreeSet<Height>,
+    /// The highest tip that was synced and then damaged.
+    damaged_tip_height: Height,
     unsynced: VecDeque<Record>,
     appended_count: usize,
 }
@@ -58,6 +60,23 @@ impl Disk {
         self.appended_count = self.get_synced_count();
         self.unsynced.clear();
         self.blocks.truncate(self.state.get_tip_height().0 as usize);
+    }
+
+    /// The height up to which every block has been synced, whether or not it was damaged later.
+    pub fn get_synced_height(&self) -> Height {
+        self.state.get_tip_height().max(self.damaged_tip_height)
+    }
+
+    /// Makes the blocks from `height` on unreadable. The log then opens with a lower tip, and a floor for the votes
+    /// that the lost blocks had pruned.
+    pub fn damage_tip(&mut self, height: Height) {
+        self.damaged_tip_height = self.get_synced_height();
+        let lost = self.blocks.split_off(height.0 as usize - 1);
+        let lost_view = lost.last().expect("height is stored").block.header.get_view();
+        self.damaged_heights.split_off(&height);
+        self.state.tip = self.blocks.last().cloned();
+        self.state.floor = self.state.floor.max(lost_view);
+        self.state.saved.take_if(|saved| saved.get_height() >= height);
     }
 
     /// Indexes the undamaged blocks within the horizon of the tip, as a starting node does.

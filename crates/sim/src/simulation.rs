@@ -359,7 +359,7 @@ impl Simulation {
             }
             Output::Saved(saved) => {
                 let get_stored_height =
-                    |index: ValidatorIndex| self.processes[index].disk.state.get_tip_height();
+                    |index: ValidatorIndex| self.processes[index].disk.get_synced_height();
                 self.checker.check_saved(saved, get_stored_height);
                 self.deliver(process, Level::Saved, saved.get_height());
             }

@@ -9,6 +9,8 @@ use crate::{MILLISECOND, config::GENESIS_TIME_MS};
 
 /// A pool holds a few blocks' worth of entries of at least this size.
 const MIN_POOL_ENTRY_BYTES: usize = 48;
+/// What fits into one message.
+const MAX_TRANSACTION_COUNT: usize = 12_000;
 /// How far ahead of the cluster the claimed views are.
 const CLAIMED_VIEW_COUNT: u64 = 3;
 
@@ -16,13 +18,21 @@ impl Adversary {
     /// Sends every validator more transactions than its pool holds. No block may hold any of them.
     pub(super) fn fill_pools(&mut self, now_us: u64) {
         let now_ms = GENESIS_TIME_MS + now_us / MILLISECOND;
-        let expiries_ms = [u64::MAX, now_ms + 2 * MAX_BLOCK_EXPIRY_MS, now_ms - 10_000];
+        let slot_time_ms = self.keys.genesis.get_slot_time_ms(self.keys.genesis.get_slot_at(now_ms));
+        let expiries_ms = [
+            u64::MAX,
+            now_ms + 2 * MAX_BLOCK_EXPIRY_MS,
+            now_ms - 10_000,
+            slot_time_ms + self.keys.genesis.block_interval_ms - 1,
+        ];
         let expires_at_ms = expiries_ms[self.rng.random_range(0..expiries_ms.len())];
         let build_transaction =
             |_| Transaction { payload: self.rng.random::<[u8; 4]>().to_vec().into(), expires_at_ms };
-        let transaction_count = self.keys.genesis.parameters.max_block_bytes / MIN_POOL_ENTRY_BYTES;
+        let transaction_count =
+            (self.keys.genesis.parameters.max_block_bytes / MIN_POOL_ENTRY_BYTES).min(MAX_TRANSACTION_COUNT);
         let transactions = (0..transaction_count).map(build_transaction).collect();
-        let (sender, hop) = (self.draw_sender(), [Hop::Direct, Hop::Region][self.rng.random_range(0..2)]);
+        let (sender, hop) =
+            (self.draw_sender(), [Hop::Direct, Hop::Shard, Hop::Region][self.rng.random_range(0..3)]);
         self.broadcast(sender, Message::Transactions { transactions, attempt: 0, hop });
     }
 

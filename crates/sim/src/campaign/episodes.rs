@@ -185,8 +185,17 @@ impl Campaign {
     fn run_damage_at_restart(&mut self) -> Result<(), Violation> {
         self.run_with_load(3 * SECOND, 6, 2)?;
         let (victim, all) = (self.draw_correct_process(), self.list_processes(|_, _| true));
-        let common_height = self.get_common_height();
         self.simulation.crash(victim);
+        let tip_height = self.simulation.get_stored_height(victim);
+        if tip_height > Height::ZERO && tip_height == self.get_common_height() && self.rng.random() {
+            let height = tip_height.saturating_sub(self.rng.random_range(0..4)).max(Height(1));
+            self.log(format_args!("process {victim} has a damaged tip from height {height}"));
+            self.simulation.damage_tip(victim, height);
+            if self.rng.random() {
+                self.crash(all.clone(), SECOND);
+            }
+        }
+        let common_height = self.get_common_height();
         for height in Height(1).iter_through(common_height).rev().take(8) {
             if self.rng.random() {
                 self.simulation.damage_block(victim, height);

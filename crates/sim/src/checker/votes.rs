@@ -37,7 +37,7 @@ fn get_tip_view(state: &DurableState) -> View {
     state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view())
 }
 
-/// The highest view whose end `state` can prove to a peer.
+/// The highest view whose end `state` can prove to a peer, or could before its tip was damaged.
 fn get_proved_view(state: &DurableState) -> View {
     let views = state.proofs.keys().filter_map(|statement| match statement {
         Statement::Commit { block_hash, .. } => {
@@ -45,7 +45,7 @@ fn get_proved_view(state: &DurableState) -> View {
         }
         _ => statement.get_view(),
     });
-    views.fold(get_tip_view(state), View::max)
+    views.fold(get_tip_view(state).max(state.floor), View::max)
 }
 
 impl Checker {

@@ -107,3 +107,22 @@ fn validator_with_a_wrong_clock_is_not_ready() -> TestResult {
     }
     Ok(())
 }
+
+/// The lost blocks hold a final transaction. In the second run, all validators restart together.
+#[test]
+fn validator_with_a_damaged_tip_is_not_ready_until_the_repair() -> TestResult {
+    for restarted in [&ALL[..1], &ALL] {
+        let mut simulation = start_cluster(Config::new(4))?;
+        let (transaction, height) =
+            (simulation.create_transaction(50, 60_000), simulation.get_height(0, Level::Full));
+        assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
+        simulation.run_for(2 * SECOND)?;
+        assert!(simulation.is_included(&transaction.compute_id()));
+        simulation.damage_tip(0, height);
+        simulation.drop_traffic(&ALL, &[0], &[Traffic::Blocks], 10 * SECOND);
+        restart_processes(&mut simulation, restarted);
+        assert_never_ready(&mut simulation, &[0], 10)?;
+        wait_until_ready(&mut simulation, &ALL, 10 * SECOND)?;
+    }
+    Ok(())
+}
