@@ -3,7 +3,7 @@
 //! A ready validator presents its heights as the latest ones, and the absence of a transaction as a fact. New
 //! certificates do not show that: a peer can deliver old ones late. So each level must be recent on two clocks. It
 //! must have advanced recently on the monotonic clock, and its block's slot must be recent on the wall clock. A
-//! wrong wall clock therefore makes a validator refuse, and never answer wrongly.
+//! wall clock that is ahead can only cause refusals. One that is behind adds its lag until it is detected.
 
 use std::sync::Arc;
 
@@ -24,8 +24,8 @@ const MAX_CLOCK_LAG_US: i64 = 1_000_000;
 
 /// Estimates when a quorum was last reachable, from the arrival times of the proofs of new views.
 ///
-/// A proof that is pulled late may predate a partition. It shows only that a quorum existed after the previous
-/// view, so it counts at most the expected duration of a view past the arrival of that one's proof.
+/// A proof that is pulled late may be older than a partition. It shows only that a quorum existed after the
+/// previous view, so it counts at most the expected duration of a view past the arrival of that one's proof.
 #[derive(Default)]
 struct QuorumEstimate {
     last_burst_us: Option<u64>,
