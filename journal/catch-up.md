@@ -1,0 +1,21 @@
+# Catch-up with bounded memory
+
+**Problem.** A syncing validator kept every live block, and fetched about four full blocks a second from one peer after another. With 4 validators,
+100 ms blocks and 12 MB/s, it reached 1.2 GB and fell further behind.
+
+**Decision.** Every stage has a bound in bytes, so that the link or the disk sets the rate. The values follow from the transport's queues and were not tuned.
+
+| Stage | Bound | Why |
+|---|---|---|
+| An answer | Ends at 3 MiB or 64 blocks | One fits into the peer's send queue, whatever the size of its last block |
+| Requests | 4 peers, one each | Four answers fit into the receive buffers. A repeated request to a peer whose answer is queued only adds load |
+| Reorder buffer | From 12 MiB on only the next height is requested, and from 24 MiB on only it is accepted | A slow peer must not make the others' answers pile up |
+| Unsynced blocks | 8 MiB | The disk slows the fetch, instead of filling the log's queue |
+
+A validator that is far behind discards the live blocks that are saved: a saved certificate shows that peers will serve them. It also casts no vote, since it
+cannot validate a block without the transactions of its ancestors. It keeps the block that may be the only proof of the current view.
+
+**Timeouts.** A fixed timeout fails on a slow link, where four answers take 54 s at 2 Mbit/s. So it follows the time that the last block took, and backs off only
+while saved certificates keep arriving, which tells a slow link from a cut one. Any fast answer lowers it at once, so that a slow peer cannot keep it high.
+
+The tests are in `crates/sim/tests/simulator/catch_up.rs`.
