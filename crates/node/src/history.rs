@@ -1,20 +1,19 @@
 //! Reads stored blocks: for peers that catch up, for the transaction index, and to find damage.
 
 use std::{
-    sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
+    collections::VecDeque,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use parking_lot::{Condvar, Mutex};
 use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{Error, Reader};
 use tiercert_types::{Genesis, Height, TransactionIndex, ValidatorIndex};
 use tokio::sync::mpsc;
 
 use crate::completion::Completion;
-
-/// Further requests are dropped, and their senders ask other peers.
-const QUEUE_LENGTH: usize = 8;
 
 const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 const SCRUB_BYTES: u64 = 2 << 20;
@@ -47,35 +46,58 @@ struct Request {
     block_count: u32,
 }
 
+/// Holds the latest request of each peer, so that peers take turns however often one of them asks.
+#[derive(Default)]
+struct RequestQueue {
+    requests: Mutex<VecDeque<Request>>,
+    arrival: Condvar,
+}
+
+impl RequestQueue {
+    fn push(&self, request: Request) {
+        let mut requests = self.requests.lock();
+        match requests.iter_mut().find(|queued| queued.recipient == request.recipient) {
+            Some(queued) => *queued = request,
+            None => requests.push_back(request),
+        }
+        self.arrival.notify_one();
+    }
+
+    fn pop(&self, timeout: Duration) -> Option<Request> {
+        let mut requests = self.requests.lock();
+        self.arrival.wait_while_for(&mut requests, |requests| requests.is_empty(), timeout);
+        requests.pop_front()
+    }
+}
+
 pub struct History {
-    requests: SyncSender<Request>,
+    requests: Arc<RequestQueue>,
 }
 
 impl History {
     pub fn start(reader: Reader, completions: mpsc::Sender<Completion>) -> Result<Self> {
-        let (requests, receiver) = sync_channel(QUEUE_LENGTH);
-        crate::threads::spawn_thread("history", move || serve_requests(&reader, &receiver, &completions))?;
+        let requests = Arc::new(RequestQueue::default());
+        let queue = requests.clone();
+        crate::threads::spawn_thread("history", move || serve_requests(&reader, &queue, &completions))?;
         Ok(Self { requests })
     }
 
     pub fn request_blocks(&self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
-        let _ = self.requests.try_send(Request { recipient, from_height, block_count });
+        self.requests.push(Request { recipient, from_height, block_count });
     }
 }
 
 /// Returns when the driver has stopped.
 fn serve_requests(
     reader: &Reader,
-    requests: &Receiver<Request>,
+    requests: &RequestQueue,
     completions: &mpsc::Sender<Completion>,
 ) -> Option<()> {
     let (mut scrub_height, mut scrub_at) = (Height(1), Instant::now() + SCRUB_INTERVAL);
     let mut had_damage = true;
-    loop {
-        match requests.recv_timeout(SCRUB_INTERVAL) {
-            Ok(request) => send_blocks(reader, &request, completions)?,
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return None,
+    while !completions.is_closed() {
+        if let Some(request) = requests.pop(SCRUB_INTERVAL) {
+            send_blocks(reader, &request, completions)?;
         }
         if Instant::now() >= scrub_at {
             let next_height = reader.scrub(scrub_height, SCRUB_BYTES);
@@ -99,6 +121,7 @@ fn serve_requests(
             completions.blocking_send(Completion::Input(Input::DamagedHeights(heights))).ok()?;
         }
     }
+    None
 }
 
 fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Completion>) -> Option<()> {
@@ -113,4 +136,24 @@ fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Co
         }
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_that_repeats_its_request_gets_one_turn() {
+        let queue = RequestQueue::default();
+        for (peer, height) in (1..=100).map(|height| (1, height)).chain([(2, 7)]) {
+            queue.push(Request {
+                recipient: ValidatorIndex(peer),
+                from_height: Height(height),
+                block_count: 1,
+            });
+        }
+        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO));
+        let served: Vec<_> = served.map(|request| (request.recipient.0, request.from_height.0)).collect();
+        assert_eq!(served, [(1, 100), (2, 7)]);
+    }
 }
