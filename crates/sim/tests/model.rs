@@ -35,6 +35,8 @@ const DISK_FAULTS: WindowModel = WindowModel {
 };
 const DISK_FAULTS_WITH_COMMITS: WindowModel =
     WindowModel { conflict: Conflict::CommitAndSkip, ..DISK_FAULTS };
+const DISK_FAULTS_WITH_DECISIONS: WindowModel =
+    WindowModel { conflict: Conflict::TwoDecisions, ..DISK_FAULTS };
 const EMPTY_DISKS: WindowModel =
     WindowModel { byzantine: 1, empty_disks: true, deadlock: false, ..DISK_FAULTS };
 const TWO_FAULTY: WindowModel =
@@ -65,11 +67,13 @@ test_searches! {
         WindowModel { conflict: Conflict::CommitAndSkip, ..EMPTY_DISKS };
     rules_hold_with_an_old_or_empty_disk_on_both_paths:
         ChainModel { byzantine: false, deadlock: true, single_payload: true, ..LOST_DISK };
-    rules_hold_with_any_number_of_disk_faults_in_sequence: DISK_FAULTS, DISK_FAULTS_WITH_COMMITS;
+    rules_hold_with_any_number_of_disk_faults_in_sequence:
+        DISK_FAULTS, DISK_FAULTS_WITH_COMMITS, DISK_FAULTS_WITH_DECISIONS;
     rules_hold_in_a_wider_window: WindowModel { views_below: 6, views_above: 3, ..DISK_FAULTS };
     rules_hold_with_any_number_of_restarts:
         WindowModel { restarts: 2, ..DISK_FAULTS }, WindowModel { byzantine: 1, restarts: 3, ..DISK_FAULTS_WITH_COMMITS };
-    rules_hold_with_two_of_seven_faulty_at_a_time: TWO_FAULTY, WindowModel { validators: 7, byzantine: 1, ..DISK_FAULTS };
+    rules_hold_with_two_of_seven_faulty_at_a_time: TWO_FAULTY,
+        WindowModel { validators: 7, byzantine: 1, restarts: 1, deadlock: false, ..DISK_FAULTS };
     real_voter_makes_the_decisions_of_the_model: VOTER;
 }
 
@@ -98,6 +102,7 @@ test_weakenings! {
     floor_p_plus_2_prepares_two_blocks: FloorPlusTwo, DISK_FAULTS, NO_CONFLICT;
     t_minus_1_answers_prepare_two_blocks: FewerAnswers, EMPTY_DISKS, NO_CONFLICT;
     commit_in_past_views_conflicts_with_a_skip_proof: ResumeInPastViews, DISK_FAULTS_WITH_COMMITS, NO_CONFLICT;
+    commit_in_past_views_decides_twice: ResumeInPastViews, DISK_FAULTS_WITH_DECISIONS, NO_CONFLICT;
     answers_of_restarted_peers_prepare_two_blocks: UnconfirmedAnswers, TWO_FAULTY, NO_CONFLICT;
     floor_without_justification_deadlocks: PassWithoutJustification, DISK_FAULTS, DEADLOCK_FREEDOM;
 

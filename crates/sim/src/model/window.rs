@@ -26,6 +26,9 @@ const MAX_VALIDATOR_COUNT: usize = 7;
 pub enum Conflict {
     TwoBlocks,
     CommitAndSkip,
+    /// Two quorums of commit or skip votes, where each log casts one. This includes `commit-and-skip` in far
+    /// fewer states, but a counterexample may be harmless.
+    TwoDecisions,
 }
 
 /// The parameters of one exhaustive search of the window model.
@@ -82,7 +85,7 @@ struct Validator {
     query: Option<Query>,
     /// Whether it has sent a vote in the view above the highest proof.
     has_voted: bool,
-    /// Whether it has sent a first and a second prepare vote in the tracked view, or a commit and a skip vote.
+    /// Whether it has sent a first and a second vote in the tracked view, or else a commit and a skip vote.
     sent_votes: [bool; 2],
     /// Whether its disk holds a proof of the tracked view. Only a check for deadlock sets this.
     has_tracked_proof: bool,
@@ -146,8 +149,8 @@ impl WindowModel {
         let counts = [0, 1].map(|side| self.count_with_byzantine(state, |peer| peer.sent_votes[side]));
         let quorum_size = self.get_rules().get_quorum_size();
         match self.conflict {
-            // Any block can get a prepare vote, so the adversary divides the first votes between the two.
-            Conflict::TwoBlocks => counts[0] + counts[1] >= 2 * quorum_size,
+            // The adversary divides the first votes between the two quorums.
+            Conflict::TwoBlocks | Conflict::TwoDecisions => counts[0] + counts[1] >= 2 * quorum_size,
             Conflict::CommitAndSkip => counts[0].min(counts[1]) >= quorum_size,
         }
     }
@@ -160,9 +163,15 @@ impl WindowModel {
                 push_step(Step::Vote(kind, view, side));
             }
         };
+        let next_side = Some(validator.sent_votes[0].into());
         match self.conflict {
-            Conflict::TwoBlocks => {
-                push_vote(VoteKind::Prepare, tracked_view, Some(validator.sent_votes[0].into()))
+            Conflict::TwoBlocks => push_vote(VoteKind::Prepare, tracked_view, next_side),
+            // A log that forbids the commit vote can at most repeat its skip vote.
+            Conflict::TwoDecisions if !validator.replica.permits_vote(VoteKind::Commit, tracked_view) => {}
+            Conflict::TwoDecisions => {
+                // A skip vote logs the lower proof, so it permits every later step that a commit vote does.
+                let can_skip = validator.replica.permits_vote(VoteKind::Skip, tracked_view);
+                push_vote(if can_skip { VoteKind::Skip } else { VoteKind::Commit }, tracked_view, next_side);
             }
             Conflict::CommitAndSkip => {
                 push_vote(VoteKind::Commit, tracked_view, Some(0));
@@ -338,6 +347,9 @@ impl WindowModel {
             state.validators.iter_mut().for_each(|peer| peer.has_voted = false);
         }
         let tracked_view = self.get_tracked_view();
+        // A validator that restarts answers again, and an open query may have begun before it fell behind.
+        let queries = state.validators.iter().filter_map(|peer| peer.query);
+        let open_bits: u8 = if self.restarts > 0 { queries.map(|query| query.bit).sum() } else { 0 };
         for validator in &mut state.validators {
             let log = &mut validator.replica.log;
             validator.has_tracked_proof |= self.deadlock && log.proof_view == tracked_view;
@@ -345,10 +357,14 @@ impl WindowModel {
             // The restart rule does not rely on the log of a correct validator that is two views behind, unless
             // that log forbids a vote in the tracked view.
             let is_behind = log.proof_view + 1 < state.proof_view && log.proof_view < tracked_view;
-            if !validator.is_faulty && !log.has_prepared && is_behind {
+            if !validator.is_faulty
+                && !log.has_prepared
+                && is_behind
+                && open_bits & !validator.answered_queries == 0
+            {
                 log.proof_view = 0;
             }
-            log.closed_views &= u16::from(self.conflict == Conflict::CommitAndSkip) << tracked_view;
+            log.closed_views &= u16::from(self.conflict != Conflict::TwoBlocks) << tracked_view;
         }
         state.validators.sort_unstable();
     }
