@@ -3,7 +3,7 @@
 **Problem.** A syncing validator kept every live block, and fetched about four full blocks a second from one peer after another. With 4 validators,
 100 ms blocks and 12 MB/s, it reached 1.2 GB and fell further behind.
 
-**Decision.** Every stage has a bound in bytes, so that the link or the disk sets the rate. The values follow from the transport's queues and were not tuned.
+**Decision.** Every stage has a bound in bytes, so that the link or the disk sets the rate.
 
 | Stage | Bound | Why |
 |---|---|---|

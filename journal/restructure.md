@@ -5,7 +5,7 @@ fields and was passed mutably in 40 signatures, and 22 steps were polled in an o
 one of which read the kernel's run-queue time. Retry logic was written seven times, and the crate had no test of its own. A review then found
 faults that this shape had hidden: proofs relayed before they were verified, and a full certificate that made an unproposed header final.
 
-**Decision** (`450e3da`, `1e0d49d`). One design was built, so there are no alternatives with numbers.
+**Decision** (`450e3da`, `1e0d49d`).
 
 | Choice | What it rules out |
 |---|---|

@@ -14,9 +14,13 @@ because no outage outlasted the window.
 | Pending blocks | Any size | Empty beyond a depth of 8, and voters refuse non-empty ones beyond 16 |
 | Parents | Fetched on a proposal's word, with which one faulty proposer pinned 237 MB in three turns | Only proven blocks are fetched and kept |
 
-**Rejected by argument.** A larger window only lengthens the outage that traps the chain. Stopping proposals at some depth is a trap too: if more
+**Why not less.** A larger window only lengthens the outage that traps the chain. Stopping proposals at some depth is a trap too: if more
 than f validators voted to skip each pending view, only a new descendant can finalize those blocks. Empty blocks keep that possible. The voters'
 limit is twice the proposers', so a voter whose root lags still prepares a correct proposer's block.
+
+**Wrong guess.** The depth first counted only heights. But a block with a prepare vote stays in the tree after its view is skipped, so while nothing
+became final a faulty proposer added a full block in each of its turns: 25 MB in a simulated hour with blocks of 256 KiB. Views beyond one cycle of
+proposers now count too.
 
 **Cost.** While nothing becomes final, memory grows by a proof and at most an empty block for each view. Each takes t votes, so faulty validators
 cannot speed that up.

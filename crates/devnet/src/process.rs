@@ -15,7 +15,7 @@ use rustix::{
 
 type Request = (Command, mpsc::SyncSender<io::Result<Child>>);
 
-/// A spawn waits for its child to be scheduled, which takes tens of milliseconds on a busy host.
+/// A spawn waits for its child to be scheduled, which can take long.
 const SPAWNER_COUNT: usize = 32;
 
 /// The kernel sends the parent-death signal when the spawning *thread* ends, so threads that never end spawn

@@ -56,7 +56,7 @@ impl Delegate {
                 round.attestations.contains_key(member) || router.health.is_unreachable(*member)
             })
         };
-        // On a busy host the answers take longer than a round, which then lasts until most have come.
+        // The answers can take longer than a round, which then lasts until most have come.
         let timeout_at_us = self.round_end_us + router.get_timeouts().connect_us;
         let mut is_overdue = |round: &Round| {
             has_round_ended && (2 * round.attestations.len() >= members.len() || timers.poll(timeout_at_us))
