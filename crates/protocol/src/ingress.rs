@@ -44,14 +44,14 @@ pub struct Ingress<'a> {
     pub verifier: &'a Verifier,
     pub chain: &'a Chain,
     pub proposals: &'a Proposals,
-    pub fetcher: &'a Fetcher,
+    pub fetcher: &'a mut Fetcher,
     pub queries: &'a PeerQueries,
 }
 
 impl Ingress<'_> {
     /// Returns `None` for a rejected message, after charging `sender` if it is at fault.
     pub fn admit(
-        &self,
+        &mut self,
         sender: ValidatorIndex,
         bytes: &[u8],
         router: &mut Router,
@@ -63,6 +63,9 @@ impl Ingress<'_> {
         let result = Message::decode(bytes).map_err(|_| Invalid).and_then(|message| {
             require(!is_expensive_request(&message) || router.health.admit_request(sender), Unneeded)?;
             require(self.is_well_formed(sender, &message), Invalid)?;
+            if let Message::Final { proof, .. } = &message {
+                self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, router);
+            }
             self.verify(message)
         });
         match result {

@@ -47,6 +47,19 @@ struct Request {
     saved_height: Height,
 }
 
+impl Request {
+    fn covers(&self, peer: ValidatorIndex, height: Height) -> bool {
+        self.peer == peer && self.heights.contains(&height)
+    }
+}
+
+/// The last block that a peer sent outside its request.
+struct LateBlock {
+    arrived_at_us: u64,
+    /// The estimated time that one such block takes.
+    duration_us: u64,
+}
+
 #[derive(Default)]
 pub struct HistoryFetcher {
     requests: Vec<Request>,
@@ -55,6 +68,9 @@ pub struct HistoryFetcher {
     highest_requested: Height,
     /// The peers that completed their last request.
     responsive_peers: Vec<ValidatorIndex>,
+    /// The peers that still send answers to closed requests. A new request would wait behind those answers, time
+    /// out, and add another.
+    busy_peers: BTreeMap<ValidatorIndex, LateBlock>,
     block_bytes: usize,
     /// The time that the last block took. Any fast answer lowers it at once, so a slow peer cannot keep it high.
     block_duration_us: u64,
@@ -92,15 +108,33 @@ impl HistoryFetcher {
             && (self.buffer_bytes < 2 * BUFFER_BYTES || height == chain.get_full_height() + 1)
     }
 
+    /// Tracks the blocks that occupy the link of `sender` without being progress of its request.
+    pub fn record_arrival(&mut self, sender: ValidatorIndex, height: Height, chain: &Chain, router: &Router) {
+        let (is_duplicate, timeout_us) = (!self.lacks(height, chain), self.get_timeout_us(router));
+        let now_us = router.get_time().monotonic_us;
+        match self.requests.iter_mut().find(|request| request.covers(sender, height)) {
+            // The range shrinks, so a peer cannot keep its request open by repeating a block.
+            Some(request) if is_duplicate => {
+                request.heights = height + 1..=*request.heights.end();
+                request.progress_at_us = now_us;
+            }
+            Some(_) => {}
+            None => {
+                let duration_us = self.busy_peers.get(&sender).map_or(timeout_us / 2, |previous| {
+                    (now_us - previous.arrived_at_us).max(previous.duration_us / 2)
+                });
+                self.busy_peers.insert(sender, LateBlock { arrived_at_us: now_us, duration_us });
+            }
+        }
+    }
+
     pub fn handle_block(&mut self, sender: ValidatorIndex, (block, proof): StoredBlock, router: &Router) {
         let (height, now_us) = (proof.block_id.height, router.get_time().monotonic_us);
-        let max_duration_us = self.get_timeout_us(router);
-        let request = self
-            .requests
-            .iter_mut()
-            .find(|request| request.peer == sender && request.heights.contains(&height));
+        let late_duration_us =
+            self.busy_peers.get(&sender).map_or(self.block_duration_us, |late| late.duration_us);
+        let request = self.requests.iter_mut().find(|request| request.covers(sender, height));
 
-        self.block_duration_us = request.map_or(max_duration_us / 2, |request| {
+        self.block_duration_us = request.map_or(late_duration_us, |request| {
             request.received_bytes +=
                 borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
             now_us - std::mem::replace(&mut request.progress_at_us, now_us)
@@ -168,7 +202,9 @@ impl HistoryFetcher {
 
     /// Prefers a peer that has just answered. After a timeout it tries the `source` of the certificates.
     fn select_peer(&mut self, source: Option<ValidatorIndex>, router: &mut Router) -> Option<ValidatorIndex> {
-        let is_idle = |peer: &ValidatorIndex| self.requests.iter().all(|request| request.peer != *peer);
+        let is_idle = |peer: &ValidatorIndex| {
+            !self.busy_peers.contains_key(peer) && self.requests.iter().all(|request| request.peer != *peer)
+        };
         let responsive = std::iter::from_fn(|| self.responsive_peers.pop());
         let source = source.filter(|_| self.timeout_count % 4 == 1);
         let others = (0..8).map(|offset| router.select_pull_peer(4 + self.timeout_count % 2 + offset));
@@ -183,6 +219,10 @@ impl HistoryFetcher {
         timers: &mut Timers,
     ) {
         self.close_requests(chain, router, timers);
+        self.busy_peers.retain(|_, late| {
+            let busy_us = (3 * (router.get_timeouts().pull_us + late.duration_us)).min(MAX_TIMEOUT_US);
+            !timers.poll(late.arrived_at_us + busy_us)
+        });
         let (full_height, target_height) = (chain.get_full_height(), get_target_height(chain));
         if target_height <= full_height {
             (self.grace, self.timeout_count, self.backoff_level) = (None, 0, 0);

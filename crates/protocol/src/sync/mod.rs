@@ -34,6 +34,11 @@ impl Fetcher {
         chain.damage.get_heights().contains(&height) || self.history.needs_block(height, chain)
     }
 
+    /// Notes that `sender` sent a stored block for `height`, which may be unneeded or invalid.
+    pub fn record_arrival(&mut self, sender: ValidatorIndex, height: Height, chain: &Chain, router: &Router) {
+        self.history.record_arrival(sender, height, chain, router);
+    }
+
     pub fn handle_stored_block(
         &mut self,
         sender: ValidatorIndex,

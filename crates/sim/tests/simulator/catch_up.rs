@@ -56,3 +56,19 @@ fn syncing_validator_fetches_faster_than_one_link_allows() -> TestResult {
     assert!(heap.peak_bytes < 24 << 20, "{heap:?}");
     wait_until_ready(&mut simulation, &[0], 10 * SECOND).map(drop)
 }
+
+/// One block takes longer than the first timeout, so the answers to the first requests are late.
+#[test]
+fn late_answers_do_not_congest_slow_links() -> TestResult {
+    for link_bytes_per_second in [50_000, 100_000, 200_000] {
+        let (mut simulation, missing_bytes) = start_with_absent_validator(20)?;
+        simulation.network.bulk_bytes_per_second = Some(link_bytes_per_second);
+        let height = simulation.get_height(1, Level::Full);
+        simulation.start(0);
+        let timeout_us = missing_bytes * SECOND / link_bytes_per_second * 3 / 4;
+        simulation.wait_until("catch-up", timeout_us, |simulation| {
+            simulation.get_height(0, Level::Full) >= height
+        })?;
+    }
+    Ok(())
+}
