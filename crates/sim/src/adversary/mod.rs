@@ -55,7 +55,7 @@ pub struct Tactics {
     /// Asks every merger for a partial sum, without that role, and as soon as it holds shares.
     pub requests_merges: bool,
     /// Answers recovery requests with an arbitrary condition, a false view and no proofs.
-    pub lies_in_recovery: bool,
+    pub falsifies_recovery: bool,
     /// The probability of a random edit in each message of a Byzantine process.
     pub mutation_probability: f64,
     /// The number of replayed, mutated, forged and far-future messages every 50 ms.
@@ -188,7 +188,7 @@ impl Adversary {
                     _ => Interception::Drop,
                 }
             }
-            Message::RecoveryResponse(response) if self.tactics.lies_in_recovery => {
+            Message::RecoveryResponse(response) if self.tactics.falsifies_recovery => {
                 Interception::Replace(Message::RecoveryResponse(RecoveryResponse {
                     nonce: response.nonce,
                     answer: self.draw_answer(),
@@ -196,7 +196,7 @@ impl Adversary {
                     evidence: Vec::new(),
                 }))
             }
-            &Message::Attestation { challenge, .. } if self.tactics.lies_in_recovery => {
+            &Message::Attestation { challenge, .. } if self.tactics.falsifies_recovery => {
                 let answer = self.draw_answer();
                 let digest = answer.compute_digest(&self.keys.genesis.chain_id, &challenge);
                 let attestation =

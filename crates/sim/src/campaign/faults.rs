@@ -74,7 +74,7 @@ impl Campaign {
             fills_pools: self.rng.random_bool(0.1),
             attaches_forged_proofs: self.rng.random_bool(0.1),
             requests_merges: self.rng.random_bool(0.1),
-            lies_in_recovery: self.rng.random(),
+            falsifies_recovery: self.rng.random(),
             mutation_probability: pick(&mut self.rng, &[0.0, 0.0, 0.2]),
             flood_count: pick(&mut self.rng, &[0, 0, 1, 4]),
         };

@@ -215,6 +215,9 @@ impl Campaign {
             if self.rng.random_bool(0.15) {
                 self.require_refusal()?;
             }
+            if self.allows_catch_up() && self.rng.random_bool(0.02) {
+                self.require_catch_up()?;
+            }
         }
         self.simulation.finish()
     }

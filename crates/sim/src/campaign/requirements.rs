@@ -4,13 +4,21 @@ use rand::{RngExt, seq::SliceRandom};
 use tiercert_types::{Height, Level, State, development::Faults};
 
 use super::{Campaign, pick};
-use crate::{MILLISECOND, ProcessId, Property, ProposalTactic, SECOND, Simulation, Tactics, Violation};
+use crate::{
+    Config, MILLISECOND, ProcessId, Property, ProposalTactic, SECOND, Simulation, Tactics, Traffic, Violation,
+};
 
 /// The 3 s until a refusal, after 2 s in which votes from before the partition may still form certificates.
 const REFUSAL_TIMEOUT_US: u64 = 5 * SECOND;
 
 /// With longer slots, a transaction may expire during the turns of a few faulty proposers.
 const MAX_SHORT_INTERVAL_MS: u64 = 2000;
+
+const CATCH_UP_PAYLOAD_BYTES: usize = 60_000;
+const CATCH_UP_TRANSACTION_COUNT: usize = 500;
+const LINK_BYTES_PER_SECOND: u64 = 100_000;
+/// A request for history that was lost may stay outstanding for this long.
+const MAX_REQUEST_TIMEOUT_US: u64 = 60 * SECOND;
 
 impl Campaign {
     pub(super) fn end_faults(&mut self) {
@@ -86,7 +94,61 @@ impl Campaign {
         Ok(())
     }
 
-    /// Starts all validators. The Byzantine ones perform their roles, and censor in all other ways.
+    /// Starts all validators, which deviate only by `tactics`. Returns the correct ones once they save a new block.
+    fn start_all(&mut self, tactics: Tactics) -> Result<Vec<ProcessId>, Violation> {
+        self.log(format_args!("all validators run, with {tactics:?}"));
+        let (correct, timeout_us) =
+            (self.list_processes(Simulation::is_correct), self.get_progress_timeout_us());
+        let simulation = &mut self.simulation;
+        for process in 0..simulation.processes.len() {
+            simulation.start(process);
+            simulation.resume(process);
+            simulation.set_faults(process, Faults::default());
+        }
+        simulation.set_tactics(tactics);
+        simulation.wait_for_new_block(&correct, Level::Saved, timeout_us)?;
+        Ok(correct)
+    }
+
+    /// Whether [`Campaign::require_catch_up`] takes few blocks, and each key runs in one process.
+    pub(super) fn allows_catch_up(&self) -> bool {
+        let Config { regions, twins, block_interval_ms, .. } = &self.simulation.config;
+        regions.len() <= 5
+            && twins.is_empty()
+            && *block_interval_ms <= 500
+            && self.simulation.get_genesis().parameters.max_block_bytes > CATCH_UP_PAYLOAD_BYTES
+    }
+
+    /// Withholds the history from a validator that hears every new block, until it lacks more than it may buffer.
+    /// Then it must fetch that history faster than one link allows.
+    pub(super) fn require_catch_up(&mut self) -> Result<(), Violation> {
+        let mut correct = self.start_all(Tactics::default())?;
+        correct.shuffle(&mut self.rng);
+        let (lagging, entry, all) = (correct[0], correct[1], self.list_processes(|_, _| true));
+        self.log(format_args!("process {lagging} falls behind"));
+        let simulation = &mut self.simulation;
+        let first_index = simulation.get_chain().len();
+        simulation.drop_traffic(&all, &[lagging], &[Traffic::Blocks], u64::MAX);
+        simulation.drop_traffic(&all, &[lagging], &[Traffic::Proposals], 5 * SECOND);
+        for _ in 0..CATCH_UP_TRANSACTION_COUNT {
+            let transaction = simulation.create_transaction(CATCH_UP_PAYLOAD_BYTES, 60_000);
+            simulation.submit(entry, &transaction);
+            simulation.run_for(simulation.config.block_interval_ms * MILLISECOND)?;
+        }
+        let height = simulation.get_height(entry, Level::Full);
+        let missing = simulation.get_chain()[first_index..].iter();
+        let missing_bytes: u64 = missing.map(|block| block.body.len() as u64).sum();
+        simulation.network.drop_rules.clear();
+        simulation.network.bulk_bytes_per_second = Some(LINK_BYTES_PER_SECOND);
+        let timeout_us = MAX_REQUEST_TIMEOUT_US + missing_bytes * SECOND / LINK_BYTES_PER_SECOND * 3 / 4;
+        simulation.wait_until("the lagging validator catches up", timeout_us, |simulation| {
+            simulation.get_height(lagging, Level::Full) >= height
+        })?;
+        simulation.network.bulk_bytes_per_second = None;
+        simulation.wait_for_new_block(&correct, Level::Saved, 60 * SECOND).map(drop)
+    }
+
+    /// The Byzantine validators perform their roles, and censor in all other ways.
     pub(super) fn require_inclusion(&mut self) -> Result<(), Violation> {
         let has_long_slots = self.simulation.config.block_interval_ms > MAX_SHORT_INTERVAL_MS;
         let tactics = if has_long_slots {
@@ -101,17 +163,8 @@ impl Campaign {
                 ..Tactics::default()
             }
         };
-        self.log(format_args!("all validators run, with {tactics:?}"));
-        let (correct, timeout_us) =
-            (self.list_processes(Simulation::is_correct), self.get_progress_timeout_us());
+        let correct = self.start_all(tactics)?;
         let simulation = &mut self.simulation;
-        for process in 0..simulation.processes.len() {
-            simulation.start(process);
-            simulation.resume(process);
-            simulation.set_faults(process, Faults::default());
-        }
-        simulation.set_tactics(tactics);
-        simulation.wait_for_new_block(&correct, Level::Saved, timeout_us)?;
         if has_long_slots {
             return simulation.require_fair_schedule();
         }

@@ -19,7 +19,7 @@ type Fault = fn(&mut Simulation, ProcessId);
 
 const KILL: Fault = Simulation::crash;
 const PAUSE: Fault = Simulation::pause;
-const LIE: Fault = |simulation, process| {
+const CORRUPT: Fault = |simulation, process| {
     simulation.set_faults(process, Faults { corrupt_combine: true, ..Faults::default() })
 };
 const WITHHOLD: Fault =
@@ -48,12 +48,12 @@ define_tests! {
     few_failed_combiners_and_aggregators_cost_at_most_1500_ms,
     #[ignore = "known miss: some seeds exceed the limit"]
     shard_without_a_working_combiner_costs_at_most_1500_ms,
-    finality_continues_with_f_validators_lying_or_withholding,
+    finality_continues_with_f_validators_corrupting_or_withholding,
     quarter_that_dies_and_returns_costs_at_most_3_s,
     exactly_t_validators_finalize_although_some_shares_are_forged,
     lost_quorum_is_refused_within_3_s_and_heals_within_3_s,
     cluster_that_is_killed_at_once_loses_nothing_and_resumes_within_15_s,
-    restored_validator_catches_up_at_50_times_the_block_rate_beside_lying_twins,
+    restored_validator_catches_up_at_50_times_the_block_rate_beside_byzantine_twins,
     clock_that_is_hours_ahead_affects_only_its_validator,
     timeouts_shrink_after_a_slow_period,
 }
@@ -140,7 +140,7 @@ fn proposer_that_fails_at_its_turn_costs_at_most_1500_ms(trial: &mut Trial) -> T
 
 fn few_failed_combiners_and_aggregators_cost_at_most_1500_ms(trial: &mut Trial) -> TestResult {
     let roles = get_initial_roles(VALIDATOR_COUNT);
-    [KILL, PAUSE, LIE, WITHHOLD].into_iter().try_for_each(|fault| {
+    [KILL, PAUSE, CORRUPT, WITHHOLD].into_iter().try_for_each(|fault| {
         let targets = [&roles.combiners, &roles.aggregators, &roles.mergers]
             .map(|role| trial.select(to_processes(role.clone()), 1));
         let (mut simulation, observers) = trial.start_with_fault(&targets.concat(), fault)?;
@@ -153,7 +153,7 @@ fn shard_without_a_working_combiner_costs_at_most_1500_ms(trial: &mut Trial) -> 
     for validator_count in [31, VALIDATOR_COUNT] {
         let combiners = to_processes(get_initial_roles(validator_count).combiners);
         for targets in [&combiners[..3], &combiners[combiners.len() - 3..]] {
-            for fault in [KILL, PAUSE, LIE, WITHHOLD] {
+            for fault in [KILL, PAUSE, CORRUPT, WITHHOLD] {
                 let config = Config { seed: trial.rng.random(), ..build_config(validator_count, targets) };
                 let mut simulation = start_cluster(config)?;
                 targets.iter().for_each(|&target| fault(&mut simulation, target));
@@ -165,8 +165,8 @@ fn shard_without_a_working_combiner_costs_at_most_1500_ms(trial: &mut Trial) -> 
     Ok(())
 }
 
-fn finality_continues_with_f_validators_lying_or_withholding(trial: &mut Trial) -> TestResult {
-    [LIE, WITHHOLD].into_iter().try_for_each(|fault| {
+fn finality_continues_with_f_validators_corrupting_or_withholding(trial: &mut Trial) -> TestResult {
+    [CORRUPT, WITHHOLD].into_iter().try_for_each(|fault| {
         let (mut simulation, observers) = trial.start_with_random_targets(FAULT_BOUND, fault)?;
         trial.record_slowest_round(&mut simulation, &observers, 10, 10_000)
     })
@@ -226,7 +226,7 @@ fn cluster_that_is_killed_at_once_loses_nothing_and_resumes_within_15_s(trial: &
 }
 
 /// This cluster has 10 validators, so that a long chain takes little time.
-fn restored_validator_catches_up_at_50_times_the_block_rate_beside_lying_twins(
+fn restored_validator_catches_up_at_50_times_the_block_rate_beside_byzantine_twins(
     trial: &mut Trial,
 ) -> TestResult {
     let mut simulation = start_cluster(Config {
@@ -235,7 +235,7 @@ fn restored_validator_catches_up_at_50_times_the_block_rate_beside_lying_twins(
         ..build_config(10, &[9])
     })?;
     simulation.set_faults(9, Faults { equivocate: true, ..Faults::default() });
-    simulation.set_tactics(Tactics { lies_in_recovery: true, flood_count: 1, ..Tactics::default() });
+    simulation.set_tactics(Tactics { falsifies_recovery: true, flood_count: 1, ..Tactics::default() });
     simulation.run_for(200 * SECOND)?;
     for fault in [DiskFault::Empty, DiskFault::Old] {
         let (target, height) = (trial.rng.random_range(0..9), simulation.get_chain().len() as u64);
