@@ -16,7 +16,7 @@ use anyhow::{Context, ensure};
 use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
-use tiercert_report::results::{Hardware, Subscribers, UnexpectedExit};
+use tiercert_report::results::{EmulatorSummary, Hardware, Subscribers, UnexpectedExit};
 use tiercert_types::{
     Finality, Genesis, Hash, Level, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
@@ -88,6 +88,7 @@ pub enum Event {
     Roles(Box<RoleAssignment>),
     ValidatorUsage(Box<ValidatorUsage>),
     HostUsage(HostUsage),
+    NetworkUsage(Box<NetworkUsage>),
     Subscribers(Subscribers),
     Clock {
         offset_us: i64,
@@ -243,6 +244,26 @@ pub struct HostUsage {
     pub span_s: f64,
     pub cpu_utilization: f64,
     pub harness_cpu_cores: f64,
+}
+
+/// What one host measured of the network between the validators.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NetworkUsage {
+    /// The least MTU of the routes to the other hosts, or to the peers on a single host.
+    pub mtu: Option<u32>,
+    /// The algorithm that a TCP connection on the first of those routes gets.
+    pub congestion_control: Option<String>,
+    pub counters: KernelCounters,
+    pub emulator: Option<EmulatorSummary>,
+}
+
+/// Counters over the measured window, for all sockets in the network namespace.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KernelCounters {
+    pub tcp_segment_count: u64,
+    pub tcp_retransmission_count: u64,
+    /// Datagrams that were dropped because a socket's receive buffer was full.
+    pub udp_overflow_count: u64,
 }
 
 #[derive(Clone, Debug)]

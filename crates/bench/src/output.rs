@@ -37,6 +37,8 @@ pub fn format_summary(summary: &Summary) -> String {
         summary.floor_ms
     ));
     lines.extend(list_latency_lines(summary));
+    lines.extend(list_load_lines(summary));
+    lines.extend(list_network_lines(summary));
     lines.extend(list_resource_lines(summary));
     lines.extend(list_fault_lines(summary));
     lines.join("\n")
@@ -78,12 +80,66 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
     ));
     if !transactions.refusal_reasons.is_empty() {
         let counts = transactions.refusal_reasons.iter().map(|(reason, count)| format!("{count} {reason}"));
-        lines.push(format!("refusals: {}", Vec::from_iter(counts).join(", ")));
+        let p99 = format_value(transactions.refusal_ms.p99, "unrecorded");
+        lines.push(format!("refusals: {}; p99 time to refusal {p99} ms", Vec::from_iter(counts).join(", ")));
     }
     let stages = summary.stages.iter().filter_map(|stage| {
         Some(format!("{} {:.0}/{:.0}", stage.name, stage.since_slot_ms.p50?, stage.since_slot_ms.p99?))
     });
     lines.push(format!("stages (p50/p99 ms since the slot): {}", stages.collect::<Vec<_>>().join(", ")));
+    lines
+}
+
+fn list_load_lines(summary: &Summary) -> Vec<String> {
+    let mut lines = Vec::new();
+    if let Some(mbit_s) =
+        summary.transactions.throughput_mbit_s.filter(|_| summary.transactions.scheduled > 0)
+    {
+        let best = summary.transactions.best_warmup_throughput_mbit_s;
+        let best = best.map(|mbit_s| format!(", at best {mbit_s:.2} in the warm-up")).unwrap_or_default();
+        lines.push(format!("throughput: {mbit_s:.2} Mbit/s of payload{best}"));
+    }
+    lines.extend(summary.named_senders.iter().map(|(name, own)| {
+        let p99 = format_value(own.latency_ms.p99, "timeout");
+        format!(
+            "sender {name}: {} of {} completed, {} refused, p99 {p99} ms",
+            own.completed, own.scheduled, own.refused
+        )
+    }));
+    lines.extend(summary.disturbance.map(|disturbance| {
+        format!(
+            "full p99 {} ms before {} s and {} ms after; {}",
+            format_value(disturbance.full_p99_before_ms, "timeout"),
+            disturbance.start_s,
+            format_value(disturbance.full_p99_after_ms, "timeout"),
+            (disturbance.time_to_normal_s)
+                .map_or("not normal again".into(), |time_s| format!("normal again within {time_s:.1} s"))
+        )
+    }));
+    lines
+}
+
+fn list_network_lines(summary: &Summary) -> Vec<String> {
+    let overflow_count = summary.network.as_ref().map_or(0, |network| network.udp_overflow_count);
+    let mut lines = vec![format!("network: {}", tiercert_report::describe_network(&[summary]))];
+    lines.extend(
+        (overflow_count > 0).then(|| format!("{overflow_count} UDP datagrams overflowed a receive buffer")),
+    );
+    lines.extend(summary.get_emulator().map(|emulator| {
+        let (duration_s, lateness) = (summary.layout.duration_s, emulator.lateness_ms);
+        format!(
+            "emulator: {:.0} packets/s, {:.0} Mbit/s; drops: {} random, {} by full queues, {} by overrun; \
+             late p99 {} max {} ms{}",
+            emulator.packet_count as f64 / duration_s,
+            emulator.byte_count as f64 * 8e-6 / duration_s,
+            emulator.random_drop_count,
+            emulator.queue_drop_count,
+            emulator.overrun_drop_count,
+            format_value(lateness.p99, "none"),
+            format_value(lateness.max, "none"),
+            if emulator.is_bottleneck { " (BOTTLENECK)" } else { "" }
+        )
+    }));
     lines
 }
 
@@ -152,7 +208,7 @@ fn list_fault_lines(summary: &Summary) -> Vec<String> {
     for expectation in &summary.expectations {
         let (verdict, measured) = (if expectation.is_met { "met" } else { "MISSED" }, expectation.measured);
         let (key, limit) = (&expectation.key, expectation.limit);
-        let precision = if key.ends_with("_fraction") { 3 } else { 1 };
+        let precision = if key.contains("_fraction") || key.ends_with("_ratio") { 3 } else { 1 };
         let measured = measured.map_or("timeout".into(), |value| format!("{value:.precision$}"));
         lines.push(format!("expect.{key} = {limit}: {verdict}, measured {measured}"));
     }

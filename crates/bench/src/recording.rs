@@ -21,11 +21,14 @@ pub struct Recording {
     faults: Vec<(usize, PlannedFault)>,
 }
 
-/// A transaction that was scheduled in the measured window.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct MeasuredTransaction {
+/// A scheduled transaction, with what was recorded of it.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordedTransaction {
     pub host: usize,
     pub ordinal: u64,
+    pub time_us: i64,
+    pub payload_bytes: u32,
+    pub named_sender: Option<u16>,
     pub has_duplicate: bool,
     pub outcome: Option<Outcome>,
     pub outcome_count: u32,
@@ -180,34 +183,37 @@ impl Recording {
         times.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
-    /// Regenerates the schedule, and matches the recorded outcomes to it.
-    pub(crate) fn list_measured_transactions(&self) -> Vec<MeasuredTransaction> {
+    /// Returns the transactions that were scheduled in the measured window.
+    pub(crate) fn list_measured_transactions(&self) -> Vec<RecordedTransaction> {
+        let mut transactions = self.list_transactions();
+        transactions.retain(|transaction| transaction.time_us >= 0);
+        transactions
+    }
+
+    /// Regenerates the schedule of the warm-up and the measured window, and matches the recorded outcomes to it.
+    pub(crate) fn list_transactions(&self) -> Vec<RecordedTransaction> {
         let end_us = convert_to_us(self.plan.scenario.duration_s);
-        let mut by_host = vec![(0, Vec::new()); self.plan.get_host_count()];
+        let mut by_host = vec![Vec::new(); self.plan.get_host_count()];
         for scheduled in Schedule::new(&self.plan).take_while(|scheduled| scheduled.time_us < end_us) {
-            let (first_ordinal, transactions) = &mut by_host[scheduled.host];
-            if scheduled.time_us < 0 {
-                *first_ordinal = scheduled.ordinal + 1;
-            } else {
-                let (host, has_duplicate) = (scheduled.host, scheduled.duplicate.is_some());
-                transactions.push(MeasuredTransaction {
-                    host,
-                    ordinal: scheduled.ordinal,
-                    has_duplicate,
-                    ..Default::default()
-                });
-            }
+            by_host[scheduled.host].push(RecordedTransaction {
+                host: scheduled.host,
+                ordinal: scheduled.ordinal,
+                time_us: scheduled.time_us,
+                payload_bytes: scheduled.payload_bytes as u32,
+                named_sender: scheduled.named_sender,
+                has_duplicate: scheduled.duplicate.is_some(),
+                outcome: None,
+                outcome_count: 0,
+            });
         }
         for (host, event) in self.iter_events() {
-            let (first_ordinal, transactions) = &mut by_host[host];
             if let Event::Transaction(ordinal, outcome) = event
-                && let Some(index) = ordinal.checked_sub(*first_ordinal)
-                && let Some(transaction) = transactions.get_mut(index as usize)
+                && let Some(transaction) = by_host[host].get_mut(*ordinal as usize)
             {
                 transaction.outcome = Some(*outcome);
                 transaction.outcome_count += 1;
             }
         }
-        by_host.into_iter().flat_map(|(_, transactions)| transactions).collect()
+        by_host.into_iter().flatten().collect()
     }
 }

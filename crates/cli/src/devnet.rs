@@ -117,6 +117,9 @@ fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {
     if !scenario.faults.is_empty() {
         warn!("devnet applies neither the faults nor the load of a scenario; `bench run` does");
     }
+    if scenario.network.is_emulated() {
+        warn!("devnet injects the delays above TCP; only `bench run` applies network.emulate_packets");
+    }
     Ok(scenario)
 }
 
@@ -134,7 +137,7 @@ fn check_resumption(
     let is_count_given = arguments.validators.is_some() || arguments.scenario.is_some();
     let is_scenario_matching =
         spec.validators.iter().map(|validator| &validator.region).eq(&scenario.assign_regions())
-            && spec.network == scenario.get_network_spec()
+            && spec.network == scenario.network.get_injected_spec()
             && spec.parameters == scenario.parameters
             && spec.block_interval_ms == scenario.block_interval_ms
             && scenario.combine.share_width.is_none_or(|width| width == spec.share_width);

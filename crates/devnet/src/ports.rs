@@ -27,7 +27,7 @@ const PORT_LIMIT: usize = 1 << 16;
 /// How long the validators of a cluster that was just killed get to release their ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Consecutive ports. Keep the value for as long as the cluster runs.
+/// Consecutive ports, each free for both TCP and UDP. Keep the value for as long as the cluster runs.
 #[derive(Debug)]
 pub struct PortRange {
     ports: Range<usize>,
@@ -119,15 +119,18 @@ fn bind_block(block: usize) -> io::Result<UnixDatagram> {
     ))?)
 }
 
-/// Binds `port` without listening, so that a copy of the socket in a concurrent fork blocks no validator.
+/// Binds `port` for TCP and for UDP. The TCP socket does not listen, so that a copy of it in a concurrent fork blocks
+/// no validator. A copy of the UDP socket is closed by that fork's `exec`, long before a validator starts.
 fn check_port(port: usize) -> std::result::Result<(), String> {
-    let bind = || {
-        let socket =
-            rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-        rustix::net::sockopt::set_socket_reuseaddr(&socket, true)?;
-        rustix::net::bind(&socket, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port as u16))
-    };
-    bind().map_err(|error| format!("port {port} cannot be bound ({error})"))
+    [("TCP", SocketType::STREAM), ("UDP", SocketType::DGRAM)].into_iter().try_for_each(|(protocol, kind)| {
+        let bind = || {
+            let socket = rustix::net::socket_with(AddressFamily::INET, kind, SocketFlags::CLOEXEC, None)?;
+            // With this option a UDP socket could share the port with another.
+            rustix::net::sockopt::set_socket_reuseaddr(&socket, kind == SocketType::STREAM)?;
+            rustix::net::bind(&socket, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port as u16))
+        };
+        bind().map_err(|error| format!("{protocol} port {port} cannot be bound ({error})"))
+    })
 }
 
 fn read_ephemeral_ports() -> Range<usize> {

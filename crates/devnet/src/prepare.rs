@@ -67,7 +67,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
     layout.validators.par_iter().try_for_each(|(&index, local)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
-            genesis: Path::new("../..").join(GENESIS_FILE),
+            genesis: Path::new(if spec.network.has_emulator { "" } else { "../.." }).join(GENESIS_FILE),
             api: ApiConfig { address: validator.api_address, limits: spec.api_limits.clone() },
             development: DevelopmentConfig {
                 shaping: spec.network.get_shaping(&validator.region),
@@ -77,6 +77,13 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         };
         let validator_directory = local.config.with_file_name("");
         keys[index as usize].write(&validator_directory)?;
+        if spec.network.has_emulator {
+            let mut genesis = layout.genesis.clone();
+            for (peer, entry) in genesis.validators.iter_mut().enumerate() {
+                entry.address = spec.get_emulated_address(index as usize, peer).to_string();
+            }
+            replace_json(&validator_directory.join(GENESIS_FILE), &genesis)?;
+        }
         install_validator(&validator_directory, &config, &layout.genesis, shares[index as usize].clone())
     })?;
     Ok(layout)

@@ -50,6 +50,10 @@ pub struct NetworkSpec {
     pub jitter_ms: f64,
     /// A cap on what each validator sends.
     pub validator_mbit_s: Option<f64>,
+    /// Whether the validators reach each other through the packet emulator, which the caller runs. Each then has a
+    /// genesis of its own, with the addresses at which it reaches its peers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_emulator: bool,
 }
 
 /// The one-way delay between two regions, in both directions.
@@ -58,6 +62,9 @@ pub struct NetworkSpec {
 pub struct Link {
     pub between: [String; 2],
     pub delay_ms: f64,
+    /// The rate that all packets in one direction share. Only the packet emulation applies it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mbit_s: Option<f64>,
 }
 
 impl ClusterSpec {
@@ -91,6 +98,20 @@ impl ClusterSpec {
             seed: None,
             validators: validators.collect(),
         }
+    }
+
+    /// Moves the validators of a local cluster onto the packet emulator's network, where they inject nothing.
+    pub fn attach_emulator(&mut self) {
+        self.network = NetworkSpec { has_emulator: true, ..NetworkSpec::default() };
+        for validator in &mut self.validators {
+            validator.listen_address.set_ip(tiercert_emulator::LOCAL_ADDRESS.into());
+        }
+    }
+
+    /// Returns the address at which `validator` reaches `peer` through the packet emulator.
+    pub fn get_emulated_address(&self, validator: usize, peer: usize) -> SocketAddr {
+        (tiercert_emulator::get_peer_address(validator, peer), self.validators[peer].listen_address.port())
+            .into()
     }
 
     /// Returns the indices of all validators.

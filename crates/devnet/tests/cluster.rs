@@ -73,7 +73,7 @@ fn hosts_with_the_same_seed_build_the_same_genesis() {
 fn each_configuration_holds_the_delays_from_its_region_and_its_own_faults() {
     let (directory, (mut spec, _ports)) = (TempDir::new().unwrap(), create_spec());
     let links = [(["a", "b"], 20.0), (["a", "c"], 80.0), (["b", "c"], 150.0)]
-        .map(|(between, delay_ms)| Link { between: between.map(String::from), delay_ms });
+        .map(|(between, delay_ms)| Link { between: between.map(String::from), delay_ms, mbit_s: None });
     spec.network = NetworkSpec { links: links.into(), local_delay_ms: Some(1.0), ..NetworkSpec::default() };
     spec.validators[2].faults.withhold = true;
     let layout = prepare(directory.path(), &spec, &spec.get_indices()).unwrap();

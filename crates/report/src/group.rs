@@ -10,7 +10,8 @@ use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
     format::{format_machine_count, format_number, format_range, replace_control_characters},
-    results::{PerLevel, Percentiles, Summary},
+    network::{describe_network, get_network_key, get_network_kind},
+    results::{NetworkKind, PerLevel, Percentiles, Summary},
 };
 
 /// The scenario keys that may differ within a group. The share width is compared as it ran.
@@ -111,6 +112,10 @@ impl<'a> Point<'a> {
         self.runs.iter().any(|run| run.resources.host_saturated)
     }
 
+    pub fn is_emulator_bottleneck(&self) -> bool {
+        self.runs.iter().filter_map(|run| run.get_emulator()).any(|emulator| emulator.is_bottleneck)
+    }
+
     /// Returns the longest time that a round took to become full after its deadline, or 0.
     pub fn find_longest_lag_ms(&self) -> f64 {
         self.find_maximum(|run| {
@@ -144,7 +149,10 @@ pub fn get_scenario_key(run: &Summary, ignored_keys: &[&str]) -> String {
 }
 
 pub fn group_runs(runs: &[Summary]) -> Vec<Group<'_>> {
-    let keys: Vec<_> = runs.iter().map(|run| (get_scenario_key(run, &[]), describe_machines(run))).collect();
+    let keys: Vec<_> = runs
+        .iter()
+        .map(|run| (get_scenario_key(run, &[]), describe_machines(run), get_network_key(run)))
+        .collect();
     let mut groups: BTreeMap<_, BTreeMap<_, Vec<_>>> = BTreeMap::new();
     for (run, key) in runs.iter().zip(&keys) {
         // A run with too few validators to occupy all hosts of a larger cluster belongs to that cluster's curve.
@@ -200,17 +208,7 @@ impl<'a> Group<'a> {
 
     /// Returns what is known about the network beyond its delays.
     pub fn describe_network(&self) -> String {
-        let run = self.get_first_run();
-        replace_control_characters(match run.scenario["network"]["description"].as_str() {
-            Some(description) => description,
-            None if run.layout.is_delay_injected => {
-                "Delays injected above TCP, which hides its congestion window and packet loss. A real \
-                 wide-area network is slower."
-            }
-            None => {
-                "Unknown MTU, congestion control and packet loss: the scenario has no `network.description`."
-            }
-        })
+        describe_network(&Vec::from_iter(self.iter_runs()))
     }
 
     /// Returns a one-line label: the scenario, the number of machines and the network.
@@ -218,14 +216,18 @@ impl<'a> Group<'a> {
         let (run, layout) = (self.get_first_run(), &self.get_first_run().layout);
         let machines = format_machine_count(self.count_hosts());
         let delays = layout.links.iter().map(|link| link.2);
-        let network =
-            match (layout.links.len(), if layout.is_delay_injected { "injected" } else { "network" }) {
-                (0, _) => "one region".into(),
-                (1..=3, source) => {
-                    format!("{source} delay {} ms", Vec::from_iter(delays.map(format_number)).join("/"))
-                }
-                (_, source) => format!("{source} delay {} ms", format_range(delays, format_number)),
-            };
+        let source = match get_network_kind(run) {
+            NetworkKind::Injected => "injected",
+            NetworkKind::Emulated => "emulated",
+            NetworkKind::Real => "network",
+        };
+        let network = match layout.links.len() {
+            0 => "one region".into(),
+            1..=3 => {
+                format!("{source} delay {} ms", Vec::from_iter(delays.map(format_number)).join("/"))
+            }
+            _ => format!("{source} delay {} ms", format_range(delays, format_number)),
+        };
         replace_control_characters(&format!("{} on {machines}, {network}", run.name))
     }
 }

@@ -11,6 +11,7 @@ mod export;
 mod files;
 mod format;
 mod group;
+mod network;
 mod page;
 pub mod results;
 mod verdict;
@@ -19,6 +20,7 @@ use std::path::Path;
 
 pub use files::{RUN_FILES, RunSet, read_run, write_run};
 pub use format::get_mode_name;
+pub use network::describe_network;
 pub use results::Failure;
 pub use verdict::{Answer, Criteria, Verdict};
 

@@ -24,6 +24,13 @@ pub struct Summary {
     /// What a harness that drops timeouts would print as p99. It is for comparison only.
     pub p99_without_timeouts_ms: PerLevel<Option<f64>>,
     pub transactions: Transactions,
+    /// The part of `transactions` that each of the scenario's named senders sent.
+    #[serde(default)]
+    pub named_senders: BTreeMap<String, Transactions>,
+    /// `None` unless a fault or burst starts after the warm-up.
+    pub disturbance: Option<Disturbance>,
+    /// `None` in a summary of version 0.1.0.
+    pub network: Option<NetworkSummary>,
     pub subscribers: Subscribers,
     pub combine: Combine,
     pub resources: Resources,
@@ -51,6 +58,12 @@ pub struct Summary {
     /// The rows of `rounds.csv`. They are not part of `summary.json`.
     #[serde(skip)]
     pub round_rows: Vec<Round>,
+}
+
+impl Summary {
+    pub fn get_emulator(&self) -> Option<&EmulatorSummary> {
+        self.network.as_ref()?.emulator.as_ref()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -138,6 +151,76 @@ pub struct Transactions {
     pub p99_without_timeouts_ms: Option<f64>,
     /// Transactions that were also submitted through a second validator.
     pub duplicates: u64,
+    /// From the scheduled time of a refused transaction until the last validator that was tried refused it.
+    #[serde(default)]
+    pub refusal_ms: Percentiles,
+    /// The payload whose proofs arrived in the measured window. `None` in a summary of version 0.1.0.
+    pub throughput_mbit_s: Option<f64>,
+    /// The highest such rate during a burst that lies within the warm-up.
+    pub best_warmup_throughput_mbit_s: Option<f64>,
+}
+
+/// The rounds before and after the first fault or burst that starts after the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Disturbance {
+    pub start_s: f64,
+    pub full_p99_before_ms: Option<f64>,
+    pub full_p99_after_ms: Option<f64>,
+    /// The longest time from the start of a fault or burst until every further round is normal: it has a block, and
+    /// takes at most 1.25 times `full_p99_before_ms`. Rounds count until the end of the fault, or for a burst until
+    /// the end of the run. `None` if the last of them is not normal.
+    pub time_to_normal_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NetworkSummary {
+    pub kind: NetworkKind,
+    /// The least MTU of the routes between the validators. `None`, here and below, is neither measured nor declared.
+    pub mtu: Option<Sourced<u32>>,
+    /// TCP's algorithm, or those of all hosts if they differ.
+    pub congestion_control: Option<Sourced<String>>,
+    /// The random loss between regions. Only the emulator can measure it.
+    pub loss_percent: Option<Sourced<f64>>,
+    /// Of all TCP segments that the hosts sent, those to clients and within a region included.
+    pub tcp_retransmission_percent: Option<f64>,
+    /// Datagrams that the hosts dropped because a socket's receive buffer was full.
+    pub udp_overflow_count: u64,
+    pub emulator: Option<EmulatorSummary>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NetworkKind {
+    /// The validators delayed their own messages, above TCP and UDP.
+    Injected,
+    /// The harness delayed, dropped and limited packets.
+    Emulated,
+    Real,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sourced<T> {
+    pub value: T,
+    /// If not, `value` is what the scenario declares.
+    pub is_measured: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EmulatorSummary {
+    /// The TCP and UDP packets that the validators sent to each other, and their size with IP headers.
+    pub packet_count: u64,
+    pub byte_count: u64,
+    pub cross_region_packet_count: u64,
+    /// Packets dropped by `network.loss_percent`.
+    pub random_drop_count: u64,
+    /// Packets dropped by the full queue of a link with a rate.
+    pub queue_drop_count: u64,
+    /// Packets dropped only because the emulator could not keep up.
+    pub overrun_drop_count: u64,
+    /// The time by which packets arrived later than the emulated network would have delivered them.
+    pub lateness_ms: Percentiles,
+    /// Whether it dropped a packet by overrun, or the p99 of its lateness is above 5 ms.
+    pub is_bottleneck: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -276,7 +359,7 @@ pub struct Layout {
     pub regions: BTreeMap<String, usize>,
     /// The one-way delay in milliseconds for each pair of regions.
     pub links: Vec<(String, String, f64)>,
-    /// Whether the validators injected the delays, as opposed to a real network.
+    /// Whether the validators injected the delays, as opposed to an emulated or a real network.
     pub is_delay_injected: bool,
     pub local_delay_ms: Option<f64>,
     pub validator_mbit_s: Option<f64>,

@@ -99,6 +99,7 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
             format!("{} rounds are too few (a p99 needs {MIN_ROUND_COUNT})", point.round_count),
         ),
         (point.is_saturated(), "a host's CPU was saturated".into()),
+        (point.is_emulator_bottleneck(), "the network emulator could not keep up".into()),
         (
             point.runs.iter().any(|run| !run.incomplete_hosts.is_empty()),
             "a host's record is incomplete".into(),

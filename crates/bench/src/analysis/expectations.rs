@@ -5,6 +5,13 @@ use tiercert_report::results::{Expectation, Summary, Transactions};
 use super::{faults::compute_catch_up_rate, ranking::find_slowest};
 use crate::recording::Recording;
 
+/// The error code of HTTP status 429.
+const OVERLOAD_REASON: &str = "overloaded";
+
+fn compute_completed_fraction(transactions: &Transactions) -> Option<f64> {
+    (transactions.scheduled > 0).then(|| transactions.completed as f64 / transactions.scheduled as f64)
+}
+
 /// A limit on something that never happened, such as a recovery, is missed.
 pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) -> Vec<Expectation> {
     let expect = &recording.plan.scenario.expect;
@@ -14,6 +21,12 @@ pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) ->
     let faults = recording.get_faults().iter().map(|(_, fault)| fault).zip(&summary.faults);
     let catch_ups =
         faults.filter(|(fault, _)| fault.has_catch_up).map(|(fault, outcome)| (fault, outcome.catch_up_s));
+    let (rounds, transactions, disturbance) = (&summary.rounds, &summary.transactions, summary.disturbance);
+    let p99_ratio = disturbance.and_then(|own| Some(own.full_p99_after_ms? / own.full_p99_before_ms?));
+    let overload_count = transactions.refusal_reasons.get(OVERLOAD_REASON).unwrap_or(&0);
+    let failure_count = transactions.scheduled - transactions.completed - overload_count;
+    let refusal_p99_ms = if transactions.refused == 0 { Some(0.0) } else { transactions.refusal_ms.p99 };
+    let missed_fraction = rounds.missed_slots as f64 / rounds.scheduled as f64;
     let measurements = [
         ("max_round_ms", expect.max_round_ms, summary.latency_ms.full.max),
         ("max_full_p99_ms", expect.max_full_p99_ms, summary.latency_ms.full.p99),
@@ -23,25 +36,45 @@ pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) ->
         ("max_catch_up_s", expect.max_catch_up_s, find_slowest(catch_ups.clone().map(|(_, time_s)| time_s))),
         ("max_backlog", expect.max_backlog, Some(summary.combine.max_backlog as f64)),
         ("max_honest_blamed", expect.max_honest_blamed, Some(summary.combine.honest_blamed.len() as f64)),
-        ("max_transaction_p99_ms", expect.max_transaction_p99_ms, summary.transactions.latency_ms.p99),
+        ("max_transaction_p99_ms", expect.max_transaction_p99_ms, transactions.latency_ms.p99),
+        ("max_missed_slot_fraction", expect.max_missed_slot_fraction, Some(missed_fraction)),
+        ("max_p99_ratio", expect.max_p99_ratio, p99_ratio),
+        (
+            "max_time_to_normal_s",
+            expect.max_time_to_normal_s,
+            disturbance.and_then(|own| own.time_to_normal_s),
+        ),
+        ("max_failed_transactions", expect.max_failed_transactions, Some(failure_count as f64)),
+        ("max_refusal_p99_ms", expect.max_refusal_p99_ms, refusal_p99_ms),
     ];
-    let Transactions { scheduled, completed, .. } = summary.transactions;
+    let best_mbit_s = transactions.best_warmup_throughput_mbit_s.filter(|&best_mbit_s| best_mbit_s > 0.0);
+    let throughput_fraction = transactions.throughput_mbit_s.zip(best_mbit_s).map(|(own, best)| own / best);
     let rates =
         catch_ups.map(|(fault, catch_up_s)| Some(compute_catch_up_rate(recording, fault, catch_up_s?)));
     let lowest_rate = rates.collect::<Option<Vec<_>>>().and_then(|rates| rates.into_iter().reduce(f64::min));
     let lower_bounds = [
         (
             "min_completed_transaction_fraction",
-            expect.min_completed_transaction_fraction.filter(|_| scheduled > 0),
-            Some(completed as f64 / scheduled as f64),
+            expect.min_completed_transaction_fraction.filter(|_| transactions.scheduled > 0),
+            compute_completed_fraction(transactions),
         ),
         ("min_catch_up_rate", expect.min_catch_up_rate, lowest_rate),
+        ("min_throughput_mbit_s", expect.min_throughput_mbit_s, transactions.throughput_mbit_s),
+        ("min_throughput_fraction", expect.min_throughput_fraction, throughput_fraction),
     ];
-    let expectations = measurements.into_iter().chain(lower_bounds).filter_map(|(key, limit, measured)| {
+    let sender_bounds = expect.min_completed_sender_fraction.iter().map(|(name, &limit)| {
+        let measured = summary.named_senders.get(name).and_then(compute_completed_fraction);
+        (format!("min_completed_sender_fraction.{name}"), Some(limit), measured)
+    });
+    let limits = measurements
+        .into_iter()
+        .chain(lower_bounds)
+        .map(|(key, limit, value)| (key.to_owned(), limit, value));
+    let expectations = limits.chain(sender_bounds).filter_map(|(key, limit, measured)| {
         let limit = limit?;
         let is_met = measured
             .is_some_and(|value| if key.starts_with("min_") { value >= limit } else { value <= limit });
-        Some(Expectation { key: key.into(), limit, measured, is_met })
+        Some(Expectation { key, limit, measured, is_met })
     });
     expectations.collect()
 }

@@ -1,18 +1,17 @@
-//! The latencies of rounds, transactions and stages.
+//! The latencies of rounds and stages.
 //!
-//! Rounds come from the slots and transactions from the schedule, never from what was observed, so whatever
-//! has no observation is a timeout.
+//! Rounds come from the slots, never from what was observed, so whatever has no observation is a timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_client::Height;
-use tiercert_report::results::{PerLevel, Percentiles, Round, Stage, Transactions};
+use tiercert_report::results::{PerLevel, Percentiles, Round, Stage};
 use tiercert_types::{Level, development::BlockTrace};
 
-use super::ranking::{compute_p99_without_timeouts, find_slowest};
+use super::ranking::find_slowest;
 use crate::{
-    history::{Event, Outcome},
-    recording::{MeasuredTransaction, Recording},
+    history::Event,
+    recording::Recording,
     time::{convert_to_ms, convert_to_seconds, convert_to_us},
 };
 
@@ -132,40 +131,6 @@ impl<'a> Streams<'a> {
             }
         }
         max_backlog
-    }
-}
-
-pub(super) fn summarize_transactions(recording: &Recording) -> Transactions {
-    let transactions = recording.list_measured_transactions();
-    let get_latency_ms = |transaction: &MeasuredTransaction| match transaction.outcome? {
-        Outcome::Proven(latency, ..) => Some(f64::from(latency) / 10.0)
-            .filter(|&latency_ms| latency_ms <= recording.plan.scenario.deadline_ms as f64),
-        Outcome::Refused | Outcome::TimedOut => None,
-    };
-    let count_if = |is_counted: &dyn Fn(&MeasuredTransaction) -> bool| {
-        transactions.iter().filter(|transaction| is_counted(transaction)).count() as u64
-    };
-    let is_refused = |transaction: &MeasuredTransaction| transaction.outcome == Some(Outcome::Refused);
-    let reasons = recording.iter_events().filter_map(|(host, event)| match event {
-        Event::Refusal(refusal) if !refusal.is_duplicate => {
-            Some(((host, refusal.ordinal), refusal.get_main_reason()))
-        }
-        _ => None,
-    });
-    let (reasons, mut refusal_reasons) = (BTreeMap::from_iter(reasons), BTreeMap::new());
-    for transaction in transactions.iter().filter(|transaction| is_refused(transaction)) {
-        let reason = reasons.get(&(transaction.host, transaction.ordinal)).unwrap_or(&"unrecorded");
-        *refusal_reasons.entry(reason.to_string()).or_default() += 1;
-    }
-    Transactions {
-        refusal_reasons,
-        scheduled: transactions.len() as u64,
-        completed: count_if(&|transaction| get_latency_ms(transaction).is_some()),
-        refused: count_if(&is_refused),
-        timed_out: count_if(&|transaction| get_latency_ms(transaction).is_none() && !is_refused(transaction)),
-        latency_ms: Percentiles::compute(transactions.iter().map(get_latency_ms)),
-        p99_without_timeouts_ms: compute_p99_without_timeouts(transactions.iter().map(get_latency_ms)),
-        duplicates: count_if(&|transaction| transaction.has_duplicate),
     }
 }
 

@@ -1,10 +1,13 @@
 //! Computes the summary of a recording.
 
+mod disturbance;
 mod expectations;
 mod faults;
 mod latency;
+mod network;
 mod ranking;
 mod resources;
+mod transactions;
 
 use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Subscribers, Summary};
 
@@ -25,6 +28,7 @@ pub fn summarize(recording: &Recording) -> Summary {
     let completed = round_rows.iter().filter(|round| round.latency_ms.saved.is_some()).count() as u64;
     let usage = resources::ClusterUsage::new(recording, streams.count_full_blocks());
     let hosts = resources::summarize_hosts(recording);
+    let transactions = transactions::TransactionAnalysis::new(recording);
     let mut summary = Summary {
         name: scenario.name.clone(),
         validators: scenario.validators,
@@ -46,7 +50,10 @@ pub fn summarize(recording: &Recording) -> Summary {
         p99_without_timeouts_ms: PerLevel::from_fn(|level| {
             compute_p99_without_timeouts(iter_latencies(level))
         }),
-        transactions: latency::summarize_transactions(recording),
+        transactions: transactions.summarize_all(),
+        named_senders: transactions.summarize_named_senders(),
+        disturbance: disturbance::summarize_disturbance(scenario, &round_rows),
+        network: Some(network::summarize_network(recording)),
         subscribers: Subscribers::default(),
         combine: usage.summarize_combining(streams.find_max_backlog()),
         resources: usage.summarize_resources(hosts.iter().any(|host| host.is_saturated)),
@@ -96,7 +103,7 @@ fn describe_layout(scenario: &Scenario) -> Layout {
             .zip(scenario.get_region_sizes())
             .collect(),
         links: links.collect(),
-        is_delay_injected: network.inject,
+        is_delay_injected: network.inject && !network.emulate_packets,
         local_delay_ms: network.local_delay_ms,
         validator_mbit_s: network.validator_mbit_s,
         target_share_cost_ms: combine.share_width.is_none().then_some(combine.share_cost_ms),

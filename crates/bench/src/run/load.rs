@@ -2,7 +2,7 @@
 //! scheduled time, so a stall of the cluster or of the harness itself shows in the results.
 //!
 //! The entry validators are split among generators that share nothing, each with one thread, so a request
-//! never wakes another thread. See `journal/harness.md`.
+//! never wakes another thread. Each named sender has a generator of its own. See `journal/harness.md`.
 
 use std::{
     collections::HashSet,
@@ -58,10 +58,13 @@ impl Load {
         let own_rate = peak_rate * entries.len() as f64 / plan.scenario.validators as f64;
         let thread_count =
             ((own_rate / TRANSACTIONS_PER_THREAD_SECOND).ceil() as usize).clamp(1, MAX_THREAD_COUNT);
-        let generators = entries.chunks(entries.len().div_ceil(thread_count).max(1)).map(|entries| {
+        let chunks = entries.chunks(entries.len().div_ceil(thread_count).max(1));
+        let base_parts = chunks.map(|entries| (None, entries[0]..=entries[entries.len() - 1]));
+        let senders = (0..).zip(&load.named_senders).filter(|(_, sender)| is_own(&sender.entry));
+        let named_parts = senders.map(|(index, sender)| (Some(index), sender.entry..=sender.entry));
+        let generators = base_parts.chain(named_parts).map(|(named_sender, entries)| {
             let (generator, runtime) = (Arc::new(Generator::new(context)?), start_runtime("load")?);
-            let entries = entries[0]..=entries[entries.len() - 1];
-            runtime.spawn(generator.clone().dispatch_transactions(entries, first_time_us));
+            runtime.spawn(generator.clone().dispatch_transactions(named_sender, entries, first_time_us));
             Ok((generator, runtime))
         });
         generators.collect::<anyhow::Result<_>>().map(Self)
@@ -94,11 +97,17 @@ impl Generator {
         })
     }
 
-    async fn dispatch_transactions(self: Arc<Self>, entries: RangeInclusive<u32>, first_time_us: i64) {
+    async fn dispatch_transactions(
+        self: Arc<Self>,
+        named_sender: Option<u16>,
+        entries: RangeInclusive<u32>,
+        first_time_us: i64,
+    ) {
         let context = &self.context;
         let end_us = convert_to_us(context.plan.scenario.duration_s);
         let is_own = |scheduled: &ScheduledTransaction| {
             scheduled.host == context.host
+                && scheduled.named_sender == named_sender
                 && entries.contains(&scheduled.entry)
                 && scheduled.time_us >= first_time_us
         };
@@ -120,7 +129,7 @@ impl Generator {
     }
 
     async fn send_transaction(self: Arc<Self>, scheduled: ScheduledTransaction) {
-        let ScheduledTransaction { time_us, host, ordinal, entry, payload_bytes, duplicate } = scheduled;
+        let ScheduledTransaction { time_us, host, ordinal, entry, payload_bytes, duplicate, .. } = scheduled;
         let context = &self.context;
         let mut payload = vec![0; payload_bytes];
         rand::rng().fill_bytes(&mut payload);

@@ -5,8 +5,10 @@ mod concurrency;
 mod context;
 mod control;
 mod disk_faults;
+pub(crate) mod emulation;
 mod load;
 mod monitor;
+mod network_meter;
 mod observer;
 mod prober;
 mod sampler;
@@ -36,6 +38,7 @@ use self::{
     clock::Clock,
     context::Context,
     load::Load,
+    network_meter::NetworkMeter,
     observer::Observers,
     setup::{ClusterDirectory, Endpoints},
     subscriber::Subscribers,
@@ -73,12 +76,16 @@ pub struct RunOptions<'a> {
 }
 
 /// Runs `scenario` on this host, and returns the path of its history. No process outlives the call.
+///
+/// With `network.emulate_packets`, the process must not have started a thread before its first run, and it stays in
+/// a network namespace of its own.
 pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<PathBuf> {
     let distribution = options.distribution.as_ref();
     let (hosts, host) = distribution.map_or((Vec::new(), 0), |part| (part.hosts.clone(), part.host));
     if distribution.is_some() {
         check_distribution(scenario, &hosts, host)?;
     }
+    emulation::prepare_process(scenario)?;
     let plan = Arc::new(Plan::new(scenario.clone(), hosts)?);
     if distribution.is_some_and(|part| part.is_over(scenario)) {
         return Err(InputError("--start-at is so far in the past that the run is over".into()).into());
@@ -91,6 +98,9 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
             Endpoints::assign_distributed(&plan, distribution, &directory, options.is_interrupted)?
         }
     };
+    let emulator =
+        scenario.network.is_emulated().then(|| emulation::start_emulator(&plan, &mut endpoints.spec));
+    let network_meter = NetworkMeter::new(endpoints.list_route_targets(&plan, host), emulator.transpose()?);
     let secret = endpoints.secret;
     let (spec, clock) = (&mut endpoints.spec, endpoints.clock.clone());
     let warmup_us = convert_to_us(scenario.warmup_s);
@@ -113,7 +123,8 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
     wait_until(&clock, genesis.genesis_time_ms as i64 * 1000, options.is_interrupted)?;
 
     let join_time_us = late_us.map(|late_us| late_us - warmup_us);
-    let mut validators = Validators::new(plan.clone(), Cluster::new(options.executable, layout));
+    let mut validators =
+        Validators::new(plan.clone(), Cluster::new(options.executable, layout), network_meter);
     let active_faults =
         plan.faults.iter().enumerate().filter(|(_, planned)| planned.is_active_at(join_time_us));
     validators.active_faults =
@@ -169,6 +180,13 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result
 fn check_distribution(scenario: &Scenario, hosts: &[Host], host: usize) -> Result<(), InputError> {
     if host >= hosts.len() {
         return Err(InputError(format!("--host is {host}, but the hosts file lists {} hosts", hosts.len())));
+    }
+    if scenario.network.is_emulated() {
+        return Err(InputError(
+            "`network.emulate_packets` works on one machine only: with --hosts, pass --set network.inject=false, and \
+             let the real network apply the scenario's delays and loss"
+                .into(),
+        ));
     }
     if scenario.combine.share_width.is_none() {
         return Err(InputError(

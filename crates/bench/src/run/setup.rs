@@ -32,6 +32,7 @@ const MAX_STARTUP_MS: u64 = 90_000;
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
 const BLOCK_OVERHEAD_BYTES: f64 = 8192.0;
 const TRANSACTION_OVERHEAD_BYTES: f64 = 12.0;
+const GENESIS_ENTRY_BYTES: f64 = 2048.0;
 /// Descriptors for everything but the connections to validators.
 const SPARE_DESCRIPTORS: usize = 512;
 /// Exists in the cluster's directory once its files are complete and durable.
@@ -60,6 +61,22 @@ impl Endpoints {
         let api_addresses =
             spec.validators.iter().map(|validator| validator.api_address.to_string()).collect();
         Ok(Self { spec, api_addresses, clock: Arc::default(), secret: None, _ports: Some(ports) })
+    }
+
+    /// Returns a validator's address on each other host, or else the address at which validator 0 reaches another.
+    pub fn list_route_targets(&self, plan: &Plan, own_host: usize) -> Vec<SocketAddr> {
+        let get_api_address = |validator: u32| self.api_addresses[validator as usize].parse().ok();
+        let other_hosts = (0..plan.get_host_count()).filter(|&host| host != own_host);
+        let remote = Vec::from_iter(
+            other_hosts.filter_map(|host| get_api_address(plan.list_host_validators(host)[0])),
+        );
+        if plan.scenario.network.is_emulated() {
+            vec![self.spec.get_emulated_address(0, 1)]
+        } else if remote.is_empty() {
+            get_api_address(0).into_iter().collect()
+        } else {
+            remote
+        }
     }
 
     pub fn assign_distributed(
@@ -111,7 +128,7 @@ impl Endpoints {
             block_interval_ms: plan.scenario.block_interval_ms,
             share_width: 1,
             parameters: plan.scenario.parameters.clone(),
-            network: plan.scenario.get_network_spec(),
+            network: plan.scenario.network.get_injected_spec(),
             api_limits: Default::default(),
             seed: Some(seed),
             validators,
@@ -179,11 +196,18 @@ impl ClusterDirectory {
     /// Refuses a run that this machine cannot hold. Each validator stores every block.
     pub fn check_capacity(&self, plan: &Plan, host: usize) -> anyhow::Result<()> {
         let (scenario, load) = (&plan.scenario, &plan.scenario.load);
-        let (run_s, transaction_count) = (scenario.get_run_s(), scenario.estimate_transaction_count());
-        let mean_bytes =
-            load.transaction_bytes.iter().sum::<usize>() as f64 / 2.0 + TRANSACTION_OVERHEAD_BYTES;
+        let run_s = scenario.get_run_s();
+        let offered_bytes =
+            load.estimate_total(run_s, |payload_bytes| payload_bytes + TRANSACTION_OVERHEAD_BYTES);
+        // Every validator receives each block through its emulated link, and has its own genesis.
+        let (link_mbit_s, genesis_bytes) = match scenario.network.is_emulated() {
+            true => (scenario.network.validator_mbit_s, scenario.validators as f64 * GENESIS_ENTRY_BYTES),
+            false => (None, 0.0),
+        };
+        let stored_bytes =
+            link_mbit_s.map_or(offered_bytes, |mbit_s| offered_bytes.min(mbit_s * run_s * 125e3));
         let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
-        let chain_bytes = transaction_count * mean_bytes + block_count * BLOCK_OVERHEAD_BYTES;
+        let chain_bytes = genesis_bytes + stored_bytes + block_count * BLOCK_OVERHEAD_BYTES;
         let local_count = plan.list_host_validators(host).len();
         let disk_bytes = if self.is_prepared() { 0.0 } else { chain_bytes * local_count as f64 };
         check_resources(&self.path, scenario.validators, local_count, disk_bytes as u64).context(

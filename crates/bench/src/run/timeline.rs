@@ -61,6 +61,9 @@ pub(super) struct Timeline<'a> {
     prober: Prober,
     /// The validators that a fault has put behind the chain at some time.
     lagging: BTreeSet<u32>,
+    /// Those that may have been behind it since the last traces were collected. Their traces show their own delay
+    /// or clock error, not a stage of the chain.
+    untraced: BTreeSet<u32>,
     audits: Vec<JoinHandle<anyhow::Result<()>>>,
     /// The remaining steps, the next one last.
     steps: Vec<(i64, Step)>,
@@ -116,6 +119,7 @@ impl<'a> Timeline<'a> {
             monitor: Monitor::start(context)?,
             prober: Prober::start(context)?,
             lagging: BTreeSet::new(),
+            untraced: BTreeSet::new(),
             audits: Vec::new(),
             steps,
             first_host_reading: HostReading::read(),
@@ -148,10 +152,13 @@ impl<'a> Timeline<'a> {
                 Step::StartMeasuring => {
                     self.first_host_reading = self.read_all_validators();
                     self.validators.sampler.is_measuring = true;
+                    self.validators.network_meter.start_measuring()?;
                 }
                 Step::StopMeasuring => {
                     let usage = self.read_all_validators().compute_usage_since(self.first_host_reading);
                     self.context.recorder.record(Event::HostUsage(usage));
+                    let usage = self.validators.network_meter.stop_measuring()?;
+                    self.context.recorder.record(Event::NetworkUsage(Box::new(usage)));
                     for total in self.validators.sampler.take_totals() {
                         self.context.recorder.record(Event::ValidatorUsage(Box::new(total)));
                     }
@@ -188,6 +195,13 @@ impl<'a> Timeline<'a> {
     /// Records the new traces that are complete or too old to become so, or with `is_last` all new ones.
     pub fn collect_traces(&mut self, is_last: bool) {
         let traced: Vec<u32> = self.traced_heights.keys().copied().collect();
+        let untraced = self.untraced.clone();
+        if self.monitor.is_caught_up() {
+            let (faults, active_faults) = (&self.context.plan.faults, &self.validators.active_faults);
+            let delaying =
+                active_faults.iter().filter(|(fault, _)| faults[**fault].spec.kind.requires_catch_up());
+            self.untraced = delaying.flat_map(|(_, targets)| targets).copied().collect();
+        }
         for (validator, Diagnostics { mut traces, .. }) in
             self.validators.take_readings(&traced, Duration::ZERO)
         {
@@ -199,7 +213,9 @@ impl<'a> Timeline<'a> {
                     is_last || trace.saved_us.is_some() || trace.height + MAX_TRACE_AGE < newest_height;
                 if is_complete && trace.height > *traced_height {
                     *traced_height = trace.height;
-                    self.context.recorder.record(Event::Trace(Box::new(trace)));
+                    if !untraced.contains(&validator) {
+                        self.context.recorder.record(Event::Trace(Box::new(trace)));
+                    }
                 }
             }
         }
@@ -225,6 +241,7 @@ impl<'a> Timeline<'a> {
             None | Some(Role::Observer) => context.plan.faults[fault].targets.clone(),
             Some(role) => self.find_role_holders(role, target.get_size(0, context.plan.scenario.validators)),
         };
+        self.untraced.extend(targets.iter().filter(|_| kind.requires_catch_up()));
         let mut killed = self.validators.cluster.get_running_indices();
         killed.retain(|validator| kind.kills_process() && targets.contains(validator));
         self.validators.active_faults.insert(fault, targets.clone());
@@ -258,6 +275,7 @@ impl<'a> Timeline<'a> {
         self.validators.apply_faults()?;
         if planned.has_catch_up {
             self.lagging.extend(&targets);
+            self.untraced.extend(&targets);
             targets.retain(|&target| {
                 self.validators.is_responsive(target) && !self.validators.has_wrong_clock(target)
             });

@@ -16,7 +16,9 @@ use anyhow::Context;
 use tiercert_devnet::{Cluster, LocalValidator, fetch_diagnostics, put_faults, reset_maxima};
 use tiercert_types::development::{Diagnostics, Faults};
 
-use super::{concurrency::map_concurrently, sampler::Sampler, system::read_process};
+use super::{
+    concurrency::map_concurrently, network_meter::NetworkMeter, sampler::Sampler, system::read_process,
+};
 use crate::{
     connectivity::{Connectivity, Effect},
     plan::Plan,
@@ -29,6 +31,8 @@ const MAX_CLOCK_ERROR_US: i64 = 1_000_000;
 pub(super) struct Validators {
     pub cluster: Cluster,
     pub sampler: Sampler,
+    /// It owns the emulator, if any, which must run for as long as the processes do.
+    pub network_meter: NetworkMeter,
     /// The sorted targets of each active fault, by its index in the scenario.
     pub active_faults: BTreeMap<usize, Vec<u32>>,
     /// The correction of this host's clock that the validators apply.
@@ -45,11 +49,12 @@ pub(super) struct Validators {
 
 impl Validators {
     /// `cluster` has no process yet. The first [`Self::apply_faults`] spawns them.
-    pub fn new(plan: Arc<Plan>, cluster: Cluster) -> Self {
+    pub fn new(plan: Arc<Plan>, cluster: Cluster, network_meter: NetworkMeter) -> Self {
         Self {
             killed: cluster.get_layout().validators.keys().copied().collect(),
             cluster,
             sampler: Sampler::default(),
+            network_meter,
             active_faults: BTreeMap::new(),
             clock_offset_us: 0,
             plan,

@@ -1,17 +1,24 @@
 //! Scenario files: the cluster, network, load, faults and expected limits of one run.
 
+mod expect;
 mod fault;
+mod load;
+mod network;
 mod source;
 #[cfg(test)]
 mod tests;
 mod validation;
 
 use serde::{Deserialize, Serialize};
-use tiercert_devnet::{ClusterSpec, Link, NetworkSpec};
+use tiercert_devnet::{ClusterSpec, Link};
 use tiercert_types::{Parameters, development::CombineMode};
 
+use self::network::is_link_between;
 use crate::time::{convert_to_seconds, convert_to_us};
+pub use expect::Expect;
 pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
+pub use load::{Burst, Load, Sender};
+pub use network::Network;
 pub use source::ScenarioError;
 
 /// Obtain one from [`Scenario::read`] or [`Scenario::parse`], which validate it.
@@ -48,80 +55,11 @@ fn get_default_weight() -> f64 {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Network {
-    /// Whether the validators add the delays. If not, `links` describes a real network.
-    pub inject: bool,
-    pub jitter_ms: f64,
-    pub links: Vec<Link>,
-    pub local_delay_ms: Option<f64>,
-    pub validator_mbit_s: Option<f64>,
-    /// The MTU, congestion control, packet loss and whatever else a reader of the verdict must know.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub description: Option<String>,
-}
-
-fn is_link_between(link: &Link, first: &str, second: &str) -> bool {
-    link.between == [first, second] || link.between == [second, first]
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
 pub struct Combine {
     pub share_cost_ms: f64,
     pub mode: CombineMode,
     /// Skips the calibration.
     pub share_width: Option<usize>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Load {
-    pub transactions_per_second: f64,
-    /// The least and the greatest payload size.
-    pub transaction_bytes: [usize; 2],
-    pub senders: u64,
-    pub zipf_exponent: f64,
-    pub duplicate_fraction: f64,
-    pub subscribers: usize,
-    pub bursts: Vec<Burst>,
-    /// How long after its scheduled time a transaction expires.
-    pub expiry_s: f64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Burst {
-    /// Counted from the end of the warm-up.
-    pub at_s: f64,
-    pub duration_s: f64,
-    /// Replaces the base rate.
-    pub transactions_per_second: f64,
-}
-
-/// A run fails if it is below a `min_` limit or above any other. A timeout exceeds every latency.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Expect {
-    /// The slowest round at level full.
-    pub max_round_ms: Option<f64>,
-    pub max_full_p99_ms: Option<f64>,
-    pub max_timeouts: Option<f64>,
-    /// The time of the last missed slot, counted from the end of the warm-up.
-    pub no_missed_slot_after_s: Option<f64>,
-    /// From the end of a quorum loss to the next full certificate.
-    pub max_recovery_s: Option<f64>,
-    /// From the end of a fault until its targets are ready and at the tip.
-    pub max_catch_up_s: Option<f64>,
-    pub max_backlog: Option<f64>,
-    pub max_honest_blamed: Option<f64>,
-    pub max_transaction_p99_ms: Option<f64>,
-    /// Completed divided by scheduled transactions. It is not evaluated if none is scheduled.
-    // Omitted while unset, so that versions without this key can read the history.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub min_completed_transaction_fraction: Option<f64>,
-    /// The blocks that a fault's targets lacked, divided by the slots that passed until they were at the tip.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub min_catch_up_rate: Option<f64>,
 }
 
 impl Default for Scenario {
@@ -145,39 +83,9 @@ impl Default for Scenario {
     }
 }
 
-impl Default for Network {
-    fn default() -> Self {
-        let links = [(["a", "b"], 20.0), (["a", "c"], 80.0), (["b", "c"], 150.0)]
-            .map(|(between, delay_ms)| Link { between: between.map(String::from), delay_ms });
-        Self {
-            inject: true,
-            jitter_ms: 2.0,
-            links: links.into(),
-            local_delay_ms: None,
-            validator_mbit_s: None,
-            description: None,
-        }
-    }
-}
-
 impl Default for Combine {
     fn default() -> Self {
         Self { share_cost_ms: 5.0, mode: CombineMode::Batch, share_width: None }
-    }
-}
-
-impl Default for Load {
-    fn default() -> Self {
-        Self {
-            transactions_per_second: 1000.0,
-            transaction_bytes: [150, 350],
-            senders: 100_000,
-            zipf_exponent: 1.1,
-            duplicate_fraction: 0.01,
-            subscribers: 100,
-            bursts: Vec::new(),
-            expiry_s: 15.0,
-        }
     }
 }
 
@@ -202,18 +110,9 @@ impl Scenario {
         regions.flat_map(|(region, size)| std::iter::repeat_n(region.name.clone(), size)).collect()
     }
 
-    /// Returns what the validators inject.
-    pub fn get_network_spec(&self) -> NetworkSpec {
-        let Network { inject, jitter_ms, ref links, local_delay_ms, validator_mbit_s, .. } = self.network;
-        match inject {
-            true => NetworkSpec { links: links.clone(), local_delay_ms, jitter_ms, validator_mbit_s },
-            false => NetworkSpec { validator_mbit_s, ..NetworkSpec::default() },
-        }
-    }
-
     /// Returns `spec` with this scenario's block interval, parameters and injected network.
     pub fn configure_cluster(&self, spec: ClusterSpec) -> ClusterSpec {
-        let (parameters, network) = (self.parameters.clone(), self.get_network_spec());
+        let (parameters, network) = (self.parameters.clone(), self.network.get_injected_spec());
         ClusterSpec { block_interval_ms: self.block_interval_ms, parameters, network, ..spec }
     }
 
@@ -239,10 +138,16 @@ impl Scenario {
 
     /// Returns an upper estimate of the number of transactions in the whole run.
     pub fn estimate_transaction_count(&self) -> f64 {
-        let (load, run_s) = (&self.load, self.get_run_s());
-        let burst_counts =
-            load.bursts.iter().map(|burst| burst.transactions_per_second * burst.duration_s.min(run_s));
-        load.transactions_per_second * run_s + burst_counts.sum::<f64>()
+        self.load.estimate_total(self.get_run_s(), |_| 1.0)
+    }
+
+    /// Returns the start of the first fault or burst that begins after the warm-up has ended.
+    pub fn find_first_disturbance_s(&self) -> Option<f64> {
+        let times = self.faults.iter().filter_map(|fault| fault.at_s);
+        times
+            .chain(self.load.bursts.iter().map(|burst| burst.at_s))
+            .filter(|&at_s| at_s > 0.0)
+            .reduce(f64::min)
     }
 
     pub fn find_region(&self, name: &str) -> Option<usize> {
@@ -251,9 +156,13 @@ impl Scenario {
 
     /// Returns the one-way delay between the regions with indices `from` and `to`, without jitter.
     pub fn get_delay_ms(&self, from: usize, to: usize) -> f64 {
+        self.find_link(from, to).map(|link| link.delay_ms).or(self.network.local_delay_ms).unwrap_or(0.0)
+    }
+
+    /// Returns the link between the regions with indices `from` and `to`, or `None` if they are the same.
+    pub fn find_link(&self, from: usize, to: usize) -> Option<&Link> {
         let (from, to) = (&self.regions[from].name, &self.regions[to].name);
-        let link = self.network.links.iter().find(|link| is_link_between(link, from, to));
-        link.map(|link| link.delay_ms).or(self.network.local_delay_ms).unwrap_or(0.0)
+        self.network.links.iter().find(|link| is_link_between(link, from, to))
     }
 
     /// Returns the expected size of each region without the validators that are offline for the whole run.

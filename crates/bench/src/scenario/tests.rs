@@ -80,7 +80,9 @@ fn floor_follows_shortest_paths_and_quorum_sizes() {
 #[test]
 fn every_shipped_scenario_is_valid_at_any_size() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let entries = ["", "failures", "faults"].into_iter().flat_map(|name| root.join(name).read_dir().unwrap());
+    let entries = ["", "failures", "faults", "ordinary"]
+        .into_iter()
+        .flat_map(|name| root.join(name).read_dir().unwrap());
     let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
     assert!(paths.len() > 20);
     for (path, count) in paths.iter().flat_map(|path| [(path, 10), (path, 2000)]) {

@@ -4,13 +4,14 @@ use std::ops::RangeInclusive;
 
 use tiercert_types::{MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS};
 
-use super::{Fault, FaultKind, Role, Scenario, is_link_between};
+use super::{Burst, Fault, FaultKind, Role, Scenario, network::is_link_between};
 
 /// Each payload starts with a unique prefix of this size.
 const MIN_PAYLOAD_BYTES: usize = 16;
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 10_000.0;
 const MAX_RATE: f64 = 1e6;
+const MBIT_S_RANGE: RangeInclusive<f64> = 0.01..=1e6;
 const MAX_ENTRY_COUNT: usize = 1000;
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +40,16 @@ fn check_range(key: &str, value: impl Into<Option<f64>>, range: RangeInclusive<f
     )
 }
 
+fn check_arrivals(key: &str, rate: f64, sizes: Option<[usize; 2]>) -> Result<(), KeyError> {
+    check_range(&format!("{key}.transactions_per_second"), rate, 0.0..=MAX_RATE)?;
+    let Some([min_bytes, max_bytes]) = sizes.map(|sizes| sizes.map(|bytes| bytes as f64)) else {
+        return Ok(());
+    };
+    let limit = MAX_PAYLOAD_BYTES as f64;
+    check_range(&format!("{key}.transaction_bytes[0]"), min_bytes, MIN_PAYLOAD_BYTES as f64..=limit)?;
+    check_range(&format!("{key}.transaction_bytes[1]"), max_bytes, min_bytes..=limit)
+}
+
 impl Scenario {
     pub(crate) fn validate(&self) -> Result<(), KeyError> {
         check_range("validators", self.validators as f64, 4.0..=4000.0)?;
@@ -48,9 +59,11 @@ impl Scenario {
         check_range("deadline_ms", self.deadline_ms as f64, 1.0..=600_000.0)?;
         check_range("combine.share_cost_ms", self.combine.share_cost_ms, 0.01..=100.0)?;
         check_range("combine.share_width", self.combine.share_width.map(|width| width as f64), 1.0..=64.0)?;
-        let min_fraction = self.expect.min_completed_transaction_fraction;
-        check_range("expect.min_completed_transaction_fraction", min_fraction, 0.0..=1.0)?;
-        for (key, count) in [("faults", self.faults.len()), ("load.bursts", self.load.bursts.len())] {
+        for (key, count) in [
+            ("faults", self.faults.len()),
+            ("load.bursts", self.load.bursts.len()),
+            ("load.named_senders", self.load.named_senders.len()),
+        ] {
             require(
                 count <= MAX_ENTRY_COUNT,
                 key,
@@ -58,7 +71,9 @@ impl Scenario {
             )?;
         }
         self.validate_network()?;
+        self.validate_packets()?;
         self.validate_load()?;
+        self.validate_expect()?;
         let mut faults = self.faults.iter().enumerate();
         faults.try_for_each(|(index, fault)| self.validate_fault(&format!("faults[{index}]"), fault))
     }
@@ -86,7 +101,7 @@ impl Scenario {
         )?;
         check_range("network.jitter_ms", network.jitter_ms, 0.0..=MAX_DELAY_MS)?;
         check_range("network.local_delay_ms", network.local_delay_ms, 0.0..=MAX_DELAY_MS)?;
-        check_range("network.validator_mbit_s", network.validator_mbit_s, 0.01..=1e6)?;
+        check_range("network.validator_mbit_s", network.validator_mbit_s, MBIT_S_RANGE)?;
         for (index, link) in network.links.iter().enumerate() {
             check_range(&format!("network.links[{index}].delay_ms"), link.delay_ms, 0.0..=MAX_DELAY_MS)?;
             let (key, [first, second]) = (format!("network.links[{index}].between"), &link.between);
@@ -107,16 +122,69 @@ impl Scenario {
         Ok(())
     }
 
+    fn validate_packets(&self) -> Result<(), KeyError> {
+        let network = &self.network;
+        check_range("network.mtu", network.mtu.map(f64::from), 576.0..=65_535.0)?;
+        check_range("network.loss_percent", network.loss_percent, 0.0..=100.0)?;
+        check_range("network.queue_ms", network.queue_ms, 0.0..=MAX_DELAY_MS)?;
+        let is_name = |name: &String| {
+            (1..16).contains(&name.len())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+        };
+        let message = "must be the kernel's name of an algorithm, such as \"cubic\"";
+        require(network.congestion_control.iter().all(is_name), "network.congestion_control", message)?;
+        let mut packet_keys = vec![
+            ("network.mtu".to_owned(), network.mtu.is_some()),
+            ("network.loss_percent".into(), network.loss_percent.is_some()),
+            ("network.congestion_control".into(), network.congestion_control.is_some()),
+            ("network.queue_ms".into(), network.queue_ms.is_some()),
+        ];
+        for (index, link) in network.links.iter().enumerate() {
+            let key = format!("network.links[{index}].mbit_s");
+            check_range(&key, link.mbit_s, MBIT_S_RANGE)?;
+            packet_keys.push((key, link.mbit_s.is_some()));
+        }
+        let has_packets = network.emulate_packets || !network.inject;
+        let message =
+            "needs `network.emulate_packets = true`, or `network.inject = false` for a real network";
+        packet_keys.iter().try_for_each(|(key, is_set)| require(has_packets || !is_set, key, message))
+    }
+
+    fn validate_expect(&self) -> Result<(), KeyError> {
+        let expect = &self.expect;
+        for (name, fraction) in [
+            ("min_completed_transaction_fraction", expect.min_completed_transaction_fraction),
+            ("max_missed_slot_fraction", expect.max_missed_slot_fraction),
+            ("min_throughput_fraction", expect.min_throughput_fraction),
+        ] {
+            check_range(&format!("expect.{name}"), fraction, 0.0..=1.0)?;
+        }
+        for (name, &fraction) in &expect.min_completed_sender_fraction {
+            let key = format!("expect.min_completed_sender_fraction.{name}");
+            let is_known = self.load.named_senders.iter().any(|sender| sender.name == *name);
+            require(is_known, &key, "names no entry of `load.named_senders`")?;
+            check_range(&key, fraction, 0.0..=1.0)?;
+        }
+        for (key, limit) in [
+            ("expect.max_p99_ratio", expect.max_p99_ratio),
+            ("expect.max_time_to_normal_s", expect.max_time_to_normal_s),
+        ] {
+            let message =
+                "needs a fault or a burst with an `at_s` above 0, to compare with the rounds before it";
+            require(limit.is_none() || self.find_first_disturbance_s().is_some(), key, message)?;
+        }
+        let has_reference = self.load.bursts.iter().any(Burst::is_in_warmup);
+        let message = "needs a burst within the warm-up, to find the best throughput";
+        require(
+            expect.min_throughput_fraction.is_none() || has_reference,
+            "expect.min_throughput_fraction",
+            message,
+        )
+    }
+
     fn validate_load(&self) -> Result<(), KeyError> {
         let load = &self.load;
-        let [min_bytes, max_bytes] = load.transaction_bytes.map(|bytes| bytes as f64);
-        check_range("load.transactions_per_second", load.transactions_per_second, 0.0..=MAX_RATE)?;
-        check_range(
-            "load.transaction_bytes[0]",
-            min_bytes,
-            MIN_PAYLOAD_BYTES as f64..=MAX_PAYLOAD_BYTES as f64,
-        )?;
-        check_range("load.transaction_bytes[1]", max_bytes, min_bytes..=MAX_PAYLOAD_BYTES as f64)?;
+        check_arrivals("load", load.transactions_per_second, Some(load.transaction_bytes))?;
         check_range("load.senders", load.senders as f64, 1.0..=1e12)?;
         check_range("load.zipf_exponent", load.zipf_exponent, 0.0..=10.0)?;
         check_range("load.duplicate_fraction", load.duplicate_fraction, 0.0..=1.0)?;
@@ -126,11 +194,22 @@ impl Scenario {
             let key = format!("load.bursts[{index}]");
             check_range(&format!("{key}.at_s"), burst.at_s, -self.warmup_s..=self.duration_s)?;
             check_range(&format!("{key}.duration_s"), burst.duration_s, 0.001..=MAX_DURATION_S)?;
-            check_range(
-                &format!("{key}.transactions_per_second"),
-                burst.transactions_per_second,
-                0.0..=MAX_RATE,
+            check_arrivals(&key, burst.transactions_per_second, burst.transaction_bytes)?;
+        }
+        for (index, sender) in load.named_senders.iter().enumerate() {
+            let key = format!("load.named_senders[{index}]");
+            let is_repeated = load.named_senders[..index].iter().any(|other| other.name == sender.name);
+            require(
+                !is_repeated && !sender.name.is_empty(),
+                &format!("{key}.name"),
+                "must be unique and not empty",
             )?;
+            check_range(
+                &format!("{key}.entry"),
+                f64::from(sender.entry),
+                0.0..=(self.validators - 1) as f64,
+            )?;
+            check_arrivals(&key, sender.transactions_per_second, sender.transaction_bytes)?;
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ use crate::{
     analysis::summarize,
     error::InputError,
     recording::Recording,
-    run::{RunOptions, calibrate_shares, run_scenario, system::read_hardware},
+    run::{RunOptions, calibrate_shares, emulation::prepare_process, run_scenario, system::read_hardware},
     scenario::Scenario,
 };
 pub use plan::SweepRequest;
@@ -52,6 +52,7 @@ struct State {
 /// Runs whatever `request` lists and the output directory lacks, and returns the results of all listed runs.
 pub fn run_sweep(request: &SweepRequest, options: &SweepOptions) -> anyhow::Result<RunSet> {
     let mut scenarios = request.list_scenarios(&read_hardware())?;
+    prepare_process(&scenarios[0])?;
     let _lock = lock_directory(options.output_directory)?;
     let share_width = open_state(options, &scenarios[0])?;
     scenarios.iter_mut().for_each(|scenario| scenario.combine.share_width = Some(share_width));

@@ -10,7 +10,8 @@ use crate::{
         get_mode_name,
     },
     group::{Group, Point, describe_machines, get_scenario_key},
-    results::{HostSummary, Summary},
+    network::get_network_kind,
+    results::{HostSummary, NetworkKind, Summary},
     verdict::MIN_ROUND_COUNT,
 };
 
@@ -47,10 +48,10 @@ fn describe_delays(run: &Summary) -> String {
         .map(|(from, to, delay_ms)| format!("{from}–{to} {} ms", format_number(*delay_ms)));
     format!(
         "One-way delays {}: {}. Delay within a region: {}. Bandwidth cap for each validator: {}.",
-        if layout.is_delay_injected {
-            "injected by the validators"
-        } else {
-            "applied by the network, as the scenario states them"
+        match get_network_kind(run) {
+            NetworkKind::Injected => "injected by the validators",
+            NetworkKind::Emulated => "applied to each packet by the emulator",
+            NetworkKind::Real => "applied by the network, as the scenario states them",
         },
         if layout.links.is_empty() { "none".into() } else { Vec::from_iter(links).join(", ") },
         layout.local_delay_ms.map_or("not set".into(), format_latency),

@@ -37,6 +37,9 @@ pub fn render_run(run: &Summary) -> String {
                 "cores."
             }
         }
+        @if point.is_emulator_bottleneck() {
+            p { strong { "The network emulator could not keep up" } ", so it added latency or loss of its own." }
+        }
     };
     let sections = [
         ("Finality", "finality", render_levels(point)),

@@ -1,0 +1,55 @@
+//! The `[expect]` table of a scenario.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// A run fails if it is below a `min_` limit or above any other. A timeout exceeds every latency.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// The slowest round at level full.
+    pub max_round_ms: Option<f64>,
+    pub max_full_p99_ms: Option<f64>,
+    pub max_timeouts: Option<f64>,
+    /// The time of the last missed slot, counted from the end of the warm-up.
+    pub no_missed_slot_after_s: Option<f64>,
+    /// From the end of a quorum loss to the next full certificate.
+    pub max_recovery_s: Option<f64>,
+    /// From the end of a fault until its targets are ready and at the tip.
+    pub max_catch_up_s: Option<f64>,
+    pub max_backlog: Option<f64>,
+    pub max_honest_blamed: Option<f64>,
+    pub max_transaction_p99_ms: Option<f64>,
+    /// Completed divided by scheduled transactions. It is not evaluated if none is scheduled.
+    // Omitted while unset, so that versions without this key can read the history.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_completed_transaction_fraction: Option<f64>,
+    /// The blocks that a fault's targets lacked, divided by the slots that passed until they were at the tip.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_catch_up_rate: Option<f64>,
+    /// Missed divided by scheduled slots.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_missed_slot_fraction: Option<f64>,
+    /// The full p99 of the rounds from the first timed fault or burst on, divided by that of the rounds before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_p99_ratio: Option<f64>,
+    /// From the start of a fault until its last round that is slower than normal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_time_to_normal_s: Option<f64>,
+    /// Transactions that timed out, or were refused for any reason but overload.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_failed_transactions: Option<f64>,
+    /// From a transaction's scheduled time to its refusal. It is met if none is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_refusal_p99_ms: Option<f64>,
+    /// The payload whose proofs arrive in the measured window.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_throughput_mbit_s: Option<f64>,
+    /// That throughput, divided by the best of a burst in the warm-up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_throughput_fraction: Option<f64>,
+    /// By the name of a sender: its completed divided by its scheduled transactions.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub min_completed_sender_fraction: BTreeMap<String, f64>,
+}

@@ -1,0 +1,87 @@
+//! The `[load]` table of a scenario.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    pub transactions_per_second: f64,
+    /// The least and the greatest payload size.
+    pub transaction_bytes: [usize; 2],
+    pub senders: u64,
+    pub zipf_exponent: f64,
+    pub duplicate_fraction: f64,
+    pub subscribers: usize,
+    pub bursts: Vec<Burst>,
+    /// How long after its scheduled time a transaction expires.
+    pub expiry_s: f64,
+    /// Each adds its own arrivals to the load above.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub named_senders: Vec<Sender>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    /// Counted from the end of the warm-up.
+    pub at_s: f64,
+    pub duration_s: f64,
+    /// Replaces the base rate.
+    pub transactions_per_second: f64,
+    /// Replaces the base sizes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transaction_bytes: Option<[usize; 2]>,
+}
+
+/// One sender with connections of its own, whose results the summary also lists by themselves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sender {
+    pub name: String,
+    /// The index of its entry validator.
+    pub entry: u32,
+    pub transactions_per_second: f64,
+    /// Replaces the base sizes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transaction_bytes: Option<[usize; 2]>,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            transactions_per_second: 1000.0,
+            transaction_bytes: [150, 350],
+            senders: 100_000,
+            zipf_exponent: 1.1,
+            duplicate_fraction: 0.01,
+            subscribers: 100,
+            bursts: Vec::new(),
+            expiry_s: 15.0,
+            named_senders: Vec::new(),
+        }
+    }
+}
+
+impl Burst {
+    pub fn is_in_warmup(&self) -> bool {
+        self.at_s + self.duration_s <= 0.0
+    }
+}
+
+impl Load {
+    /// Returns an upper estimate of the sum of `get_weight(mean payload size)` over the transactions of `run_s`.
+    pub fn estimate_total(&self, run_s: f64, get_weight: impl Fn(f64) -> f64) -> f64 {
+        let bursts = self.bursts.iter().map(|burst| {
+            (burst.transactions_per_second * burst.duration_s.min(run_s), burst.transaction_bytes)
+        });
+        let senders = self
+            .named_senders
+            .iter()
+            .map(|sender| (sender.transactions_per_second * run_s, sender.transaction_bytes));
+        let parts = bursts.chain(senders).chain([(self.transactions_per_second * run_s, None)]);
+        let compute_mean = |[least, greatest]: [usize; 2]| (least + greatest) as f64 / 2.0;
+        parts
+            .map(|(count, sizes)| count * get_weight(compute_mean(sizes.unwrap_or(self.transaction_bytes))))
+            .sum()
+    }
+}

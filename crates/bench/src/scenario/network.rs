@@ -1,0 +1,77 @@
+//! The `[network]` table of a scenario.
+
+use serde::{Deserialize, Serialize};
+use tiercert_devnet::{Link, NetworkSpec};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// Whether this run creates the network. If not, the other keys describe a real one.
+    pub inject: bool,
+    /// Whether the network is created below TCP and UDP. If not, the validators delay their own messages.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub emulate_packets: bool,
+    pub jitter_ms: f64,
+    pub links: Vec<Link>,
+    pub local_delay_ms: Option<f64>,
+    pub validator_mbit_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mtu: Option<u16>,
+    /// Of the packets between regions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loss_percent: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub congestion_control: Option<String>,
+    /// The time in which a link with a rate sends its full queue.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queue_ms: Option<f64>,
+    /// Whatever else a reader of the verdict must know about the network.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub description: Option<String>,
+}
+
+pub(super) fn is_link_between(link: &Link, first: &str, second: &str) -> bool {
+    link.between == [first, second] || link.between == [second, first]
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        let links = [(["a", "b"], 20.0), (["a", "c"], 80.0), (["b", "c"], 150.0)]
+            .map(|(between, delay_ms)| Link { between: between.map(String::from), delay_ms, mbit_s: None });
+        Self {
+            inject: true,
+            emulate_packets: false,
+            jitter_ms: 2.0,
+            links: links.into(),
+            local_delay_ms: None,
+            validator_mbit_s: None,
+            mtu: None,
+            loss_percent: None,
+            congestion_control: None,
+            queue_ms: None,
+            description: None,
+        }
+    }
+}
+
+impl Network {
+    /// Whether a run starts the packet emulator.
+    pub fn is_emulated(&self) -> bool {
+        self.inject && self.emulate_packets
+    }
+
+    /// Returns what the validators inject if no emulator runs.
+    pub fn get_injected_spec(&self) -> NetworkSpec {
+        let Self { jitter_ms, ref links, local_delay_ms, validator_mbit_s, .. } = *self;
+        match self.inject {
+            true => NetworkSpec {
+                links: links.clone(),
+                local_delay_ms,
+                jitter_ms,
+                validator_mbit_s,
+                has_emulator: false,
+            },
+            false => NetworkSpec { validator_mbit_s, ..NetworkSpec::default() },
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! One forwarder thread: it reads the packets of its source nodes, and holds each until it is due.
+//!
+//! A packet's times follow from the time at which it was read, so a late thread adds its lateness only once.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use rand::RngExt;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
+};
+use tun_rs::SyncDevice;
+
+use crate::{
+    address::translate_packet,
+    links::{Links, RateLimiter},
+};
+
+/// The most packets that a thread reads, or advances, before it turns to the other job.
+const BATCH_SIZE: usize = 256;
+/// What one thread may hold. At a delay of 150 ms that is 14 Gbit/s.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// The longest time until an idle thread notices that it should stop.
+const MAX_IDLE_TIME: Duration = Duration::from_millis(50);
+
+/// What the forwarders did since the statistics were last taken.
+#[derive(Clone, Debug)]
+pub struct Statistics {
+    /// All packets that the nodes sent, and their IP bytes.
+    pub packet_count: u64,
+    pub byte_count: u64,
+    pub cross_region_packet_count: u64,
+    /// Packets that a path's `loss_probability` dropped.
+    pub random_drop_count: u64,
+    /// Packets that the full queue of an emulated link dropped.
+    pub queue_drop_count: u64,
+    /// Packets that were dropped only because the emulator could not keep up.
+    pub overrun_drop_count: u64,
+    /// For each delivered packet, the microseconds that the emulator added unasked.
+    pub lateness_us: Histogram<u64>,
+}
+
+impl Default for Statistics {
+    fn default() -> Self {
+        Self {
+            packet_count: 0,
+            byte_count: 0,
+            cross_region_packet_count: 0,
+            random_drop_count: 0,
+            queue_drop_count: 0,
+            overrun_drop_count: 0,
+            lateness_us: Histogram::new_with_max(1 << 32, 2).expect("the bounds are valid"),
+        }
+    }
+}
+
+impl Statistics {
+    pub fn add_counts(&mut self, other: &Self) {
+        self.packet_count += other.packet_count;
+        self.byte_count += other.byte_count;
+        self.cross_region_packet_count += other.cross_region_packet_count;
+        self.random_drop_count += other.random_drop_count;
+        self.queue_drop_count += other.queue_drop_count;
+        self.overrun_drop_count += other.overrun_drop_count;
+        self.lateness_us += &other.lateness_us;
+    }
+}
+
+pub(crate) struct Shared {
+    pub links: Links,
+    /// Node `i` sends and receives through the device `i % devices.len()`, which has the thread of that index.
+    pub devices: Vec<SyncDevice>,
+    pub statistics: Vec<Mutex<Statistics>>,
+    pub is_stopped: AtomicBool,
+}
+
+/// What a packet enters next.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Uplink,
+    Path,
+    Downlink,
+    Destination,
+}
+
+/// Ordered by the first two fields.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Packet {
+    due_time: Instant,
+    sequence_number: u64,
+    stage: Stage,
+    source: usize,
+    destination: usize,
+    /// How long the device had been non-empty when the packet was read, which bounds its wait there.
+    read_lateness: Duration,
+    bytes: Box<[u8]>,
+}
+
+pub(crate) struct Forwarder<'a> {
+    shared: &'a Shared,
+    device: &'a SyncDevice,
+    held_packets: BinaryHeap<Reverse<Packet>>,
+    held_bytes: usize,
+    sequence_number: u64,
+    /// For each pair of nodes with jitter, when its last packet leaves the path.
+    last_arrival_times: HashMap<(usize, usize), Instant>,
+    /// `None` if the device was empty at the last read.
+    backlog_start_time: Option<Instant>,
+    buffer: Vec<u8>,
+}
+
+impl Forwarder<'_> {
+    /// Serves the device with `index` until the emulator stops.
+    pub fn run(shared: Arc<Shared>, index: usize) -> io::Result<()> {
+        // A forwarder that waits for a core delays many nodes. Without the privilege, its lateness shows that.
+        let _ = rustix::process::setpriority_process(None, -15);
+        let mut forwarder = Forwarder {
+            shared: &shared,
+            device: &shared.devices[index],
+            held_packets: BinaryHeap::new(),
+            held_bytes: 0,
+            sequence_number: 0,
+            last_arrival_times: HashMap::new(),
+            backlog_start_time: None,
+            buffer: vec![0; usize::from(shared.links.topology.mtu)],
+        };
+        while !shared.is_stopped.load(Ordering::Relaxed) {
+            let mut statistics = shared.statistics[index].lock();
+            forwarder.read_packets(&mut statistics)?;
+            forwarder.release_due_packets(&mut statistics);
+            drop(statistics);
+            forwarder.wait_for_work()?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_work(&self) -> io::Result<()> {
+        let next_time = self.held_packets.peek().map(|packet| packet.0.due_time);
+        let timeout = next_time.map_or(MAX_IDLE_TIME, |time| MAX_IDLE_TIME.min(time - Instant::now()));
+        if timeout.is_zero() || self.backlog_start_time.is_some() {
+            return Ok(());
+        }
+        let timeout = Timespec::try_from(timeout).expect("the timeout is short");
+        match poll(&mut [PollFd::new(self.device, PollFlags::IN)], Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn read_packets(&mut self, statistics: &mut Statistics) -> io::Result<()> {
+        let regions = &self.shared.links.topology.node_regions;
+        for _ in 0..BATCH_SIZE {
+            let length = match self.device.recv(&mut self.buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.backlog_start_time = None;
+                    break;
+                }
+                result => result?,
+            };
+            let (due_time, bytes) = (Instant::now(), &mut self.buffer[..length]);
+            let read_lateness = due_time - *self.backlog_start_time.get_or_insert(due_time);
+            let Some((source, destination)) = translate_packet(bytes, regions.len()) else { continue };
+            statistics.packet_count += 1;
+            statistics.byte_count += length as u64;
+            statistics.cross_region_packet_count += u64::from(regions[source] != regions[destination]);
+            if self.held_bytes > MAX_HELD_BYTES {
+                statistics.overrun_drop_count += 1;
+                continue;
+            }
+            self.sequence_number += 1;
+            let (sequence_number, stage, bytes) = (self.sequence_number, Stage::Uplink, Box::from(&*bytes));
+            self.hold_packet(Packet {
+                due_time,
+                sequence_number,
+                stage,
+                source,
+                destination,
+                read_lateness,
+                bytes,
+            });
+        }
+        Ok(())
+    }
+
+    fn hold_packet(&mut self, packet: Packet) {
+        self.held_bytes += size_of::<Packet>() + packet.bytes.len();
+        self.held_packets.push(Reverse(packet));
+    }
+
+    fn release_due_packets(&mut self, statistics: &mut Statistics) {
+        for _ in 0..BATCH_SIZE {
+            let now = Instant::now();
+            if self.held_packets.peek().is_none_or(|packet| packet.0.due_time > now) {
+                return;
+            }
+            let Reverse(packet) = self.held_packets.pop().expect("the heap has a due packet");
+            self.held_bytes -= size_of::<Packet>() + packet.bytes.len();
+            if let Some(packet) = self.advance_packet(packet, now, statistics) {
+                self.hold_packet(packet);
+            }
+        }
+    }
+
+    /// Passes `packet` through its stages until one takes time, and returns it unless it was dropped or delivered.
+    /// Each link must see packets in the order of their arrival, so no stage is computed ahead of its time.
+    fn advance_packet(
+        &mut self,
+        mut packet: Packet,
+        now: Instant,
+        statistics: &mut Statistics,
+    ) -> Option<Packet> {
+        let Packet { due_time: time, source, destination, .. } = packet;
+        let (Shared { links, devices, .. }, byte_count) = (self.shared, packet.bytes.len());
+        let pass_link = |limiter: Option<&RateLimiter>, statistics: &mut Statistics| {
+            let end_time = limiter.map_or(Some(time), |limiter| limiter.enqueue_packet(time, byte_count));
+            statistics.queue_drop_count += u64::from(end_time.is_none());
+            end_time
+        };
+        while packet.due_time == time {
+            (packet.stage, packet.due_time) = match packet.stage {
+                Stage::Uplink => (Stage::Path, pass_link(links.uplinks.get(source), statistics)?),
+                Stage::Path => {
+                    let (path, limiter) = links.get_path(source, destination);
+                    let mut arrival_time = pass_link(limiter, statistics)? + path.delay;
+                    if rand::rng().random_bool(path.loss_probability) {
+                        statistics.random_drop_count += 1;
+                        return None;
+                    }
+                    if !path.jitter.is_zero() {
+                        let last_time = self.last_arrival_times.entry((source, destination)).or_insert(time);
+                        arrival_time = (arrival_time + path.jitter.mul_f64(rand::random())).max(*last_time);
+                        *last_time = arrival_time;
+                    }
+                    (Stage::Downlink, arrival_time)
+                }
+                Stage::Downlink => {
+                    (Stage::Destination, pass_link(links.downlinks.get(destination), statistics)?)
+                }
+                Stage::Destination => {
+                    // The route back to the source leads to this device, as reverse path filtering demands.
+                    match devices[destination % devices.len()].send(&packet.bytes) {
+                        Ok(_) => {
+                            let lateness = now - time + packet.read_lateness;
+                            statistics.lateness_us.saturating_record(lateness.as_micros() as u64);
+                        }
+                        Err(_) => statistics.overrun_drop_count += 1,
+                    }
+                    return None;
+                }
+            };
+        }
+        Some(packet)
+    }
+}
