@@ -27,6 +27,8 @@ use tiercert_types::Hash;
 
 use crate::support::{EXECUTABLE, Workspace, send_signal, wait_for, wait_for_status};
 
+const INIT_ARGUMENTS: &str = "init --dir 0 --genesis dealer/genesis.json --share dealer/shares/share-0.key";
+
 /// Runs `tiercert` under a tracer, and returns the content of its writable mappings when it has called `exit`.
 fn capture_memory_at_exit(workspace: &Workspace, arguments: &str) -> Vec<Vec<u8>> {
     let mut command = Command::new("sh");
@@ -125,6 +127,11 @@ fn parse_scalar(value: &Value) -> Scalar {
     Scalar::from_bytes_be(&parse_bytes(value)).unwrap()
 }
 
+fn read_share(workspace: &Workspace, index: u16) -> Vec<Scalar> {
+    let file: Value = read_json(&workspace.get_path(&format!("dealer/shares/share-{index}.key"))).unwrap();
+    file["share_secret"].as_array().unwrap().iter().map(parse_scalar).collect()
+}
+
 /// Returns the coefficients of the polynomial that has `values` at 1, 2, 3..., from Newton's form.
 fn interpolate_polynomial(values: &[Scalar]) -> Vec<Scalar> {
     let mut terms = values.to_vec();
@@ -160,12 +167,7 @@ fn genesis_erases_the_polynomial_the_shares_and_their_seed() {
         let arguments = format!("genesis --roster {roster} --out dealer --share-width {share_width}");
         let mappings = capture_memory_at_exit(&workspace, &arguments);
 
-        let read_share = |index| {
-            let file: Value =
-                read_json(&workspace.get_path(&format!("dealer/shares/share-{index}.key"))).unwrap();
-            Vec::from_iter(file["share_secret"].as_array().unwrap().iter().map(parse_scalar))
-        };
-        let values: Vec<_> = (0..validator_count).flat_map(read_share).collect();
+        let values: Vec<_> = (0..validator_count).flat_map(|index| read_share(&workspace, index)).collect();
         let genesis = read_genesis(&workspace.get_path("dealer/genesis.json")).unwrap();
         let polynomial = interpolate_polynomial(&values[..share_width * genesis.threshold]);
         assert_eq!((G2Projective::generator() * polynomial[0]).to_compressed(), genesis.group_key.0);
@@ -178,19 +180,39 @@ fn genesis_erases_the_polynomial_the_shares_and_their_seed() {
     }
 }
 
-#[test]
-fn keygen_erases_the_keys_and_their_seed() {
-    let workspace = Workspace::new();
-    let mappings = capture_memory_at_exit(&workspace, "keygen --region a --address 127.0.0.1:1");
+/// Returns the fragments of the vote key and the transport key in `directory`.
+fn read_key_fragments(workspace: &Workspace, directory: &str) -> Fragments {
     let read_key = |kind: &str| {
-        read_json::<Value>(&workspace.get_path(&format!("{kind}.key"))).unwrap()[format!("{kind}_secret")]
-            .take()
+        read_json::<Value>(&workspace.get_path(&format!("{directory}/{kind}.key"))).unwrap()
+            [format!("{kind}_secret")]
+        .take()
     };
     let mut fragments = Fragments::default();
     fragments.add_scalar("the vote key", parse_scalar(&read_key("vote")));
     fragments.add_bytes("the transport key", parse_bytes(&read_key("transport")));
+    fragments
+}
+
+#[test]
+fn keygen_erases_the_keys_and_their_seed() {
+    let workspace = Workspace::new();
+    let mappings = capture_memory_at_exit(&workspace, "keygen --region a --address 127.0.0.1:1");
     let roster = tiercert_config::read_roster(&[workspace.get_path("roster-entry.toml")]).unwrap();
-    fragments.assert_absent(&mappings, roster[0].transport_key.0);
+    read_key_fragments(&workspace, ".").assert_absent(&mappings, roster[0].transport_key.0);
+}
+
+#[test]
+fn init_erases_the_keys_and_the_share() {
+    let workspace = Workspace::new();
+    workspace.run(&format!(
+        "genesis --roster {} --out dealer --share-width 9",
+        generate_roster(&workspace, 1..=4)
+    ));
+    let mappings = capture_memory_at_exit(&workspace, INIT_ARGUMENTS);
+    let mut fragments = read_key_fragments(&workspace, "0");
+    read_share(&workspace, 0).into_iter().for_each(|value| fragments.add_scalar("the share", value));
+    fragments
+        .assert_absent(&mappings, read_genesis(&workspace.get_path("0/genesis.json")).unwrap().chain_id.0);
 }
 
 /// Runs `tiercert` with the highest core size limit, and aborts it once `wait_until_keys_are_used` returns.
@@ -217,11 +239,10 @@ fn no_command_that_holds_a_key_dumps_core() {
     let (workspace, ports) = (Workspace::new(), PortRange::reserve(5, None).unwrap());
     let roster = generate_roster(&workspace, (0..4).map(|index| ports.get_port(index)));
     let api_address = format!("127.0.0.1:{}", ports.get_port(4));
-    let init = "init --dir 0 --genesis dealer/genesis.json --share dealer/shares/share-0.key --api-address";
     for (arguments, last_file) in [
         ("keygen --dir new --region a --address 127.0.0.1:1".into(), "new/roster-entry.toml"),
         (format!("genesis --roster {roster} --out dealer"), "dealer/genesis.json"),
-        (format!("{init} {api_address}"), "0/config.toml"),
+        (format!("{INIT_ARGUMENTS} --api-address {api_address}"), "0/config.toml"),
     ] {
         let wait_for_file = || wait_for(last_file, || workspace.get_path(last_file).exists().then_some(()));
         assert_no_core_dump(&workspace, &arguments, wait_for_file);
