@@ -3,11 +3,15 @@
 use std::{
     fs::{File, OpenOptions},
     io::ErrorKind,
+    ops::Range,
     os::unix::fs::FileExt,
     path::PathBuf,
 };
 
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, SeekFrom, fadvise, seek},
+    io::Errno,
+};
 
 use crate::error::{Error, IoContext, Result, tolerate_corruption};
 
@@ -55,6 +59,16 @@ impl NamedFile {
             }
         }
         Ok(Some(bytes))
+    }
+
+    /// Returns the first part of `range` that is not a hole. If the file system cannot tell, that is all of `range`.
+    pub fn find_data(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let start = match seek(&self.file, SeekFrom::Data(range.start)) {
+            Err(Errno::NXIO) => return None,
+            result => result.unwrap_or(range.start),
+        };
+        let end = seek(&self.file, SeekFrom::Hole(start)).map_or(range.end, |end| end.min(range.end));
+        (start < end).then_some(start..end)
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

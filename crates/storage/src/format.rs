@@ -16,6 +16,8 @@ use crate::{
 pub const FRAME_HEADER_BYTES: usize = 64;
 pub const FIRST_FRAME_OFFSET: u32 = 2 * SEGMENT_HEADER_BYTES as u32;
 
+/// More than a century of the shortest block interval. A header with a greater height is damaged.
+const MAX_HEIGHT: Height = Height(1 << 39);
 const MAGIC: [u8; 8] = *b"tiercert";
 const SEGMENT_HEADER_BYTES: usize = 512;
 /// The last bytes of every header. A bit flip cannot zero them, whereas an incomplete write does.
@@ -95,7 +97,7 @@ impl SegmentHeader {
             let (found, expected) = (found.validator_index, expected.validator_index);
             return Err(Error::WrongValidator { path, found, expected });
         }
-        Ok(Some(header))
+        Ok(Some(header).filter(|header| header.tip_height <= MAX_HEIGHT))
     }
 }
 
@@ -169,6 +171,10 @@ impl FrameHeader {
         (!is_unwritten(bytes)).then_some(())?;
         decode_header::<Self>(bytes, segment.salt ^ offset)
             .filter(|header| header.payload_length as usize <= MAX_PAYLOAD_BYTES)
+            .filter(|header| match header.entry {
+                Entry::Final { height, .. } => (Height(1)..=MAX_HEIGHT).contains(&height),
+                _ => true,
+            })
     }
 
     /// The size of the frame, with its header and padding.

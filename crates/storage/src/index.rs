@@ -13,6 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tiercert_types::Height;
 
 use crate::{
@@ -115,6 +116,17 @@ impl HeightIndex {
         let bytes = file.read_at(get_entry_offset(height), ENTRY_BYTES as usize)?;
         self.has_read_error.fetch_or(bytes.is_none(), Ordering::Relaxed);
         Ok(bytes.map(|bytes| borsh::from_slice(&bytes).expect("any 16 bytes are an extent")))
+    }
+
+    /// Returns the heights whose entries are not in a hole of the file.
+    pub fn list_written_heights(&self) -> Result<RangeSet<u64>> {
+        let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());
+        let (length, mut offset) = (file.get_length()?, 0);
+        while let Some(range) = file.find_data(offset..length) {
+            heights.insert(range.start / ENTRY_BYTES + 1..range.end.div_ceil(ENTRY_BYTES) + 1);
+            offset = range.end;
+        }
+        Ok(heights)
     }
 
     /// Writes `extents` durably. Only one thread may call it.

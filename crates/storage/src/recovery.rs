@@ -111,7 +111,8 @@ fn recover_active(
     checkpoint.state.is_lost |= scan.has_lost_frames;
     // The damaged segment is not cut: its damage must stay visible until the next one records it.
     open_segment()?.sync()?;
-    let appender = checkpoint.start_segment(directory, &reader, header.identity, header.number + 1)?;
+    let appender =
+        checkpoint.start_segment(directory, &reader, header.identity, header.number.saturating_add(1))?;
     Ok((appender, checkpoint, reader))
 }
 
@@ -205,9 +206,12 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
     Ok(record.inspect(|record| checkpoint.apply(record)).is_some())
 }
 
-/// Returns the highest final block that is not damaged.
+/// Returns the highest final block that is not damaged. It tries only heights that may have an extent, so its cost
+/// is bounded by the stored data, whatever the tip height is.
 fn find_readable_tip(reader: &Reader) -> Result<Option<FinalBlock>> {
-    let mut results =
-        Height(1).iter_through(reader.get_tip_height()).rev().map(|height| reader.read_final(height));
+    let (mut heights, end) = (reader.0.index.list_written_heights()?, reader.get_tip_height().0 + 1);
+    heights.extend(reader.0.catalog.lock().recent.keys().map(|height| height.0..height.0 + 1));
+    let heights = heights.iter().flat_map(|range| range.start..range.end.min(end));
+    let mut results = heights.rev().map(|height| reader.read_final(Height(height)));
     results.find(|result| !matches!(result, Err(Error::Damaged { .. }))).unwrap_or(Ok(None))
 }

@@ -104,8 +104,12 @@ impl Writer {
         if self.exceeds_limits(if matches!(record, Record::Final(_)) { 1 } else { 2 }) {
             self.appender.sync()?;
             let SegmentHeader { identity, number, .. } = self.appender.header;
-            self.appender =
-                self.checkpoint.start_segment(&self.directory, &self.reader, identity, number + 1)?;
+            self.appender = self.checkpoint.start_segment(
+                &self.directory,
+                &self.reader,
+                identity,
+                number.saturating_add(1),
+            )?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod fixtures;
+mod impossible_values;
 mod operation;
 mod read_errors;
 mod test_log;
