@@ -76,7 +76,9 @@ impl Reader {
     /// Reads the borsh encoding of a `FinalBlock`, verifying its checksums without hashing it.
     pub fn read_final_encoded(&self, height: Height) -> Result<Option<Vec<u8>>> {
         let Some(payload) = self.read_final_payload(height)? else { return Ok(None) };
-        let mut bytes = self.read_payload(payload.block)?.ok_or_else(|| self.mark_damaged(height))?;
+        let header = borsh::to_vec(&payload.header).expect("a Vec accepts any write");
+        let bytes = self.read_payload(payload.block)?.filter(|bytes| bytes.starts_with(&header));
+        let mut bytes = bytes.ok_or_else(|| self.mark_damaged(height))?;
         (payload.preliminary, payload.full).serialize(&mut bytes).expect("a Vec accepts any write");
         Ok(Some(bytes))
     }

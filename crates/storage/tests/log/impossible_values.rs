@@ -1,6 +1,7 @@
-//! Headers whose checksum is right, but whose values no writer produces. The fuzzer found each of these.
+//! Headers and payloads whose checksum is right, but whose values no writer produces. The fuzzer found each of these.
 
-use tiercert_types::Height;
+use tiercert_storage::Error;
+use tiercert_types::{Header, Height};
 
 use crate::test_log::*;
 
@@ -9,6 +10,9 @@ const NUMBER_OFFSET: usize = 48;
 const SALT_OFFSET: usize = 52;
 const TIP_HEIGHT_OFFSET: usize = 60;
 const FRAME_HEADER_BYTES: usize = 64;
+const PAYLOAD_LENGTH_OFFSET: usize = 4;
+const PAYLOAD_CHECKSUM_OFFSET: usize = 8;
+const EXTENT_BYTES: usize = 16;
 const ENTRY_OFFSET: usize = 16;
 const FINAL_TAG: u8 = 8;
 const FAR_HEIGHT: u64 = 1 << 38;
@@ -28,15 +32,43 @@ fn edit_segment_header(log: &TestLog, offset: usize, value: &[u8]) {
     log.write_file(ACTIVE, &bytes);
 }
 
+fn find_last_final_frame(segment: &[u8]) -> usize {
+    let is_final = |header: &[u8]| header.ends_with(&[0xa5; 2]) && header[ENTRY_OFFSET] == FINAL_TAG;
+    segment.chunks(FRAME_HEADER_BYTES).rposition(is_final).unwrap() * FRAME_HEADER_BYTES
+}
+
+fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_le_bytes(*bytes[offset..].first_chunk().unwrap())
+}
+
+fn edit_frame_header(segment: &mut [u8], frame_offset: usize, offset: usize, value: &[u8]) {
+    let checksum_seed = read_u32(segment, SALT_OFFSET) ^ frame_offset as u32;
+    edit_header(&mut segment[frame_offset..][..FRAME_HEADER_BYTES], checksum_seed, offset, value);
+}
+
 /// Sets the height in the header of the last `Final` frame of the active segment.
 fn edit_final_height(log: &TestLog, height: u64) {
     let mut bytes = log.read_file(ACTIVE);
-    let salt = u32::from_le_bytes(*bytes[SALT_OFFSET..].first_chunk().unwrap());
-    let is_final = |header: &[u8]| header.ends_with(&[0xa5; 2]) && header[ENTRY_OFFSET] == FINAL_TAG;
-    let offset = bytes.chunks(FRAME_HEADER_BYTES).rposition(is_final).unwrap() * FRAME_HEADER_BYTES;
-    let header = &mut bytes[offset..][..FRAME_HEADER_BYTES];
-    edit_header(header, salt ^ offset as u32, ENTRY_OFFSET + 1, &height.to_le_bytes());
+    let frame_offset = find_last_final_frame(&bytes);
+    edit_frame_header(&mut bytes, frame_offset, ENTRY_OFFSET + 1, &height.to_le_bytes());
     log.write_file(ACTIVE, &bytes);
+}
+
+#[test]
+fn a_final_frame_that_refers_to_another_block_is_damaged() {
+    let log = TestLog::create_with_heights(1000, 3);
+    let mut bytes = log.read_file(ACTIVE);
+    let frame_offset = find_last_final_frame(&bytes[..find_last_final_frame(&bytes)]);
+    let extent_offset = FRAME_HEADER_BYTES + borsh::object_length(&Header::default()).unwrap();
+    let source = find_last_final_frame(&bytes[..frame_offset]) + extent_offset;
+    bytes.copy_within(source..source + EXTENT_BYTES, frame_offset + extent_offset);
+    let payload_length = read_u32(&bytes, frame_offset + PAYLOAD_LENGTH_OFFSET) as usize;
+    let checksum = crc32fast::hash(&bytes[frame_offset + FRAME_HEADER_BYTES..][..payload_length]);
+    edit_frame_header(&mut bytes, frame_offset, PAYLOAD_CHECKSUM_OFFSET, &checksum.to_le_bytes());
+    log.write_file(ACTIVE, &bytes);
+    let (_, reader, _) = log.open();
+    assert!(matches!(reader.read_final(Height(2)), Err(Error::Damaged { height: Height(2) })));
+    assert_eq!(reader.get_damaged_heights(), [Height(2)]);
 }
 
 #[test]
