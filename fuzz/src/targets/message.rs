@@ -1,0 +1,18 @@
+//! The wire decoder. Every message has exactly one encoding.
+
+use tiercert_protocol::Message;
+
+use super::Target;
+use crate::traffic::collect_messages;
+
+pub struct MessageTarget;
+
+impl Target for MessageTarget {
+    fn create_seeds(&self) -> Vec<Vec<u8>> {
+        (1..=2).flat_map(|seed| collect_messages(seed).into_values()).map(Vec::from).collect()
+    }
+
+    fn run_input(&self, input: &[u8]) -> bool {
+        Message::decode(input).inspect(|message| assert_eq!(message.encode(), input, "{message:?}")).is_ok()
+    }
+}

@@ -1,0 +1,27 @@
+//! One module per target. `fuzz/run` takes the names of the targets from the files.
+
+mod config;
+mod log;
+mod message;
+mod proof;
+mod transport;
+mod validator;
+
+pub trait Target: Send + Sync {
+    /// Returns valid inputs, made by the product's own encoders.
+    fn create_seeds(&self) -> Vec<Vec<u8>>;
+
+    /// Returns whether the product accepted `input`. Panics if the product misbehaves.
+    fn run_input(&self, input: &[u8]) -> bool;
+}
+
+type Constructor = fn() -> Box<dyn Target>;
+
+pub const TARGETS: [(&str, Constructor); 6] = [
+    ("config", || Box::new(config::ConfigTarget::new())),
+    ("log", || Box::new(log::LogTarget)),
+    ("message", || Box::new(message::MessageTarget)),
+    ("proof", || Box::new(proof::ProofTarget::new())),
+    ("transport", || Box::new(transport::TransportTarget::new())),
+    ("validator", || Box::new(validator::ValidatorTarget)),
+];
