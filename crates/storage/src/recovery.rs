@@ -84,8 +84,9 @@ fn find_active_segment(
     if directory.contains(NEXT_NAME)? {
         directory.remove(NEXT_NAME)?;
     }
-    // A sealed segment with the same number shows that the active one is an old copy.
-    Ok((!directory.contains(&get_sealed_name(header.number))?).then_some((file, header)))
+    // A sealed segment with the same number or a higher one shows that the active one is an old copy.
+    let is_newest = directory.list_sealed_segments()?.last().is_none_or(|&number| number < header.number);
+    Ok(is_newest.then_some((file, header)))
 }
 
 fn recover_active(

@@ -191,3 +191,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_outdated_active_segment_is_detected_when_its_sealed_copy_is_missing() {
+    let mut log = TestLog::create(SMALL_SEGMENT_FRAMES);
+    let outdated_segment = log.read_file(ACTIVE);
+    log.commit(&Vec::from_iter((1..=9).flat_map(|height| CHAIN.build_batches(height).concat())));
+    assert!(log.get_path(&get_sealed_name(2)).exists());
+    log.write_file(ACTIVE, &outdated_segment);
+    log.remove_file(&get_sealed_name(1));
+    let (.., state) = log.open();
+    assert!(state.is_lost && state.get_tip_height() > Height::ZERO, "{state:?}");
+}
