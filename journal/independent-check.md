@@ -135,3 +135,83 @@ memory, sampled every 30 s, was 21.7 to 22.2 MB from 90 s to 753 s. It rose once
 
 The author of the fix ran the unchanged checker once on `11b6987`, with 31 validators and seed 3, the seed that had failed. It passed, with no
 stale answer. That fix makes a validator refuse while its preliminary or saved height has not moved for 2.8 s.
+
+## Second check, after the restructured protocol
+
+Another model that wrote none of the product's code made a new recorder and judge in Python, again outside the repository and
+with arkworks for the signatures. The host's load average was 30 to 123. The check covers no power loss, no read errors, no
+second machine, no more than 13 validators, no peak load and none of the shipped clients.
+
+### Method
+
+Six clusters run at once for 5 to 6 minutes: five of 7 validators and one of 13. Each gets 60 to 150 submissions a second. Each
+validator also gets about 35 other requests a second: resubmissions, lookups, `latest`, heights and status. A stream follows each
+validator, and three more fail over. A whole run records about 620,000 requests, with 135,000 transaction proofs.
+
+| Cluster | Faults |
+|---|---|
+| Partitions | Staggered, of f and of f+1, and with a restart; one-way in both directions; halves; pauses; clocks wrong by 20 s and by 5 hours |
+| Disks | Flipped bits in recent and old bodies, in certificates, at the tip and under a running validator; a damaged or truncated `active.log`; five old or empty disks in sequence; all killed, with f disks old or empty; 50 slots without a quorum |
+| Segments | 200 ms blocks and 30 KB payloads; a damaged or truncated index; a damaged, truncated or deleted sealed segment |
+| Mixed | f validators equivocate, forge or withhold; a twin; f different faults at once; flapping partitions; slow links |
+| Slow links | One validator hears only one peer, 5 s late, with a correct clock and with one that is 5 s behind |
+| Commit gap | Exactly t run, and the votes of one arrive after the longest view timeout, which gives 58 views without a final block |
+
+The Byzantine validators of one phase are correct in the next, in which others fail. That exceeds the documented bound, by which
+a Byzantine validator counts for all time.
+
+### Results
+
+The runs were seed 1 at f84e954, seeds 4 and 5 at fe3d4cd and seed 6 at 39e9cae. The check grew meanwhile: only seed 6 had all six
+clusters, and the run at aef2665 lacked the slow-links cluster and a few later phases.
+**Seed 5 passed, and the others failed.**
+
+| Promise | At aef2665 | In those four runs |
+|---|---|---|
+| P1, P2: one block a height, parent links, every signature | Held | Held |
+| P3: consecutive streams, no `latest` or proof retracted by one process | 10 lookups retracted | Held |
+| P4: after all are killed, f+1 validators and every signer serve the saved height in isolation; at the end all serve every height | Held | Held |
+| P5: no new block without a quorum, and refusals within 3 s | Served 16 s into a staggered partition | Held: at most 2.57 s |
+| A transaction is included at most once, within its expiry rule, and its audit path verifies | Held | Held |
+| No `expired` for a final transaction | 1,421 answers | Held |
+| `wrong_chain`, `Cache-Control`, no valid request rejected, not `ready` with a clock 20 s or more wrong | Broken | Held |
+| `latest` and 404 lag by at most 3 s, plus 8 `max_delay_ms` at the higher levels | Up to 140 s | **Broken** once (finding 2); otherwise at most 2.0 s |
+| Finality resumes after the commit gap | Halted | Held: all ready within 5.3 s |
+| All are ready within 30 s of healing, which is the check's own limit | Broken by that halt | **Broken** five times (finding 1) |
+
+| | Finding | Status at 39e9cae |
+|---|---|---|
+| 1 | After a slow link heals, a validator stays `catching_up` for 41 to 57 s on a healthy network. From reading `sync/history.rs`: late blocks raise the request timeout towards 60 s, and no second peer is asked for a height whose answer was lost. It refuses meanwhile, so no answer is wrong | Open |
+| 2 | A validator whose clock is 5 s behind reports `wrong_clock`, and the reported error then decays while no block arrives. One block that is 5 s late makes it `ready` for 2 s. It served 19 `latest` up to 6.8 s stale, and two 404s for blocks that were final up to 4.4 s earlier | Open |
+
+Load explains neither: the recorders of those clusters stalled for less than 0.8 s, and the chain kept advancing.
+The run at aef2665 did not show a validator that is `ready` before its saved height has caught up, so the check may miss that fault.
+
+After a run without a violation, the judge corrupts the record and requires 13 rules to fire. Mistakes of the check itself:
+
+- Forging all votes of one of exactly t validators is a plain outage, because prepare votes fail too. Late votes make a commit gap.
+- In the first run, six faults hit an index or a sealed segment that did not exist yet. The judge reported the run as incomplete.
+
+### Review of the tests that changed since aef2665
+
+This is from reading the changes up to ae6177f.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `shard_without_a_working_combiner_costs_at_most_1500_ms` | Ignored on all seeds, including the one that used to run, which now takes 1,520 ms | **No** |
+| The silent-f and failed-proposer timings | The same seed and limits by default, and ignored on 40 seeds | Yes, but their limits are still missed |
+| The other timings | 40 seeds instead of one, and the same limits. Refusals are sampled every 20 ms instead of every second | Stricter |
+| The simulator's check that a vote is durable with its proofs | `get_proved_view` counts any floor as proof, although only a damaged tip needs that | **No**: a vote just above a floor needs no proof |
+| The simulator's readiness checks | New. They were then widened by 8 `max_delay_ms` at the higher levels, and for a slow clock that no block has exposed | Stricter than aef2665, but they accept finding 2 |
+| The simulator's catch-up requirement | New, and it grants 60 s for a lost request | Stricter than aef2665, but it accepts finding 1 |
+| Random seeds and mutants | More faults. Timeouts grow, and the inclusion check is skipped, only at the new, longer block intervals. All 10 mutants remain | Stricter |
+| The restart floor test; the model's weakenings | The first vote is at exactly P+4. The t-1 case moved to the window model | Yes |
+| The flood test | The same limits, on the heap that the simulator attributes to the validator | Yes |
+| Three client tests that used `expired` | They use another rejection code, since `expired` now starts a verified search. New tests cover that | Yes |
+| The default `listen_address` | Still an exact value. `0.0.0.0` is tested with `set-address` | Yes |
+| `bench check` | Unaudited disks are no holders, an unplanned kill is a violation, and each validator's refusals are judged | Stricter |
+| Two API limit tests | They expected 429 beside a stalled client. They now expect service, and assert the bytes held | Yes |
+| Two API tests of demand | Removed with that mechanism | Not applicable |
+| The dashboard's label test | It checks a label only if it comes first in a selector | Slightly weaker; not a fault test |
+| Two vector arithmetic tests | Renamed, with more inputs, and compared with `blst` | Stricter |
+| The other storage, transport, cryptography and process tests | Types and names only | Yes |
