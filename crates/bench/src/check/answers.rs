@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tiercert_client::Height;
 use tiercert_report::results::PerLevel;
-use tiercert_types::{Level, MAX_SUBMISSION_EXPIRY_MS, Parameters};
+use tiercert_types::{Level, MAX_SUBMISSION_EXPIRY_MS};
 
 use super::violations::{Violations, format_time};
 use crate::{
@@ -14,22 +14,21 @@ use crate::{
     time::convert_to_us,
 };
 
-/// How long a ready validator may lack a certificate that a client has, with the default timing.
-const STALENESS_LIMIT_US: i64 = 3_000_000;
 /// The clock error with which a validator may still be ready, with some slack.
 const CLOCK_TOLERANCE_US: i64 = 3_000_000;
 
-fn get_staleness_limit_us(scenario: &Scenario) -> i64 {
-    let extra_interval_ms = scenario.block_interval_ms.saturating_sub(Scenario::default().block_interval_ms);
-    let extra_delay_ms = scenario.parameters.max_delay_ms.saturating_sub(Parameters::default().max_delay_ms);
-    let extra_ms = extra_interval_ms.saturating_add(extra_delay_ms.saturating_mul(2));
-    STALENESS_LIMIT_US.saturating_add(convert_to_us(extra_ms as f64 / 1e3))
+/// Returns how long a ready validator may lack a certificate at `level` that a client has, as `docs/promises.md`
+/// defines it: by default 3 s at level preliminary, and 4.2 s at the others.
+fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
+    let delays_ms = 8.0 * scenario.parameters.max_delay_ms as f64;
+    let grace_ms = scenario.block_interval_ms.max(500) as f64 + (delays_ms + 1300.0).max(2500.0);
+    convert_to_us((grace_ms + if level == Level::Preliminary { 0.0 } else { delays_ms }) / 1e3)
 }
 
 /// For each level and height, when the first observer saw it.
 struct FirstObservations {
     times_us: PerLevel<BTreeMap<Height, i64>>,
-    staleness_limit_us: i64,
+    staleness_limits_us: PerLevel<i64>,
 }
 
 impl FirstObservations {
@@ -43,17 +42,19 @@ impl FirstObservations {
             }
             times_us
         });
-        Self { times_us, staleness_limit_us: get_staleness_limit_us(&recording.plan.scenario) }
+        let staleness_limits_us =
+            PerLevel::from_fn(|level| get_staleness_limit_us(&recording.plan.scenario, level));
+        Self { times_us, staleness_limits_us }
     }
 
     /// Returns when a client first saw `height` at `level`, if every ready validator must have it by `time_us`.
     fn find_overdue_us(&self, level: Level, height: Height, time_us: i64) -> Option<i64> {
         let first_us = *self.times_us.get(level).get(&height)?;
-        (time_us.saturating_sub(first_us) > self.staleness_limit_us).then_some(first_us)
+        (time_us.saturating_sub(first_us) > *self.staleness_limits_us.get(level)).then_some(first_us)
     }
 }
 
-/// No `latest` was superseded more than 3 s before the request. Each validator is reported once.
+/// No `latest` was superseded more than the staleness limit before the request. Each validator is reported once.
 pub(super) fn check_latest(recording: &Recording, violations: &mut Violations) {
     let (observations, mut reported) = (FirstObservations::new(recording), BTreeSet::new());
     for &Probe { validator, sent_us, request, block, .. } in recording.iter_probes() {
@@ -109,7 +110,8 @@ pub(super) fn check_rejections(recording: &Recording, violations: &mut Violation
             let start_us = skew.start_us.unwrap_or(recording.get_start_us());
             let age_us = time_us.saturating_sub(start_us);
             skew.targets.len() > recording.get_header().genesis.get_fault_bound()
-                || (skew.targets.contains(&validator) && age_us <= get_staleness_limit_us(scenario))
+                || (skew.targets.contains(&validator)
+                    && age_us <= get_staleness_limit_us(scenario, Level::Preliminary))
         })
     };
     let margin_us = CLOCK_TOLERANCE_US + scenario.block_interval_ms as i64 * 1000;

@@ -19,26 +19,28 @@ fn add_refusal(run: &mut Run, ordinal: u64, expires_us: i64, reasons: &[&str]) {
 }
 
 #[test]
-fn latest_that_was_superseded_over_three_seconds_earlier_is_a_violation() {
-    let mut run = Run::new();
-    let block = Some((3, run.get_observation(Level::Full, 3).finality.block_hash));
-    run.add_request(4_800_000, Request::Latest(Level::Saved), Answer::Served).block = block;
-    run.assert_no_violation();
-    run.add_request(4_800_000, Request::Latest(Level::Full), Answer::Served).block = block;
-    run.assert_violation("answers", "served height 3 as the latest at level full");
+fn latest_that_was_superseded_longer_than_the_limit_of_its_level_is_a_violation() {
+    for (level, limit_us) in Level::ALL.into_iter().zip([4_600_000, 5_900_000, 6_000_000]) {
+        let mut run = Run::new();
+        let block = Some((3, run.get_observation(level, 3).finality.block_hash));
+        run.add_request(limit_us, Request::Latest(level), Answer::Served).block = block;
+        run.assert_no_violation();
+        run.add_request(limit_us + 1000, Request::Latest(level), Answer::Served).block = block;
+        run.assert_violation("answers", &format!("served height 3 as the latest at level {level}"));
+    }
 }
 
 #[test]
-fn not_found_for_what_clients_saw_over_three_seconds_earlier_is_a_violation() {
+fn not_found_for_what_clients_saw_longer_than_the_limit_ago_is_a_violation() {
     for request in [Request::Finality(Level::Saved, 4), Request::Lookup(TRANSACTION)] {
         let mut run = Run::new();
-        add_refused_probe(&mut run, 4_700_000, request, "not_found");
+        add_refused_probe(&mut run, 5_900_000, request, "not_found");
         add_refused_probe(&mut run, 9_000_000, request, "syncing");
         add_refused_probe(&mut run, 9_000_000, Request::Finality(Level::Full, 5), "not_found");
         add_refused_probe(&mut run, 62_000_000, Request::Lookup(TRANSACTION), "not_found");
         run.assert_no_violation();
-        add_refused_probe(&mut run, 4_900_000, request, "not_found");
-        run.assert_violation("answers", "answered `not_found` at 4.900 s");
+        add_refused_probe(&mut run, 6_100_000, request, "not_found");
+        run.assert_violation("answers", "answered `not_found` at 6.100 s");
     }
 }
 
