@@ -1,7 +1,13 @@
 //! Ports, files and process control. The tests of the `tiercert` package run real validators.
 
 use std::{
-    fs, net::TcpListener, path::Path, process::Command, sync::atomic::AtomicBool, thread, time::Duration,
+    fs,
+    net::{TcpListener, UdpSocket},
+    path::Path,
+    process::Command,
+    sync::atomic::AtomicBool,
+    thread,
+    time::Duration,
 };
 
 use tempfile::TempDir;
@@ -36,6 +42,9 @@ fn refuses_unavailable_ports_and_says_what_to_change() {
     let _listener = TcpListener::bind(("127.0.0.1", ports.get_port(5))).unwrap();
     let expected = format!("port {} cannot be bound", ports.get_port(5));
     assert_error(PortRange::reserve(8, Some(ports.get_port(0))), &expected);
+    let _socket = UdpSocket::bind(("127.0.0.1", ports.get_port(2))).unwrap();
+    let expected = format!("UDP port {} cannot be bound", ports.get_port(2));
+    assert_error(PortRange::reserve(4, Some(ports.get_port(0))), &expected);
     assert_error(PortRange::reserve(8, Some(65_530)), "change --base-port");
     assert_error(PortRange::reserve(60_000, None), "ip_local_port_range");
 }

@@ -40,6 +40,7 @@ pub struct Statistics {
     /// All packets that the nodes sent, and their IP bytes.
     pub packet_count: u64,
     pub byte_count: u64,
+    /// Packets that got onto a path between two regions.
     pub cross_region_packet_count: u64,
     /// Packets that a path's `loss_probability` dropped.
     pub random_drop_count: u64,
@@ -159,7 +160,7 @@ impl Forwarder<'_> {
     }
 
     fn read_packets(&mut self, statistics: &mut Statistics) -> io::Result<()> {
-        let regions = &self.shared.links.topology.node_regions;
+        let node_count = self.shared.links.topology.node_regions.len();
         for _ in 0..BATCH_SIZE {
             let length = match self.device.recv(&mut self.buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -170,10 +171,9 @@ impl Forwarder<'_> {
             };
             let (due_time, bytes) = (Instant::now(), &mut self.buffer[..length]);
             let read_lateness = due_time - *self.backlog_start_time.get_or_insert(due_time);
-            let Some((source, destination)) = translate_packet(bytes, regions.len()) else { continue };
+            let Some((source, destination)) = translate_packet(bytes, node_count) else { continue };
             statistics.packet_count += 1;
             statistics.byte_count += length as u64;
-            statistics.cross_region_packet_count += u64::from(regions[source] != regions[destination]);
             if self.held_bytes > MAX_HELD_BYTES {
                 statistics.overrun_drop_count += 1;
                 continue;
@@ -233,6 +233,9 @@ impl Forwarder<'_> {
                 Stage::Path => {
                     let (path, limiter) = links.get_path(source, destination);
                     let mut arrival_time = pass_link(limiter, statistics)? + path.delay;
+                    let regions = &links.topology.node_regions;
+                    statistics.cross_region_packet_count +=
+                        u64::from(regions[source] != regions[destination]);
                     if rand::rng().random_bool(path.loss_probability) {
                         statistics.random_drop_count += 1;
                         return None;

@@ -210,6 +210,7 @@ pub struct EmulatorSummary {
     /// The TCP and UDP packets that the validators sent to each other, and their size with IP headers.
     pub packet_count: u64,
     pub byte_count: u64,
+    /// Those that got onto a link between two regions.
     pub cross_region_packet_count: u64,
     /// Packets dropped by `network.loss_percent`.
     pub random_drop_count: u64,

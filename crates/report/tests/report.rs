@@ -9,7 +9,10 @@ use support::{create_run, create_sweep};
 use tempfile::{TempDir, tempdir};
 use tiercert_report::{
     Answer, Criteria, Failure, RunSet, Verdict, read_run,
-    results::{FaultOutcome, HostSummary, Summary, UnexpectedExit, Violation},
+    results::{
+        EmulatorSummary, FaultOutcome, HostSummary, NetworkKind, NetworkSummary, Sourced, Summary,
+        UnexpectedExit, Violation,
+    },
     write_report, write_run,
 };
 use tiercert_types::development::CombineMode::{self, Batch, Individual, NaiveRetry, Serial};
@@ -153,6 +156,9 @@ fn disqualified_result_is_inconclusive_whether_it_meets_the_target_or_not() {
             "299 rounds are too few",
         );
         assert_inconclusive(&|run| run.resources.host_saturated = true, "saturated");
+        let mut runs = [Batch, Individual].map(|mode| create_steady_run(mode, full_ms));
+        runs.iter_mut().for_each(|run| set_emulated_network(run, 1500, true));
+        Report::build(&runs).assert_verdict(Answer::Inconclusive, "emulator could not keep up");
         assert_inconclusive(&|run| run.incomplete_hosts = vec![0], "incomplete");
         assert_inconclusive(&|run| run.serial_share_cost_ms = 1.3, "a share cost 1.3 ms");
     }
@@ -331,12 +337,32 @@ fn a_report_with_every_section_is_written_for_the_browser_test() {
     assert_eq!(build_report(directory.as_ref()).answer, Answer::Yes);
 }
 
+fn set_emulated_network(run: &mut Summary, mtu: u32, is_bottleneck: bool) {
+    run.network = Some(NetworkSummary {
+        kind: NetworkKind::Emulated,
+        mtu: Some(Sourced { value: mtu, is_measured: true }),
+        congestion_control: None,
+        loss_percent: None,
+        tcp_retransmission_percent: None,
+        udp_overflow_count: 0,
+        emulator: Some(EmulatorSummary { is_bottleneck, ..Default::default() }),
+    });
+}
+
+#[test]
+fn runs_with_different_measured_mtus_are_different_setups() {
+    let mut runs = [Batch, Individual].map(|mode| create_steady_run(mode, 400.0));
+    runs.iter_mut().zip([1500, 60_000]).for_each(|(run, mtu)| set_emulated_network(run, mtu, false));
+    assert_eq!(Report::build(&runs).read_setups().len(), 2);
+}
+
 #[test]
 fn a_yes_names_its_network_in_the_text_on_the_page_and_in_the_chart() {
-    let changes: [(fn(&mut Summary), _); 3] = [
+    let changes: [(fn(&mut Summary), _); 4] = [
         (|_| {}, "Network: Delays injected above TCP"),
         (|run| run.layout.is_delay_injected = false, "Network: Unknown MTU"),
         (|run| run.scenario["network"] = json!({ "description": "MTU 9,000." }), "Network: MTU 9,000."),
+        (|run| set_emulated_network(run, 1500, false), "Network: Emulated packets: MTU 1,500 (measured)"),
     ];
     for (change_run, expected_text) in changes {
         let mut runs = [Batch, Individual].map(|mode| create_steady_run(mode, 400.0));

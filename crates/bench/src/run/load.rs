@@ -2,7 +2,7 @@
 //! scheduled time, so a stall of the cluster or of the harness itself shows in the results.
 //!
 //! The entry validators are split among generators that share nothing, each with one thread, so a request
-//! never wakes another thread. Each named sender has a generator of its own. See `journal/harness.md`.
+//! never wakes another thread. Each named sender has generators of its own. See `journal/harness.md`.
 
 use std::{
     collections::HashSet,
@@ -34,7 +34,28 @@ use crate::{
 const ENDPOINT_COUNT: usize = 3;
 /// All proofs of a block arrive at once, so a thread must be idle most of the time to add little latency.
 const TRANSACTIONS_PER_THREAD_SECOND: f64 = 400.0;
+/// A larger payload costs a thread in proportion to its size.
+const MAX_LIGHT_BYTES: f64 = 4000.0;
 const MAX_THREAD_COUNT: usize = 12;
+
+/// The transactions that one generator sends.
+enum Part {
+    /// The base load through these entry validators.
+    Base(RangeInclusive<u32>),
+    /// Those of one named sender whose ordinal leaves `remainder`.
+    Named { sender: u16, remainder: u64, modulus: u64 },
+}
+
+impl Part {
+    fn contains(&self, scheduled: &ScheduledTransaction) -> bool {
+        match *self {
+            Self::Base(ref entries) => scheduled.named_sender.is_none() && entries.contains(&scheduled.entry),
+            Self::Named { sender, remainder, modulus } => {
+                scheduled.named_sender == Some(sender) && scheduled.ordinal % modulus == remainder
+            }
+        }
+    }
+}
 
 pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
 
@@ -53,18 +74,25 @@ impl Load {
         let (plan, load) = (&context.plan, &context.plan.scenario.load);
         let is_own = |entry: &u32| plan.get_placement(*entry).client_host == context.host;
         let entries: Vec<u32> = plan.iter_validators().filter(is_own).collect();
-        let burst_rates = load.bursts.iter().map(|burst| burst.transactions_per_second);
-        let peak_rate = burst_rates.fold(load.transactions_per_second, f64::max);
-        let own_rate = peak_rate * entries.len() as f64 / plan.scenario.validators as f64;
+        let count_threads = |rate: f64, sizes: Option<[usize; 2]>| {
+            let weight = (sizes.unwrap_or(load.transaction_bytes)[1] as f64 / MAX_LIGHT_BYTES).max(1.0);
+            ((rate * weight / TRANSACTIONS_PER_THREAD_SECOND).ceil() as usize).clamp(1, MAX_THREAD_COUNT)
+        };
+        let own_fraction = entries.len() as f64 / plan.scenario.validators as f64;
+        let bursts = load.bursts.iter().map(|burst| (burst.transactions_per_second, burst.transaction_bytes));
+        let thread_counts = bursts.map(|(rate, sizes)| count_threads(rate * own_fraction, sizes));
         let thread_count =
-            ((own_rate / TRANSACTIONS_PER_THREAD_SECOND).ceil() as usize).clamp(1, MAX_THREAD_COUNT);
+            thread_counts.fold(count_threads(load.transactions_per_second * own_fraction, None), usize::max);
         let chunks = entries.chunks(entries.len().div_ceil(thread_count).max(1));
-        let base_parts = chunks.map(|entries| (None, entries[0]..=entries[entries.len() - 1]));
+        let base_parts = chunks.map(|entries| Part::Base(entries[0]..=entries[entries.len() - 1]));
         let senders = (0..).zip(&load.named_senders).filter(|(_, sender)| is_own(&sender.entry));
-        let named_parts = senders.map(|(index, sender)| (Some(index), sender.entry..=sender.entry));
-        let generators = base_parts.chain(named_parts).map(|(named_sender, entries)| {
+        let named_parts = senders.flat_map(|(index, sender)| {
+            let modulus = count_threads(sender.transactions_per_second, sender.transaction_bytes) as u64;
+            (0..modulus).map(move |remainder| Part::Named { sender: index, remainder, modulus })
+        });
+        let generators = base_parts.chain(named_parts).map(|part| {
             let (generator, runtime) = (Arc::new(Generator::new(context)?), start_runtime("load")?);
-            runtime.spawn(generator.clone().dispatch_transactions(named_sender, entries, first_time_us));
+            runtime.spawn(generator.clone().dispatch_transactions(part, first_time_us));
             Ok((generator, runtime))
         });
         generators.collect::<anyhow::Result<_>>().map(Self)
@@ -97,19 +125,11 @@ impl Generator {
         })
     }
 
-    async fn dispatch_transactions(
-        self: Arc<Self>,
-        named_sender: Option<u16>,
-        entries: RangeInclusive<u32>,
-        first_time_us: i64,
-    ) {
+    async fn dispatch_transactions(self: Arc<Self>, part: Part, first_time_us: i64) {
         let context = &self.context;
         let end_us = convert_to_us(context.plan.scenario.duration_s);
         let is_own = |scheduled: &ScheduledTransaction| {
-            scheduled.host == context.host
-                && scheduled.named_sender == named_sender
-                && entries.contains(&scheduled.entry)
-                && scheduled.time_us >= first_time_us
+            scheduled.host == context.host && part.contains(scheduled) && scheduled.time_us >= first_time_us
         };
         let mut schedule = Schedule::new(&context.plan).filter(is_own).peekable();
         while let Some(scheduled) = schedule.next_if(|scheduled| scheduled.time_us < end_us) {

@@ -79,11 +79,13 @@ fn apply_override<'a>(root: &mut Value, assignment: &'a str) -> Result<Vec<&'a s
     }
     let defaults = Value::try_from(Scenario::default()).map_err(|error| error.to_string())?;
     let (mut value, mut default) = (root, Some(&defaults));
-    for &segment in &segments {
+    for (position, &segment) in segments.iter().enumerate() {
         default = default.and_then(|default| default.get(segment));
         value = match value {
             Value::Table(table) => table.entry(segment).or_insert_with(|| match default {
                 Some(array @ Value::Array(_)) => array.clone(),
+                // The defaults omit some empty arrays.
+                None if segments.get(position + 1) == Some(&"0") => Value::Array(Vec::new()),
                 _ => Table::new().into(),
             }),
             Value::Array(array) => {

@@ -31,6 +31,18 @@ fn errors_name_the_key_and_the_line() {
         ("validators = 4\nregions = [{ name = \"x\" }, { name = \"y\" }]", "no link between \"x\" and \"y\""),
         ("validators = 4\nname = ", "line 2"),
         ("validators = 4\nexpect.min_completed_transaction_fraction = 25", "must be from 0 to 1, not 25"),
+        (
+            "validators = 4\nnetwork.loss_percent = 1",
+            "`network.loss_percent`: needs `network.emulate_packets",
+        ),
+        ("validators = 4\nnetwork = { emulate_packets = true, mtu = 100 }", "must be from 576 to 65535"),
+        ("validators = 4\nexpect.max_p99_ratio = 1.15", "needs a fault or a burst"),
+        ("validators = 4\nexpect.min_throughput_fraction = 0.9", "needs a burst within the warm-up"),
+        ("validators = 4\nexpect.min_completed_sender_fraction.light = 1", "names no entry"),
+        (
+            "validators = 4\nload.named_senders = [{ name = \"x\", entry = 4, transactions_per_second = 1 }]",
+            "`load.named_senders[0].entry`: must be from 0 to 3",
+        ),
     ] {
         let message = parse(text, &[]).unwrap_err();
         assert!(message.contains(expected), "{message}");

@@ -4,6 +4,7 @@ mod answers;
 mod availability;
 mod disks;
 mod files;
+mod limits;
 mod refusals;
 mod support;
 

@@ -122,6 +122,14 @@ impl Run {
         self.history.events.extend(end_us.map(|time_us| Event::FaultEnded { fault: 0, time_us }));
     }
 
+    /// Replaces the scenario with the default one under `overrides`, and keeps its duration.
+    pub fn override_scenario(&mut self, overrides: &[&str]) {
+        let scenario = &mut self.history.header.scenario;
+        let overrides =
+            overrides.iter().map(ToString::to_string).chain([format!("duration_s={}", scenario.duration_s)]);
+        *scenario = Scenario::parse(SCENARIO, &Vec::from_iter(overrides)).unwrap();
+    }
+
     /// Makes the audit at the end find the disk of `index` to end at `height`.
     pub fn shorten_disk(&mut self, index: u32, height: Height) {
         let block_hash = self.get_observation(Level::Full, height).finality.block_hash;

@@ -138,6 +138,15 @@ fn chain_continues_after_all_validators_restart_and_a_disk_is_wiped() {
 }
 
 #[test]
+fn stages_leave_out_the_traces_of_a_validator_with_a_wrong_clock() {
+    let bench = Bench::new(
+        r#"{ kind = "clock_skew", target.role = "observer", offset_ms = 10_800_000, at_s = 0.5 }"#,
+    );
+    let saved = bench.run("--set load.transactions_per_second=0").stages.pop().unwrap();
+    assert!(saved.since_slot_ms.max.is_some_and(|time_ms| time_ms < 60_000.0), "{saved:?}");
+}
+
+#[test]
 fn pause_of_the_harness_counts_against_the_latency() {
     let bench = Bench::new("");
     let mut process = bench.start("--set duration_s=10 --set deadline_ms=1500");
@@ -223,6 +232,9 @@ fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
     assert!(summary.rounds.completed > 0 && summary.transactions.completed > 0, "{summary:?}");
     assert_eq!((summary.hosts.len(), &summary.incomplete_hosts[..]), (3, &[1][..]));
     assert!(summary.hosts[2].clock_round_trip_ms.is_some());
+    let network = summary.network.unwrap();
+    assert!(network.mtu.unwrap().is_measured && network.congestion_control.unwrap().is_measured);
+    assert!(network.tcp_retransmission_percent.is_some());
     bench.workspace.run("bench merge out/history-0-0.jsonl.gz --out out");
     assert_eq!(bench.read_summary().rounds.timed_out, 32);
 }

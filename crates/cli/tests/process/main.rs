@@ -5,6 +5,7 @@ mod bench;
 mod development;
 mod devnet;
 mod disk_faults;
+mod emulation;
 mod operations;
 mod overload;
 mod peer_identity;

@@ -1,0 +1,173 @@
+//! The limits on overload and on the recovery from a fault, and the record of the network.
+
+use std::collections::BTreeMap;
+
+use tiercert_bench::{
+    format_summary,
+    history::{Event, KernelCounters, NetworkUsage, Outcome, Refusal},
+};
+use tiercert_report::results::EmulatorSummary;
+
+use crate::support::Run;
+
+/// Returns the measured value of each limit, and whether it is met.
+fn evaluate_limits(run: &Run) -> BTreeMap<String, (Option<f64>, bool)> {
+    run.summarize()
+        .expectations
+        .into_iter()
+        .map(|limit| (limit.key, (limit.measured, limit.is_met)))
+        .collect()
+}
+
+/// Returns a run of 20 s with a fault from 5 s on. Each of `slow_slots` takes 100 ms longer than the usual 201 ms.
+fn create_disturbed_run(slots: &[u64], slow_slots: &[i64]) -> Run {
+    let mut run = Run::with_slots(slots);
+    run.override_scenario(&[
+        "faults.0.at_s=5",
+        "expect={ max_time_to_normal_s = 10, max_p99_ratio = 1.15, max_missed_slot_fraction = 0.03 }",
+    ]);
+    for event in &mut run.history.events {
+        if let Event::Observation(observation) = event
+            && slow_slots.contains(&(observation.time_us / crate::SLOT_US))
+        {
+            observation.time_us += 100_000;
+        }
+    }
+    run
+}
+
+#[test]
+fn time_to_normal_lasts_until_the_last_slow_or_missed_round() {
+    let slots = Vec::from_iter(0..40);
+    for (slow_slots, expected) in [
+        (&[][..], (Some(0.0), true)),
+        (&[10, 11, 13], (Some(2.0), true)),
+        (&[10, 31], (Some(11.0), false)),
+        (&[39], (None, false)),
+    ] {
+        let limits = evaluate_limits(&create_disturbed_run(&slots, slow_slots));
+        assert_eq!(limits["max_time_to_normal_s"], expected);
+        let expected_ratio = if slow_slots.is_empty() { 1.0 } else { 301.0 / 201.0 };
+        assert_eq!(limits["max_p99_ratio"], (Some(expected_ratio), slow_slots.is_empty()));
+    }
+    let limits = evaluate_limits(&create_disturbed_run(&[&slots[..20], &slots[22..]].concat(), &[]));
+    assert_eq!(limits["max_time_to_normal_s"], (Some(6.0), true));
+    assert_eq!(limits["max_missed_slot_fraction"], (Some(0.05), false));
+}
+
+#[test]
+fn only_a_refusal_for_overload_is_no_failure_and_its_time_is_limited() {
+    let mut run = Run::new();
+    run.override_scenario(&["expect={ max_failed_transactions = 0, max_refusal_p99_ms = 2000 }"]);
+    assert!(evaluate_limits(&run).values().all(|limit| *limit == (Some(0.0), true)));
+    let count = run.summarize().transactions.scheduled;
+    run.refuse_transactions_from(count - 2);
+    // Both were scheduled in the last second of the run's two.
+    for (time_us, reason, is_met) in [(2_000_000, "overloaded", true), (4_000_000, "no_quorum", false)] {
+        for (ordinal, reason) in [(count - 2, "overloaded"), (count - 1, reason)] {
+            let reasons = vec![(0, reason.into())];
+            let refusal = Refusal { ordinal, is_duplicate: false, time_us, expires_us: 9_000_000, reasons };
+            run.add_event(Event::Refusal(Box::new(refusal)));
+        }
+        let limits = evaluate_limits(&run);
+        assert_eq!(limits["max_failed_transactions"], (Some(f64::from(!is_met)), is_met));
+        assert_eq!(limits["max_refusal_p99_ms"].1, is_met);
+    }
+}
+
+/// Replaces the outcomes with a proof after `get_latency(ordinal)` tenths of a millisecond, or with none.
+fn set_outcomes(run: &mut Run, get_latency: impl Fn(u64) -> Option<u32>) {
+    run.history.events.retain(|event| !matches!(event, Event::Transaction(..)));
+    for ordinal in 0..10_000 {
+        let outcome =
+            get_latency(ordinal).map_or(Outcome::TimedOut, |latency| Outcome::Proven(latency, 1, 0));
+        run.add_event(Event::Transaction(ordinal, outcome));
+    }
+}
+
+#[test]
+fn throughput_counts_proofs_when_they_arrive_and_is_compared_with_the_warm_up() {
+    let mut run = Run::new();
+    // 8 Mbit/s are offered in the first second of the warm-up, and 4 Mbit/s afterwards.
+    run.override_scenario(&[
+        "warmup_s=2",
+        "load={ transactions_per_second = 500, transaction_bytes = [1000, 1000] }",
+        "load.bursts=[{ at_s = -2, duration_s = 1, transactions_per_second = 1000 }]",
+        "expect={ min_throughput_mbit_s = 3.5, min_throughput_fraction = 0.9 }",
+    ]);
+    for (latency, expected_mbit_s, expected_fraction) in
+        [(0, 4.0, 0.5), (5000, 4.0, 1.0), (30_000, 4.0, f64::NAN)]
+    {
+        set_outcomes(&mut run, |_| Some(latency));
+        let limits = evaluate_limits(&run);
+        let ((mbit_s, _), (fraction, is_met)) =
+            (limits["min_throughput_mbit_s"], limits["min_throughput_fraction"]);
+        assert!((mbit_s.unwrap() - expected_mbit_s).abs() < 0.5, "{limits:?}");
+        assert_eq!(fraction.is_none(), expected_fraction.is_nan());
+        assert!(
+            fraction.is_none_or(|fraction| (fraction / expected_fraction - 1.0).abs() < 0.15),
+            "{limits:?}"
+        );
+        assert_eq!(is_met, fraction >= Some(0.9));
+    }
+}
+
+#[test]
+fn each_named_sender_has_its_own_completion() {
+    let mut run = Run::new();
+    run.override_scenario(&[
+        r#"load.named_senders.0={ name = "heavy", entry = 0, transactions_per_second = 500 }"#,
+        r#"load.named_senders.1={ name = "light", entry = 0, transactions_per_second = 50 }"#,
+        "expect.min_completed_sender_fraction.light=0.99",
+    ]);
+    set_outcomes(&mut run, |_| Some(1));
+    let (summary, key) = (run.summarize(), "min_completed_sender_fraction.light");
+    let [heavy, light] = ["heavy", "light"].map(|name| summary.named_senders[name].completed);
+    assert!((900..1100).contains(&heavy) && (70..130).contains(&light), "{heavy} {light}");
+    assert!(summary.transactions.completed > heavy + light);
+    assert_eq!(evaluate_limits(&run)[key], (Some(1.0), true));
+    set_outcomes(&mut run, |ordinal| (ordinal % 2 == 0).then_some(1));
+    assert!(!evaluate_limits(&run)[key].1);
+}
+
+#[test]
+fn measured_network_replaces_the_declared_one_and_each_value_is_marked() {
+    let mut run = Run::new();
+    run.override_scenario(&["network={ inject = false, mtu = 1500, loss_percent = 0.1 }"]);
+    let assert_text = |run: &Run, expected: &str| {
+        let text = format_summary(&run.summarize());
+        assert!(text.contains(expected), "{text}");
+    };
+    assert_text(
+        &run,
+        "Real network: MTU 1,500 (declared), TCP congestion control unknown, loss between regions 0.1% (declared).",
+    );
+    for (mtu, algorithm) in [(60_000, "cubic"), (9000, "bbr")] {
+        let counters =
+            KernelCounters { tcp_segment_count: 1000, tcp_retransmission_count: 5, udp_overflow_count: 2 };
+        let usage = NetworkUsage {
+            mtu: Some(mtu),
+            congestion_control: Some(algorithm.into()),
+            counters,
+            emulator: None,
+        };
+        run.add_event(Event::NetworkUsage(Box::new(usage)));
+    }
+    assert_text(
+        &run,
+        "MTU 9,000 (measured), TCP congestion control bbr and cubic (measured), loss between regions 0.1% (declared)",
+    );
+    assert_text(&run, "TCP retransmitted 0.5% of its segments.\n4 UDP datagrams overflowed");
+    let emulator = EmulatorSummary {
+        cross_region_packet_count: 1000,
+        random_drop_count: 3,
+        is_bottleneck: true,
+        ..Default::default()
+    };
+    run.add_event(Event::NetworkUsage(Box::new(NetworkUsage {
+        emulator: Some(emulator),
+        ..Default::default()
+    })));
+    assert_text(&run, "0.3% (measured)");
+    assert_text(&run, "(BOTTLENECK)");
+}
