@@ -1,0 +1,84 @@
+# What the simulator's random seeds can find
+
+## The problem
+
+At aef2665, 100,000 seeds passed on a protocol with a permanent halt, an unsafe restart floor, unbounded memory and three
+ways to censor. They also passed with transaction forwarding removed. More seeds could not help, for three reasons:
+
+- **No fault lasted long enough.** The faults of most seeds spanned under 10 s, and the shortest window is 32 heights.
+- **Independent faults rarely form a sequence.** The fork through P+2 needs five disk faults in order.
+- **Nothing checked** memory, inclusion time, or the state behind the API's answers.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A scripted test for each known fault | Built. It proves the fix, but finds nothing new |
+| Wait for the promise to break | `vote-before-sync` breaks P1 in 1 seed of 700 and its rule in every seed. `no-restart-rule`: 1 of 4,000 against 1 of 6 |
+| Check the invariant behind the promise | Chosen. `Recovery` reports a floor at or below an earlier vote, so P+2 fails 1 seed of 160 without five faults |
+| Episodes: one long or multi-step fault with random parameters, in about a third of the seeds | Chosen. The other seeds stay short |
+| Requirements after the faults end: inclusion, refusal, catch-up | Chosen. A bound on time can be tight only on a reliable network |
+| Memory as counts that the protocol reports | Rejected: a leak is in the collection that nobody counts. A counting allocator attributes the heap to each validator instead |
+
+The cost is about 25 blocks and 37 simulated seconds a seed, against 11 blocks before.
+
+## On the released protocol
+
+The widened simulator ran on the protocol of aef2665, changed only by the identifier types. Every test below fails there
+and passes now. The seeds are those of the campaign at that time, which had no catch-up requirement.
+
+| Fault | Scripted tests | Random seeds |
+|---|---|---|
+| Height window | `commit_gap_of_any_length_heals`, `slow_disks_cause_no_permanent_halt` | `Progress`: 561, 926, 2796, 3409 of 4,000 |
+| Floor P+2 | `three_sequential_disk_faults_cause_no_permanent_halt`, `five_sequential_disk_faults_keep_p1` | `Recovery`: 34 first, 19 of 2,000 |
+| Group secret | `group_secret_makes_no_block_final` | P1: 10 first; 97 of 2,000 broke P1 |
+| Old log that certificates expose | `old_log_that_a_saved_certificate_exposes_is_not_resumed` | `Recovery`: 418 first, 6 of 2,000 |
+| Unproven parents | `chain_of_unproven_parents_pins_no_memory` | `Memory`: 79 first, 12 of 740 |
+| Censorship | `transactions_that_no_block_may_hold_do_not_fill_the_pools`, `unvalidated_block_does_not_name_the_next_proposer`, `faulty_proposers_cannot_keep_the_turn_until_a_transaction_expires` | `Inclusion`: 44 first, 87 of 4,000, most by pool filling |
+| Unverified input | The other six tests of `unverified_input.rs` | `Verification`: 13 first, 12 of 101. P3: 3 first, 12 of 174 |
+| `ready` on old blocks | `validators_that_reach_only_each_other_are_not_ready` | `Freshness`: 34 first, 7 of 980 |
+| `ready` at an old saved height | `validator_is_not_ready_before_its_saved_height_has_caught_up` | `Freshness`: 173 first, 5 of 980 |
+| Catch-up | `syncing_validator_does_not_keep_every_live_block`, `syncing_validator_fetches_faster_than_one_link_allows` | Not run |
+
+## The mutants
+
+`docs/promises.md` has the rates. Most come from three failing seeds, and the two of catch-up from one. The first seeds:
+
+| Mutant | All checks | The promise itself |
+|---|---|---|
+| `vote-before-sync` | 0 | 1302 (P1) |
+| `commit-after-skip` | 2 | 2 (P1) |
+| `threshold-t-minus-1` | 0 | 2 (P1) |
+| `no-restart-rule` | 4 | 230 (P1) |
+| `store-vote-before-sync` | 0 | 1 (P4) |
+| `no-slot-check` | 4 | 89 (`Progress`) |
+| `no-repetition-check` | 569 | 569 |
+| `no-parent-check` | 262 | 262 |
+| `merge-before-preliminary` | 0 | 0 |
+
+The others: `floor-p` 1, `floor-p-plus-2` 34, `no-evidence-from-heights` 34, `height-window` 561, `final-by-group-secret` 10,
+`unproven-parents` 79, `pool-filling` 10, `unvalidated-next-proposer` 90, `schedule-capture` 1405, `no-forwarding` 10,
+`unverified-attached-proofs` 10, `unverified-saved-certificate` 1, `merge-for-anyone` 3, `ready-with-damaged-index` 271,
+`ready-on-old-blocks` 42, `ready-on-old-saved-height` 159, `ready-with-lagging-clock` 4, `history-above-max-block-bytes` 290,
+`keep-live-blocks` 369, `history-from-one-peer` 369.
+
+## Faults found in the restructured protocol
+
+1. **Blocks of skipped views.** The limit on pending blocks counted heights. With one validator down, a faulty proposer had
+   a valid full block voted for and then skipped in each turn: 25 MB after an hour with 256 KiB blocks. The limit now also
+   counts views. A scripted test found it. The `Memory` check did not, because it counts the Byzantine key in every quorum,
+   and so took these blocks for prepared ones.
+2. **Catch-up on slow links.** When one block outlasted the first timeout, the next request to that peer waited behind the
+   late answer and timed out too. About 1,700 blocks arrived for 430 heights, and three links were no faster than one.
+   With the catch-up requirement forced on, 2 of 150 seeds failed. A peer that sends late blocks now gets no new request.
+   The first fix kept it out for one request timeout, which late blocks had inflated to 60 s: 2 of 400 seeds then stalled
+   for a minute. With the measured interval between that peer's blocks, 800 of 800 pass.
+
+## What failed, and what random seeds do not find
+
+- The first `ready-on-old-saved-height` removed only the check that the saved block's slot is recent, and survived 4,000
+  seeds: the check that the saved height advances covers what they generate. The mutant now removes both.
+- With `--only P1`, `final-by-group-secret` breaks P1 in seeds 25 and 32, but seeds such as 10 did not finish. The simulator
+  has no limit on the work at one instant, so an endless loop blocks a search instead of failing it.
+- Hashing an unsolicited block and displacing a deferred certificate cost only time. They have scripted tests and no mutant.
+- The transport, the log files and the HTTP handlers are outside the simulator.
