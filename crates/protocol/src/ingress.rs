@@ -171,6 +171,7 @@ impl Ingress<'_> {
             Message::FinalRequest { from_height, block_count } => {
                 Message::FinalRequest { from_height, block_count }
             }
+            Message::FinalAcknowledgement { from_height } => Message::FinalAcknowledgement { from_height },
             Message::BlockRequest { block_hash, ancestor_count } => {
                 Message::BlockRequest { block_hash, ancestor_count }
             }

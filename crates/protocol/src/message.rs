@@ -258,6 +258,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         nonces: Vec<u64>,
         attestations: Vec<(ValidatorIndex, Attestation)>,
     },
+    /// Precedes the blocks that answer a `FinalRequest`, so that a slow answer differs from a lost request.
+    FinalAcknowledgement {
+        from_height: Height,
+    },
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

@@ -217,8 +217,12 @@ impl Validator {
             }
             Message::FinalRequest { from_height, block_count } => {
                 if from_height.0 > 0 && from_height <= chain.get_full_height() {
+                    router.send([sender], Message::FinalAcknowledgement { from_height });
                     router.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
                 }
+            }
+            Message::FinalAcknowledgement { from_height } => {
+                self.fetcher.handle_acknowledgement(sender, from_height)
             }
             Message::BlockRequest { block_hash, ancestor_count } => {
                 serve_blocks(sender, block_hash, ancestor_count, chain, router)

@@ -2,6 +2,9 @@
 //!
 //! Heights are learned from verified certificates only, so a peer cannot lie about its height. Memory is bounded
 //! by the reorder buffer, and by the blocks that wait for a sync.
+//!
+//! An overdue request stays open, and its heights are also requested from another peer. Only two peers that are
+//! both slow, and acknowledge their requests, show a slow link and postpone that. See `journal/catch-up-hedging.md`.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -16,7 +19,7 @@ use crate::{
     time::Timers,
 };
 
-/// The most outstanding requests. The transport's receive buffers hold their answers.
+/// The most requests that are not overdue. The transport's receive buffers hold their answers.
 const MAX_REQUEST_COUNT: usize = 4;
 /// Beyond this size of the buffer, only the next height is requested. At twice the size, only it is accepted.
 const BUFFER_BYTES: usize = 12 << 20;
@@ -41,15 +44,22 @@ struct Request {
     peer: ValidatorIndex,
     heights: RangeInclusive<Height>,
     received_bytes: usize,
+    received_count: u64,
+    sent_at_us: u64,
+    is_acknowledged: bool,
+    is_overdue: bool,
     /// When the request was sent, or its last block arrived.
     progress_at_us: u64,
-    /// The highest saved height that was known when the request was sent.
-    saved_height: Height,
 }
 
 impl Request {
     fn covers(&self, peer: ValidatorIndex, height: Height) -> bool {
         self.peer == peer && self.heights.contains(&height)
+    }
+
+    fn record_progress(&mut self, now_us: u64) {
+        self.received_count += 1;
+        (self.progress_at_us, self.is_acknowledged) = (now_us, true);
     }
 }
 
@@ -58,6 +68,27 @@ struct LateBlock {
     arrived_at_us: u64,
     /// The estimated time that one such block takes.
     duration_us: u64,
+}
+
+/// The time that a block took from each of the last two distinct peers, the latest first.
+#[derive(Default)]
+struct BlockDurations([Option<(ValidatorIndex, u64)>; 2]);
+
+impl BlockDurations {
+    fn record_duration(&mut self, peer: ValidatorIndex, duration_us: u64) {
+        if let Some(previous) = self.0[0].replace((peer, duration_us)).filter(|(other, _)| *other != peer) {
+            self.0[1] = Some(previous);
+        }
+    }
+
+    fn get_latest_us(&self) -> u64 {
+        self.0[0].map_or(0, |(_, duration_us)| duration_us)
+    }
+
+    /// The part of the duration that is due to the link. No single peer can raise it.
+    fn get_common_us(&self) -> u64 {
+        self.0[1].map_or(0, |(_, duration_us)| duration_us.min(self.get_latest_us()))
+    }
 }
 
 #[derive(Default)]
@@ -72,11 +103,10 @@ pub struct HistoryFetcher {
     /// out, and add another.
     busy_peers: BTreeMap<ValidatorIndex, LateBlock>,
     block_bytes: usize,
-    /// The time that the last block took. Any fast answer lowers it at once, so a slow peer cannot keep it high.
-    block_duration_us: u64,
+    durations: BlockDurations,
     /// The timeouts since the last completed request.
     timeout_count: u32,
-    /// Those of them during which certificates did arrive, so that the link may be slow rather than cut.
+    /// The acknowledged requests that were given up since then.
     backoff_level: u32,
     /// The full height at which the validator is slightly behind, and until when it leaves that to the overlay.
     grace: Option<(Height, u64)>,
@@ -110,17 +140,18 @@ impl HistoryFetcher {
 
     /// Tracks the blocks that occupy the link of `sender` without being progress of its request.
     pub fn record_arrival(&mut self, sender: ValidatorIndex, height: Height, chain: &Chain, router: &Router) {
-        let (is_duplicate, timeout_us) = (!self.lacks(height, chain), self.get_timeout_us(router));
+        let is_duplicate = !self.lacks(height, chain);
+        let expected_us = self.durations.get_latest_us().max(router.get_timeouts().pull_us);
         let now_us = router.get_time().monotonic_us;
         match self.requests.iter_mut().find(|request| request.covers(sender, height)) {
             // The range shrinks, so a peer cannot keep its request open by repeating a block.
             Some(request) if is_duplicate => {
                 request.heights = height + 1..=*request.heights.end();
-                request.progress_at_us = now_us;
+                request.record_progress(now_us);
             }
             Some(_) => {}
             None => {
-                let duration_us = self.busy_peers.get(&sender).map_or(timeout_us / 2, |previous| {
+                let duration_us = self.busy_peers.get(&sender).map_or(expected_us, |previous| {
                     (now_us - previous.arrived_at_us).max(previous.duration_us / 2)
                 });
                 self.busy_peers.insert(sender, LateBlock { arrived_at_us: now_us, duration_us });
@@ -130,18 +161,23 @@ impl HistoryFetcher {
 
     pub fn handle_block(&mut self, sender: ValidatorIndex, (block, proof): StoredBlock, router: &Router) {
         let (height, now_us) = (proof.block_id.height, router.get_time().monotonic_us);
-        let late_duration_us =
-            self.busy_peers.get(&sender).map_or(self.block_duration_us, |late| late.duration_us);
-        let request = self.requests.iter_mut().find(|request| request.covers(sender, height));
-
-        self.block_duration_us = request.map_or(late_duration_us, |request| {
+        if let Some(request) = self.requests.iter_mut().find(|request| request.covers(sender, height)) {
             request.received_bytes +=
                 borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
-            now_us - std::mem::replace(&mut request.progress_at_us, now_us)
-        });
+            request.record_progress(now_us);
+            self.durations.record_duration(sender, (now_us - request.sent_at_us) / request.received_count);
+        } else if let Some(late) = self.busy_peers.get(&sender) {
+            self.durations.record_duration(sender, late.duration_us);
+        }
         self.block_bytes = block.body.len();
         self.buffer_bytes += get_memory_size(&block);
         self.buffer.insert(height, (block, proof));
+    }
+
+    pub fn handle_acknowledgement(&mut self, sender: ValidatorIndex, from_height: Height) {
+        for request in &mut self.requests {
+            request.is_acknowledged |= request.peer == sender && *request.heights.start() == from_height;
+        }
     }
 
     /// Returns the block after the full height, if it has arrived and the disk keeps up.
@@ -158,44 +194,72 @@ impl HistoryFetcher {
         None
     }
 
-    /// The time within which the next block of an answer must arrive.
-    fn get_timeout_us(&self, router: &Router) -> u64 {
-        let min_us = 3 * router.get_timeouts().pull_us;
-        ((min_us + 3 * self.block_duration_us) << self.backoff_level.div_ceil(2))
-            .min(min_us.max(MAX_TIMEOUT_US))
+    /// The times at which `request` becomes overdue, and at which it is given up.
+    ///
+    /// The first counts from its start, so that a peer cannot postpone it by sending each block just in time.
+    fn get_deadlines_us(&self, request: &Request, router: &Router) -> (u64, u64) {
+        let timeouts = router.get_timeouts();
+        let min_us = 3 * timeouts.pull_us;
+        let max_us = min_us.max(MAX_TIMEOUT_US);
+        let expected_us = min_us + 3 * self.durations.get_common_us() * (request.received_count + 1);
+        let (overdue_at_us, timeout_us) = if request.is_acknowledged {
+            let timeout_us = (min_us + 3 * self.durations.get_latest_us()) << self.backoff_level.div_ceil(2);
+            ((request.sent_at_us + expected_us).min(request.progress_at_us + max_us), timeout_us.min(max_us))
+        } else {
+            (request.sent_at_us + expected_us.min(2 * timeouts.connect_us), 4 * timeouts.connect_us)
+        };
+        (overdue_at_us, overdue_at_us.max(request.progress_at_us + timeout_us))
     }
 
-    /// Drops the requests that are answered or overdue.
+    /// Drops the requests that are answered or given up, and marks the overdue ones.
     fn close_requests(&mut self, chain: &Chain, router: &Router, timers: &mut Timers) {
-        let timeout_us = self.get_timeout_us(router);
-        for request in std::mem::take(&mut self.requests) {
+        for mut request in std::mem::take(&mut self.requests) {
             let mut heights = request.heights.start().iter_through(*request.heights.end());
             let is_truncated = request.received_bytes >= MAX_ANSWER_BYTES;
             if is_truncated || !heights.any(|height| self.lacks(height, chain)) {
                 (self.timeout_count, self.backoff_level) = (0, 0);
-                self.responsive_peers.insert(0, request.peer);
-                self.responsive_peers.truncate(MAX_REQUEST_COUNT);
-            } else if timers.poll(request.progress_at_us + timeout_us) {
-                self.timeout_count = self.timeout_count.saturating_add(1);
-                if chain.get_highest_saved() > request.saved_height
-                    && request.heights.start() <= &request.saved_height
-                {
-                    self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+                if !request.is_overdue {
+                    self.responsive_peers.insert(0, request.peer);
+                    self.responsive_peers.truncate(MAX_REQUEST_COUNT);
                 }
-            } else {
+                continue;
+            }
+            let (overdue_at_us, end_us) = self.get_deadlines_us(&request, router);
+            if !request.is_overdue && timers.poll(overdue_at_us) {
+                (request.is_overdue, self.timeout_count) = (true, self.timeout_count.saturating_add(1));
+                if request.is_acknowledged {
+                    let elapsed_us = timers.now.monotonic_us - request.sent_at_us;
+                    self.durations.record_duration(request.peer, elapsed_us / (request.received_count + 2));
+                }
+            }
+            if !request.is_overdue || !timers.poll(end_us) {
                 self.requests.push(request);
+            } else if request.is_acknowledged {
+                self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
             }
         }
+    }
+
+    /// Whether another request may be sent. Overdue answers that are on their way also load the link.
+    fn has_request_capacity(&self) -> bool {
+        let count_requests = |matches: fn(&&Request) -> bool| self.requests.iter().filter(matches).count();
+        // Timeouts may show that the link is saturated.
+        let max_count = MAX_REQUEST_COUNT.saturating_sub(self.timeout_count as usize / 2).max(1);
+        count_requests(|request| !request.is_overdue) < max_count
+            && count_requests(|request| request.is_acknowledged) < 2 * MAX_REQUEST_COUNT
     }
 
     /// The lowest consecutive heights up to `target_height` that are neither held nor requested.
     fn find_gap(&self, target_height: Height, chain: &Chain) -> Option<RangeInclusive<Height>> {
         let is_free = |height: &Height| {
             self.lacks(*height, chain)
-                && !self.requests.iter().any(|request| request.heights.contains(height))
+                && !self
+                    .requests
+                    .iter()
+                    .any(|request| !request.is_overdue && request.heights.contains(height))
         };
         let first = (chain.get_full_height() + 1).iter_through(target_height).find(is_free)?;
-        let count = (get_batch_length(self.block_bytes) >> self.backoff_level).max(1);
+        let count = (get_batch_length(self.block_bytes) >> self.timeout_count.min(6)).max(1);
         let last = first.iter_through(target_height).take(count).take_while(is_free).last()?;
         (self.buffer_bytes < BUFFER_BYTES || first == chain.get_full_height() + 1).then_some(first..=last)
     }
@@ -203,7 +267,9 @@ impl HistoryFetcher {
     /// Prefers a peer that has just answered. After a timeout it tries the `source` of the certificates.
     fn select_peer(&mut self, source: Option<ValidatorIndex>, router: &mut Router) -> Option<ValidatorIndex> {
         let is_idle = |peer: &ValidatorIndex| {
-            !self.busy_peers.contains_key(peer) && self.requests.iter().all(|request| request.peer != *peer)
+            let mut requests = self.requests.iter().filter(|request| request.peer == *peer);
+            !self.busy_peers.contains_key(peer)
+                && requests.all(|request| request.is_overdue && !request.is_acknowledged)
         };
         let responsive = std::iter::from_fn(|| self.responsive_peers.pop());
         let source = source.filter(|_| self.timeout_count % 4 == 1);
@@ -237,24 +303,27 @@ impl HistoryFetcher {
                 return;
             }
         }
-        // Timeouts may show that the link is saturated.
-        let max_count = MAX_REQUEST_COUNT.saturating_sub(self.timeout_count as usize / 2).max(1);
-        while self.requests.len() < max_count
+        while self.has_request_capacity()
             && let Some(heights) = self.find_gap(target_height, chain)
             && let Some(peer) = self.select_peer(source, router)
         {
             let (from_height, last_height) = (*heights.start(), *heights.end());
             let block_count = last_height.distance_from(from_height) as u32 + 1;
             router.send([peer], Message::FinalRequest { from_height, block_count });
-            timers.start(self.get_timeout_us(router));
             self.highest_requested = self.highest_requested.max(last_height);
-            self.requests.push(Request {
+            let request = Request {
                 peer,
                 heights,
                 received_bytes: 0,
+                received_count: 0,
+                sent_at_us: timers.now.monotonic_us,
+                is_acknowledged: false,
+                is_overdue: false,
                 progress_at_us: timers.now.monotonic_us,
-                saved_height: chain.get_highest_saved(),
-            });
+            };
+            timers.poll(self.get_deadlines_us(&request, router).0);
+            self.requests.retain(|other| other.peer != peer);
+            self.requests.push(request);
         }
     }
 }

@@ -55,6 +55,10 @@ impl Fetcher {
         }
     }
 
+    pub fn handle_acknowledgement(&mut self, sender: ValidatorIndex, from_height: Height) {
+        self.history.handle_acknowledgement(sender, from_height);
+    }
+
     pub fn take_next_block(&mut self, chain: &Chain, log: &Log) -> Option<StoredBlock> {
         self.history.take_next_block(chain, log)
     }

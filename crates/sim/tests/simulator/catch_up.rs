@@ -1,7 +1,7 @@
 //! A validator that is far behind a cluster under load.
 
-use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Violation};
-use tiercert_types::Level;
+use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
+use tiercert_types::{Level, development::Faults};
 
 use crate::support::*;
 
@@ -55,6 +55,51 @@ fn syncing_validator_fetches_faster_than_one_link_allows() -> TestResult {
     let heap = simulation.get_heap_usage(0);
     assert!(heap.peak_bytes < 24 << 20, "{heap:?}");
     wait_until_ready(&mut simulation, &[0], 10 * SECOND).map(drop)
+}
+
+/// Runs `fault` on a cluster of 7 whose validator 0 has just restarted far behind, and then ends every fault.
+fn check_catch_up_after(fault: fn(&mut Simulation)) -> TestResult {
+    for (seed, duration_s) in (0..6).zip([10, 16, 22, 30, 45, 60]) {
+        let mut simulation = start_cluster(Config { seed, ..Config::new(7) })?;
+        simulation.crash(0);
+        simulation.run_for(10 * SECOND)?;
+        simulation.start(0);
+        fault(&mut simulation);
+        simulation.run_for(duration_s * SECOND)?;
+        simulation.network.drop_rules.clear();
+        simulation.set_faults(6, Faults::default());
+        let height = simulation.get_height(1, Level::Full);
+        simulation.run_for(3 * SECOND)?;
+        assert!(
+            simulation.get_height(0, Level::Full) >= height,
+            "after {duration_s} s: {}",
+            simulation.describe_processes()
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn catch_up_resumes_at_once_after_only_a_slow_peer_was_heard() -> TestResult {
+    check_catch_up_after(|simulation| {
+        simulation.set_faults(6, Faults { delay_ms: 5000, ..Faults::default() });
+        drop_traffic(simulation, &[1, 2, 3, 4, 5], &[0], &Traffic::ALL);
+    })
+}
+
+#[test]
+fn catch_up_resumes_at_once_after_its_requests_were_lost() -> TestResult {
+    check_catch_up_after(|simulation| drop_traffic(simulation, &[0], &[1, 2, 3, 4, 5, 6], &Traffic::ALL))
+}
+
+#[test]
+fn peer_that_acknowledges_and_sends_no_block_does_not_hold_back_the_catch_up() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.crash(0);
+    simulation.run_for(300 * SECOND)?;
+    drop_traffic(&mut simulation, &[3], &[0], &[Traffic::Blocks]);
+    simulation.start(0);
+    wait_until_ready(&mut simulation, &[0], 8 * SECOND).map(drop)
 }
 
 /// One block takes longer than the first timeout, so the answers to the first requests are late.
