@@ -127,6 +127,15 @@ tests:
 
   - interval: 15s
     input_series:
+      - {series: 'tiercert_other_version_handshakes_total{job="tiercert", instance="a"}', values: 0+0x59 0+1x59}
+    alert_rule_test: [{alertname: TiercertOtherPeerVersion, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertOtherPeerVersion", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
       - {series: 'tiercert_genesis_wait_seconds{job="tiercert", instance="a"}', values: 0x59 3600-15x59}
     alert_rule_test: [{alertname: TiercertWaitingForGenesis, eval_time: 14m}]
     promql_expr_test:

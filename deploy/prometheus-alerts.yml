@@ -109,6 +109,13 @@ groups:
           summary: "A peer of {{ $labels.instance }} has another genesis"
           description: "The log names the peer. Compare chain_id in the status of both."
 
+      - alert: TiercertOtherPeerVersion
+        expr: increase(tiercert_other_version_handshakes_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A peer of {{ $labels.instance }} has another peer protocol version"
+          description: "The two cannot connect. The log names the peer and both versions."
+
       - alert: TiercertWaitingForGenesis
         expr: tiercert_genesis_wait_seconds > 0
         for: 10m

@@ -201,6 +201,11 @@ fn register_protocol(registry: &mut Registry, statistics: &Statistics) {
             "Handshakes with a peer on another genesis",
             statistics.foreign_chain_handshakes,
         ),
+        (
+            "other_version_handshakes",
+            "Handshakes with a peer on another peer protocol version",
+            statistics.other_version_handshakes,
+        ),
         ("view_timeouts", "Views that timed out", statistics.view_timeouts),
         ("hedges", "Votes and shares sent again because a certificate was late", statistics.hedges),
         ("shares_checked", "Threshold shares checked", statistics.shares_checked),

@@ -132,6 +132,7 @@ impl Driver {
         statistics.bytes_sent = network.bytes_sent;
         statistics.cross_region_bytes_sent = network.cross_region_bytes_sent;
         statistics.foreign_chain_handshakes = network.foreign_chain_handshakes;
+        statistics.other_version_handshakes = network.other_version_handshakes;
         statistics.duplicate_key_validators =
             network.duplicate_key_validators.iter().map(|index| index.0).collect();
         statistics.bad_shares_sent = self.faults.as_ref().map_or(0, FaultInjector::get_bad_share_count);

@@ -37,6 +37,13 @@ pub fn rebuild_transaction_index(
             Err(error) => return Err(error.into()),
         }
     }
+    if let Some(first) = unindexed_heights.first() {
+        tracing::warn!(
+            count = unindexed_heights.len(),
+            first = first.0,
+            "recent blocks are damaged: this validator is not ready until peers have repaired them"
+        );
+    }
     Ok((index, unindexed_heights))
 }
 

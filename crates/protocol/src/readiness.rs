@@ -242,7 +242,8 @@ impl Readiness {
                 validators.filter(|&validator| !up_validators.contains(validator)).collect();
             self.health.quorum_margin = up_validators.count() as i64 - self.config.threshold as i64;
             self.up_validators = up_validators;
-            if responsive_peers.is_some() && self.health.quorum_margin < 0 {
+            let is_confirmed = responsive_peers.is_some() || reason == Some(NotReadyReason::NoQuorum);
+            if is_confirmed && self.health.quorum_margin < 0 {
                 let Health { down_validators, quorum_margin, .. } = &self.health;
                 tracing::warn!(quorum_margin, ?down_validators, "too few validators answer for a quorum");
             }

@@ -103,6 +103,8 @@ pub struct Statistics {
     pub quorum_recoveries: u64,
     /// Handshakes that failed because the peer has another genesis.
     pub foreign_chain_handshakes: u64,
+    /// Handshakes that failed because the peer has another peer protocol version.
+    pub other_version_handshakes: u64,
     /// The validators whose key was seen in two processes.
     pub duplicate_key_validators: Vec<u32>,
     pub pool_transactions: u64,

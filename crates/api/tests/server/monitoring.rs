@@ -80,6 +80,7 @@ async fn metrics_name_each_fault_and_the_validators_that_cause_it() {
         ("tiercert_quorum_losses_total", Some(3.0)),
         ("tiercert_quorum_recoveries_total", Some(2.0)),
         ("tiercert_foreign_chain_handshakes_total", Some(5.0)),
+        ("tiercert_other_version_handshakes_total", Some(6.0)),
         (r#"tiercert_duplicate_key{validator="1"}"#, Some(1.0)),
         (r#"tiercert_invalid_shares_total{validator="1"}"#, Some(7.0)),
         (r#"tiercert_invalid_inputs_total{validator="3"}"#, Some(2.0)),

@@ -52,6 +52,7 @@ impl Protocol {
                     quorum_losses: 3,
                     quorum_recoveries: 2,
                     foreign_chain_handshakes: 5,
+                    other_version_handshakes: 6,
                     duplicate_key_validators: vec![1],
                     ..Default::default()
                 };
