@@ -1,28 +1,13 @@
-//! What the HTTP API of a real process does over time: its metrics and its memory.
+//! What the HTTP API of a real process does over time: its metrics, its memory and its stalled clients.
 
-use std::{
-    io::{Read, Write},
-    net::TcpStream,
-};
+use std::{io::Read, net::TcpStream};
 
 use tiercert_devnet::raise_descriptor_limit;
 
-use crate::support::{TestCluster, wait_for};
-
-const RESIDENT_BYTES: &str = "process_resident_memory_bytes";
-
-fn open_request(api_url: &str, text: &str) -> TcpStream {
-    let mut connection = TcpStream::connect(api_url.trim_start_matches("http://")).unwrap();
-    connection.write_all(text.as_bytes()).unwrap();
-    connection
-}
-
-/// Returns the value of the sample `series`, a metric's name with its labels.
-fn fetch_metric(api_url: &str, series: &str) -> Option<f64> {
-    let mut text = String::new();
-    open_request(api_url, "GET /metrics HTTP/1.0\r\n\r\n").read_to_string(&mut text).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
-}
+use crate::{
+    probes::{RESIDENT_BYTES, fetch_metric, fetch_text, open_request},
+    support::{TestCluster, create_transaction, send_request, wait_for},
+};
 
 #[test]
 fn the_latency_histograms_fill_with_only_the_metrics_scraped() {
@@ -59,4 +44,30 @@ fn memory_returns_after_a_flood_of_connections() {
     wait_for("the release of memory", || {
         fetch_metric(&api_url, RESIDENT_BYTES).filter(|&bytes| bytes < max_bytes)
     });
+}
+
+#[test]
+fn stalled_readers_and_uploads_refuse_nobody_and_answers_have_browser_headers() {
+    let cluster = TestCluster::start_with(4, |spec| {
+        (spec.block_interval_ms, spec.api_limits.io_timeout_ms) = (1000, 600_000)
+    });
+    let (api_url, height) = (cluster.get_api_url(0), cluster.save_large_block(0, 2_000_000));
+    // The pipelined responses exceed the socket buffers.
+    let requests = format!("GET /v1/blocks/{height} HTTP/1.1\r\nhost: localhost\r\n\r\n").repeat(8);
+    let mut connections: Vec<_> = (0..3).map(|_| open_request(&api_url, &requests)).collect();
+    connections.iter_mut().for_each(|connection| connection.read_exact(&mut [0]).unwrap());
+    let header = "POST /v1/transactions HTTP/1.1\r\nhost: localhost\r\ncontent-length: 131072\r\n\r\n";
+    connections.extend((0..64).map(|_| open_request(&api_url, &(header.to_owned() + &" ".repeat(131_000)))));
+    for _ in 0..5 {
+        assert_eq!(send_request(&format!("{api_url}/v1/blocks/{height}"), None).0, 200);
+        let transaction = create_transaction(&"x".repeat(10_000));
+        let (code, body) = send_request(&format!("{api_url}/v1/transactions"), Some(&transaction));
+        assert!(matches!(code, 202 | 503), "{code}: {body}");
+    }
+    for path in ["/v1/status", "/v1/finality/latest", "/v1/blocks/99999"] {
+        let response = fetch_text(&api_url, path).unwrap();
+        for header in ["access-control-allow-origin: *", "cache-control: no-store"] {
+            assert!(response.contains(header), "{path}: {response}");
+        }
+    }
 }

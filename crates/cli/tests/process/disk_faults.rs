@@ -3,9 +3,15 @@
 use std::{fs, path::PathBuf};
 
 use rustix::process::{Resource, Rlimit, prlimit};
-use tiercert_types::{Height, ValidatorIndex, VoteKind};
+use tiercert_devnet::is_ready;
+use tiercert_types::{Height, ValidatorIndex, VoteKind, development::Faults};
 
-use crate::support::{TestCluster, assert_retained, fetch_json, send_request, wait_for, wait_for_status};
+use crate::{
+    probes::{fetch_metric, get_time_ms},
+    support::{
+        TestCluster, assert_retained, create_transaction, fetch_json, send_request, wait_for, wait_for_status,
+    },
+};
 
 const FIRST_FRAME_OFFSET: usize = 1024;
 const FRAME_HEADER_BYTES: usize = 64;
@@ -22,6 +28,16 @@ fn edit_log(cluster: &TestCluster, index: u32, edit: impl FnOnce(&mut Vec<u8>)) 
     let mut log = fs::read(&path).unwrap();
     edit(&mut log);
     fs::write(path, log).unwrap();
+}
+
+/// Flips one bit in each copy of `payload` in the log of a stopped validator.
+fn flip_payload_bits(cluster: &TestCluster, index: u32, payload: &str) {
+    edit_log(cluster, index, |log| {
+        let offsets: Vec<_> =
+            (0..log.len()).filter(|&offset| log[offset..].starts_with(payload.as_bytes())).collect();
+        assert!(!offsets.is_empty(), "the log of validator {index} lacks the payload");
+        offsets.into_iter().for_each(|offset| log[offset] ^= 1);
+    });
 }
 
 /// Returns the offset of each frame, and the offset after the last one.
@@ -94,11 +110,7 @@ fn a_flipped_bit_in_an_old_block_is_never_served_and_is_repaired_from_peers() {
     };
 
     cluster.processes.kill(&[0, 1, 2, 3]);
-    edit_log(&cluster, 0, |log| {
-        for offset in 0..log.len() {
-            log[offset] ^= u8::from(log[offset..].starts_with(PAYLOAD.as_bytes()));
-        }
-    });
+    flip_payload_bits(&cluster, 0, PAYLOAD);
     assert_eq!(restart_alone(&mut cluster).0, 503);
 
     cluster.restart(&[1, 2, 3]);
@@ -112,6 +124,58 @@ fn a_flipped_bit_in_an_old_block_is_never_served_and_is_repaired_from_peers() {
     cluster.save_transaction(0, "after");
     cluster.processes.kill(&[0, 1, 2]);
     assert_eq!(restart_alone(&mut cluster), repaired);
+}
+
+#[test]
+fn a_final_transaction_in_a_damaged_block_is_never_expired_missing_or_pooled_again() {
+    const PAYLOAD: &str = "the payment that gets a flipped bit";
+    let mut cluster = TestCluster::start_with(4, |spec| {
+        spec.block_interval_ms = 100;
+        spec.validators[0].faults = Faults { delay_ms: 150, ..Faults::default() };
+    });
+    cluster.set_faults(0, &Faults::default());
+    let api_url = cluster.get_api_url(0);
+    let submit_url = format!("{api_url}/v1/transactions?wait=saved&timeout_ms=500");
+    // Each of these blocks takes a round trip to repair. Every other one, so that no answer covers two.
+    for _ in 0..12 {
+        send_request(&format!("{api_url}/v1/transactions"), Some(&create_transaction(PAYLOAD)));
+        cluster.wait_for_blocks(0, 2);
+    }
+    // One transaction has expired by the restart, and one has not.
+    let payments = [2000, 100_000].map(|lifetime_ms| {
+        let mut transaction = create_transaction(PAYLOAD);
+        wait_for("a proof", || {
+            transaction["expires_at_ms"] = (get_time_ms() + lifetime_ms).into();
+            let (code, proof) =
+                send_request(&format!("{api_url}/v1/transactions?wait=saved"), Some(&transaction));
+            (code == 200).then(|| (transaction.clone(), proof))
+        })
+    });
+    let get_height = |proof: &serde_json::Value| proof["finality"]["header"]["height"].as_u64().unwrap();
+    wait_for_status(&api_url, |status| status.saved_height > get_height(&payments[1].1) + 22);
+    cluster.processes.kill(&[0]);
+    flip_payload_bits(&cluster, 0, PAYLOAD);
+    cluster.restart(&[0]);
+    wait_for_status(&api_url, |_| true);
+
+    wait_for("all proofs from a ready validator", || {
+        let mut is_repaired = is_ready(&api_url);
+        for (transaction, proof) in &payments {
+            let lookup_url = format!("{api_url}/v1/transactions/{}", proof["id"].as_str().unwrap());
+            for (code, body) in
+                [send_request(&submit_url, Some(transaction)), send_request(&lookup_url, None)]
+            {
+                assert!(matches!(code, 200 | 503 | 504), "{code}: {body}");
+                assert!(code != 200 || get_height(&body) == get_height(proof), "{body}");
+                is_repaired &= code == 200;
+            }
+        }
+        assert_eq!(fetch_metric(&api_url, "tiercert_pool_transactions").unwrap_or(0.0), 0.0);
+        is_repaired.then_some(())
+    });
+    assert!(cluster.read_log(0).contains("recent blocks are damaged"));
+    cluster.processes.kill(&[3]);
+    cluster.save_transaction(0, "after");
 }
 
 /// A file size limit makes writes fail as a full disk does, and needs no privileges.

@@ -2,15 +2,20 @@
 
 mod api;
 mod bench;
+mod catch_up;
 mod development;
 mod devnet;
 mod disk_faults;
 mod emulation;
+mod monitoring;
 mod operations;
 mod overload;
 mod peer_identity;
+mod probes;
+mod readiness;
 mod recovery;
 mod secrets;
+mod settings;
 mod setup;
 mod support;
 mod sweep;

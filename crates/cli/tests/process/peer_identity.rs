@@ -21,6 +21,8 @@ fn two_processes_with_one_key_count_as_one_validator() {
     let twin = cluster.workspace.spawn("node --config validators/0/twin.toml");
     wait_for_status(&format!("http://{api_address}"), |status| status.voting);
     let proof = cluster.save_transaction(1, "with twins");
+    cluster.wait_for_metric("tiercert_duplicate_key{validator=\"0\"}", 1.0..);
+    cluster.wait_for_log_line("is in use by two processes");
 
     // Three processes remain, but only two keys.
     cluster.processes.kill(&[2, 3]);
@@ -47,6 +49,8 @@ fn a_validator_of_another_genesis_at_a_validators_address_gets_nothing_and_compl
     let outsider_url = cluster.get_api_url(3);
     wait_for_status(&outsider_url, |_| true);
     cluster.save_transaction(0, "beside an outsider");
+    cluster.wait_for_metric("tiercert_foreign_chain_handshakes_total", 1.0..);
+    cluster.wait_for_log_line("runs another genesis");
 
     cluster.processes.kill(&[2]);
     cluster.assert_stalled(0);

@@ -180,6 +180,13 @@ impl TestCluster {
 
     /// As [`Self::start`], with the changes that `edit_spec` makes.
     pub fn start_with(validator_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
+        let mut cluster = Self::spawn_with(validator_count, edit_spec);
+        cluster.wait_until_saving();
+        cluster
+    }
+
+    /// As [`Self::start_with`], but returns at once.
+    pub fn spawn_with(validator_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
         let (slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
         let ports = PortRange::reserve(2 * validator_count, None).unwrap();
         let regions = (0..validator_count).map(|index| (3 * index / validator_count).to_string()).collect();
@@ -187,9 +194,7 @@ impl TestCluster {
         edit_spec(&mut spec);
         let layout = prepare(&workspace.get_path(""), &spec, &spec.get_indices()).unwrap();
         let processes = Cluster::start(EXECUTABLE.as_ref(), layout).unwrap();
-        let mut cluster = Self { processes, workspace, _ports: ports, _slot: slot };
-        cluster.wait_until_saving();
-        cluster
+        Self { processes, workspace, _ports: ports, _slot: slot }
     }
 
     #[track_caller]
