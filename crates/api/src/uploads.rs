@@ -66,7 +66,7 @@ impl Uploads {
         let timeout_ms = self.timeout_ms;
         let bytes =
             timeout(Duration::from_millis(timeout_ms), self.read_body(body)).await.map_err(|_| {
-                ErrorCode::InvalidRequest
+                ErrorCode::Timeout
                     .with_message(format!("the request body did not arrive within {timeout_ms} ms"))
             })??;
         Ok(Request::from_parts(parts, bytes.into()))

@@ -71,3 +71,12 @@ fn stalled_readers_and_uploads_refuse_nobody_and_answers_have_browser_headers() 
         }
     }
 }
+
+#[test]
+fn a_slow_upload_gets_a_retryable_error() {
+    let cluster = TestCluster::start_with(4, |spec| spec.api_limits.io_timeout_ms = 1000);
+    let request = "POST /v1/transactions HTTP/1.1\r\nhost: localhost\r\ncontent-length: 100\r\n\r\n{";
+    let mut status_line = [0; 12];
+    open_request(&cluster.get_api_url(0), request).read_exact(&mut status_line).unwrap();
+    assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 504");
+}
