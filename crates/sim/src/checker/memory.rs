@@ -13,6 +13,8 @@ const BYTES_PER_VALIDATOR: usize = 16 << 10;
 const BLOCK_COUNT: usize = 32;
 /// The most that catch-up may buffer.
 const CATCH_UP_BYTES: usize = 16 << 20;
+/// The header and the certificates of a block that catch-up buffers.
+const BYTES_PER_STORED_BLOCK: usize = 1 << 10;
 /// The proofs, votes and shares of one view that has no full certificate.
 const BYTES_PER_VIEW: usize = 2 << 10;
 const BYTES_PER_VIEW_AND_VALIDATOR: usize = 1 << 10;
@@ -45,7 +47,7 @@ impl MemoryBudget {
     }
 
     pub fn record_full_block(&mut self, block: &Block) {
-        self.chain_bytes += get_block_bytes(block);
+        self.chain_bytes += BYTES_PER_STORED_BLOCK + get_block_bytes(block);
         let ended = self.pending_views.extract_if(..=block.header.get_view(), |_, _| true);
         self.pending_bytes -= ended.map(|(_, bytes)| bytes).sum::<usize>();
     }
