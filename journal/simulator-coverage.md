@@ -20,7 +20,7 @@ ways to censor. They also passed with transaction forwarding removed. More seeds
 | Requirements after the faults end: inclusion, refusal, catch-up | Chosen. A bound on time can be tight only on a reliable network |
 | Memory as counts that the protocol reports | Rejected: a leak is in the collection that nobody counts. A counting allocator attributes the heap to each validator instead |
 
-The cost is about 25 blocks and 37 simulated seconds a seed, against 11 blocks before.
+The cost is about 24 blocks and 37 simulated seconds a seed, against 11 blocks before.
 
 ## On the released protocol
 
@@ -59,7 +59,7 @@ and passes now. The seeds are those of the campaign at that time, which had no c
 The others: `floor-p` 1, `floor-p-plus-2` 34, `no-evidence-from-heights` 34, `height-window` 561, `final-by-group-secret` 10,
 `unproven-parents` 79, `pool-filling` 10, `unvalidated-next-proposer` 90, `schedule-capture` 1405, `no-forwarding` 10,
 `unverified-attached-proofs` 10, `unverified-saved-certificate` 1, `merge-for-anyone` 3, `ready-with-damaged-index` 271,
-`ready-on-old-blocks` 42, `ready-on-old-saved-height` 159, `ready-with-lagging-clock` 4, `history-above-max-block-bytes` 290,
+`ready-on-old-blocks` 42, `ready-on-old-saved-height` 159, `ready-with-lagging-clock` 4, `history-above-max-block-bytes` 1192,
 `keep-live-blocks` 369, `history-from-one-peer` 369.
 
 ## Faults found in the restructured protocol
@@ -73,6 +73,18 @@ The others: `floor-p` 1, `floor-p-plus-2` 34, `no-evidence-from-heights` 34, `he
    With the catch-up requirement forced on, 2 of 150 seeds failed. A peer that sends late blocks now gets no new request.
    The first fix kept it out for one request timeout, which late blocks had inflated to 60 s: 2 of 400 seeds then stalled
    for a minute. With the measured interval between that peer's blocks, 800 of 800 pass.
+
+## The long run
+
+Of the seeds below 64,000, with 1.5 million blocks, 5 failed. The run used the protocol before history requests were
+acknowledged, as did the mutants' rates and the timing table.
+
+| Seed | Property | Cause | State |
+|---|---|---|---|
+| 27472 | `Inclusion` | At 100 ms slots, every offer from a region 118 ms away arrived about 50 ms after the proposal | Open. The seed passes if offers also go to the proposer one round trip ahead. The traffic cost is not measured |
+| 39609 | `Progress` | After a partition, the timeout of history requests was 60 s, and two peers in a row could not answer | Passes since overdue requests go to another peer |
+| 44421, 49794 | `Recovery` | Catch-up moved the root past the evidence of an old log before that evidence arrived. That was read in the trace of 49794, and is inferred for 44421 | Open. 49794 now passes only because its timing changed. Evidence must be judged against the log as it was restored |
+| 45059 | `Memory` | The bound counted no header or certificate for the empty blocks that catch-up buffers | The bound adds 1 KiB a block, below the same cap |
 
 ## What failed, and what random seeds do not find
 
