@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The most packets that a thread reads, or advances, before it turns to the other job.
-const BATCH_SIZE: usize = 256;
+const BATCH_SIZE: usize = 64;
 /// What one thread may hold. At a delay of 150 ms that is 14 Gbit/s.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// The longest time until an idle thread notices that it should stop.
@@ -103,7 +103,7 @@ struct Packet {
     stage: Stage,
     source: usize,
     destination: usize,
-    /// How long the device had been non-empty when the packet was read, which bounds its wait there.
+    /// The time from `empty_time` until the packet was read, which bounds its wait in the device.
     read_lateness: Duration,
     bytes: Box<[u8]>,
 }
@@ -116,8 +116,8 @@ pub(crate) struct Forwarder<'a> {
     sequence_number: u64,
     /// For each pair of nodes with jitter, when its last packet leaves the path.
     last_arrival_times: HashMap<(usize, usize), Instant>,
-    /// `None` if the device was empty at the last read.
-    backlog_start_time: Option<Instant>,
+    /// When the device was last found empty, or a wait for it ended.
+    empty_time: Instant,
     buffer: Vec<u8>,
 }
 
@@ -133,44 +133,48 @@ impl Forwarder<'_> {
             held_bytes: 0,
             sequence_number: 0,
             last_arrival_times: HashMap::new(),
-            backlog_start_time: None,
+            empty_time: Instant::now(),
             buffer: vec![0; usize::from(shared.links.topology.mtu)],
         };
         while !shared.is_stopped.load(Ordering::Relaxed) {
             let mut statistics = shared.statistics[index].lock();
-            forwarder.read_packets(&mut statistics)?;
+            let is_drained = forwarder.read_packets(&mut statistics)?;
             forwarder.release_due_packets(&mut statistics);
             drop(statistics);
-            forwarder.wait_for_work()?;
+            if is_drained {
+                forwarder.wait_for_work()?;
+            }
         }
         Ok(())
     }
 
-    fn wait_for_work(&self) -> io::Result<()> {
+    fn wait_for_work(&mut self) -> io::Result<()> {
         let next_time = self.held_packets.peek().map(|packet| packet.0.due_time);
         let timeout = next_time.map_or(MAX_IDLE_TIME, |time| MAX_IDLE_TIME.min(time - Instant::now()));
-        if timeout.is_zero() || self.backlog_start_time.is_some() {
+        if timeout.is_zero() {
             return Ok(());
         }
         let timeout = Timespec::try_from(timeout).expect("the timeout is short");
         match poll(&mut [PollFd::new(self.device, PollFlags::IN)], Some(&timeout)) {
-            Ok(_) | Err(Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
+            Ok(_) | Err(Errno::INTR) => self.empty_time = Instant::now(),
+            Err(error) => return Err(error.into()),
         }
+        Ok(())
     }
 
-    fn read_packets(&mut self, statistics: &mut Statistics) -> io::Result<()> {
+    /// Returns whether the device is empty afterwards.
+    fn read_packets(&mut self, statistics: &mut Statistics) -> io::Result<bool> {
         let node_count = self.shared.links.topology.node_regions.len();
         for _ in 0..BATCH_SIZE {
             let length = match self.device.recv(&mut self.buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    self.backlog_start_time = None;
-                    break;
+                    self.empty_time = Instant::now();
+                    return Ok(true);
                 }
                 result => result?,
             };
             let (due_time, bytes) = (Instant::now(), &mut self.buffer[..length]);
-            let read_lateness = due_time - *self.backlog_start_time.get_or_insert(due_time);
+            let read_lateness = due_time - self.empty_time;
             let Some((source, destination)) = translate_packet(bytes, node_count) else { continue };
             statistics.packet_count += 1;
             statistics.byte_count += length as u64;
@@ -180,17 +184,13 @@ impl Forwarder<'_> {
             }
             self.sequence_number += 1;
             let (sequence_number, stage, bytes) = (self.sequence_number, Stage::Uplink, Box::from(&*bytes));
-            self.hold_packet(Packet {
-                due_time,
-                sequence_number,
-                stage,
-                source,
-                destination,
-                read_lateness,
-                bytes,
-            });
+            let packet =
+                Packet { due_time, sequence_number, stage, source, destination, read_lateness, bytes };
+            if let Some(packet) = self.advance_packet(packet, due_time, statistics) {
+                self.hold_packet(packet);
+            }
         }
-        Ok(())
+        Ok(false)
     }
 
     fn hold_packet(&mut self, packet: Packet) {
