@@ -12,6 +12,8 @@ Nothing in a result said what the network was, so the report could not know.
 | Reading the MTU from the host | A tunnel's MTU says nothing about loss or the path behind it |
 | Free text in `network.description`, and a verdict that always names its network | Chosen. Without the key, the verdict says what is unknown |
 
+The hosts now measure the MTU and the congestion control, and the description only adds to that: see `packet-emulation.md`.
+
 The shipped summaries were recorded before that key existed, so it was added to them afterwards. No measured value was changed.
 
 **Stages.** The same report showed a saved stage of 3,928 ms beside a saved latency of 377 ms. A traced validator without a client at
