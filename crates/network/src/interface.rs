@@ -17,6 +17,8 @@ pub struct NetworkConfig {
     /// additional space for a few messages of up to `max_message_bytes`.
     pub usual_message_bytes: usize,
     pub shaping: Shaping,
+    /// Whether messages to other regions may travel as datagrams. With injected region delays they never do.
+    pub use_datagrams: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub enum Priority {
     /// Overtakes the queued `Bulk` messages to the same peer, and has its own queue limit.
     Control,
     Bulk,
+    /// Stored blocks for a peer that catches up. They yield to `Bulk` likewise, and always go over TCP.
+    Stored,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,9 +48,15 @@ pub struct NetworkStatistics {
     pub connections: u64,
     /// Handshakes completed since the start.
     pub handshakes: u64,
-    /// Bytes written to sockets, TLS overhead included.
+    /// Bytes written to sockets, TLS and QUIC overhead included.
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,
+    /// Datagram paths that are open and answer at present.
+    pub datagram_paths: u64,
+    /// Messages that arrived as datagrams.
+    pub datagram_messages_received: u64,
+    /// Batches of messages that were queued as datagrams, and then left to TCP.
+    pub datagram_fallbacks: u64,
     /// Memory held by send queues and receive buffers at present.
     pub buffered_bytes: u64,
     /// Messages dropped because of their size, a full queue or a failed dial.

@@ -1,4 +1,5 @@
-//! The authenticated, best-effort transport between validators: length-prefixed frames over mutual TLS 1.3.
+//! The authenticated, best-effort transport between validators: length-prefixed frames over mutual TLS 1.3,
+//! and between regions paced, erasure-coded QUIC datagrams.
 //!
 //! # The caller drives it
 //!
@@ -12,13 +13,15 @@
 //! # Guarantees
 //!
 //! - A message arrives at most once, and from the holder of the sender's genesis transport key.
-//! - Messages of one priority to one peer arrive in order, except while one connection replaces another.
+//! - Messages of one priority to one peer arrive in order over TCP, except while one connection replaces
+//!   another. Datagrams keep no order.
 //! - A message is lost only if a queue is full, a connection breaks or a dial fails.
 //! - A peer is dialled only while it is persistent or has queued messages. So [`Event::Reachable`] follows
 //!   [`Event::Unreachable`] only then, or when the peer dials.
 
 mod alpn;
 mod control;
+mod datagram;
 mod engine;
 mod interface;
 mod limits;

@@ -14,12 +14,15 @@ const LARGEST_RECEIVED_COUNT: usize = 4;
 /// The one-way delay that the shortest timeouts allow for.
 const BASE_DELAY_MS: u64 = 150;
 
+#[derive(Clone, Copy)]
 pub struct Limits {
     pub message_bytes: usize,
     /// For the messages of one priority to one peer, besides one large message.
     pub lane_bytes: usize,
     pub send_bytes: usize,
     pub receive_bytes: usize,
+    /// For all unacknowledged batches of the datagram paths, and again for all fragments of incomplete ones.
+    pub datagram_bytes: usize,
     /// For unauthenticated connections, and again for open ones that neither side keeps.
     pub connection_count: usize,
 }
@@ -34,6 +37,7 @@ impl Limits {
             lane_bytes,
             send_bytes: TOTAL_LANE_COUNT * lane_bytes + LARGEST_SENT_COUNT * excess_bytes,
             receive_bytes: TOTAL_LANE_COUNT * lane_bytes + LARGEST_RECEIVED_COUNT * excess_bytes,
+            datagram_bytes: TOTAL_LANE_COUNT * lane_bytes,
             connection_count: (descriptor_limit / 4).min(512) as usize,
         }
     }
@@ -58,6 +62,8 @@ pub struct Timeouts {
     pub transfer: Duration,
     /// The silence after which the kernel sends a keepalive probe.
     pub keepalive: Duration,
+    /// The time without an answer after which a datagram path is logged.
+    pub silence: Duration,
 }
 
 impl Timeouts {
@@ -75,6 +81,7 @@ impl Timeouts {
             acknowledgement: extend_timeout(2500, 6),
             transfer: extend_timeout(15_000, 6),
             keepalive: extend_timeout(10_000, 2),
+            silence: extend_timeout(5000, 12),
         }
     }
 }

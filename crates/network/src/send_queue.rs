@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
-use crate::Priority;
+use crate::{Priority, session::Payload};
 
 /// The memory of a queued message besides its payload: queue entry, timer and reference count.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
@@ -24,7 +24,7 @@ const IDLE_LANE_CAPACITY: usize = 4;
 
 struct QueuedMessage {
     due: Instant,
-    bytes: Bytes,
+    payload: Payload,
     is_overflow: bool,
 }
 
@@ -46,7 +46,7 @@ impl Lane {
 #[derive(Default)]
 struct PeerQueue {
     /// In order of priority.
-    lanes: [Lane; 2],
+    lanes: [Lane; 3],
     /// The lane whose first message is being written.
     current_lane: Option<usize>,
 }
@@ -91,8 +91,9 @@ impl SendQueues {
     }
 
     /// Requires `has_capacity`.
-    pub fn push_message(&mut self, peer: ValidatorIndex, priority: Priority, due: Instant, bytes: Bytes) {
-        let is_first_reference = get_sharing_key(&bytes).is_none_or(|key| {
+    pub fn push_message(&mut self, peer: ValidatorIndex, priority: Priority, due: Instant, payload: Payload) {
+        let bytes = &payload.bytes;
+        let is_first_reference = get_sharing_key(bytes).is_none_or(|key| {
             let reference_count = self.reference_counts.entry(key).or_default();
             *reference_count += 1;
             *reference_count == 1
@@ -104,15 +105,15 @@ impl SendQueues {
             lane.overflow_bytes = MESSAGE_OVERHEAD_BYTES + bytes.len();
         }
         lane.byte_count += MESSAGE_OVERHEAD_BYTES + bytes.len();
-        lane.messages.push_back(QueuedMessage { due, bytes, is_overflow });
+        lane.messages.push_back(QueuedMessage { due, payload, is_overflow });
     }
 
     /// Returns the message to write next, and the same one again until `finish_message`.
-    pub fn select_message(&mut self, peer: ValidatorIndex, now: Instant) -> Option<&Bytes> {
+    pub fn select_message(&mut self, peer: ValidatorIndex, now: Instant) -> Option<&Payload> {
         let PeerQueue { lanes, current_lane } = &mut self.peers[peer];
         let has_due_message = |lane: &Lane| lane.messages.front().is_some_and(|message| message.due <= now);
         *current_lane = current_lane.or_else(|| lanes.iter().position(has_due_message));
-        lanes[(*current_lane)?].messages.front().map(|message| &message.bytes)
+        lanes[(*current_lane)?].messages.front().map(|message| &message.payload)
     }
 
     pub fn finish_message(&mut self, peer: ValidatorIndex) {
@@ -125,7 +126,7 @@ impl SendQueues {
     pub fn clear_peer(&mut self, peer: ValidatorIndex) -> u64 {
         self.peers[peer].current_lane = None;
         let mut message_count = 0;
-        for priority in [Priority::Control, Priority::Bulk] {
+        for priority in [Priority::Control, Priority::Bulk, Priority::Stored] {
             while self.remove_first(peer, priority as usize) {
                 message_count += 1;
             }
@@ -135,7 +136,11 @@ impl SendQueues {
 
     fn remove_first(&mut self, peer: ValidatorIndex, lane_index: usize) -> bool {
         let lane = &mut self.peers[peer].lanes[lane_index];
-        let Some(QueuedMessage { bytes, is_overflow, .. }) = lane.messages.pop_front() else { return false };
+        let Some(QueuedMessage { payload: Payload { bytes, .. }, is_overflow, .. }) =
+            lane.messages.pop_front()
+        else {
+            return false;
+        };
         if is_overflow {
             lane.overflow_bytes = 0;
         }

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use crate::control::{Control, MIN_CONTROL_HEADER};
 
 const HEADER_BYTES: usize = 4;
+/// Set in the length of a batch.
+const BATCH_FLAG: u32 = 1 << 31;
 /// A message of at least this size takes the receive buffer with it. A smaller one is copied, so that a caller
 /// who retains it does not retain a much larger buffer.
 const MIN_MOVED_BYTES: usize = 4 * MAX_READ_BYTES;
@@ -23,8 +25,14 @@ const MAX_HANDSHAKE_BYTES: usize = 2048;
 /// rustls enlarges its own buffer for input above this size.
 const TLS_BUFFER_BYTES: usize = 4096;
 
+pub struct Payload {
+    pub bytes: Bytes,
+    /// Whether it is a batch that the datagram path did not deliver, instead of a message.
+    pub is_batch: bool,
+}
+
 pub enum Frame {
-    Message(Bytes),
+    Payload(Payload),
     Control(Control),
 }
 
@@ -67,8 +75,8 @@ impl Session {
     /// Reads from `socket` once, and returns whether it may hold more bytes.
     pub fn read_socket(&mut self, socket: &mut impl Read, scratch: &mut [u8]) -> io::Result<bool> {
         self.received.drain(..std::mem::take(&mut self.consumed_bytes));
-        let frame_bytes =
-            self.peek_header().filter(|&header| header < MIN_CONTROL_HEADER).unwrap_or(0) as usize;
+        let header = self.peek_header().filter(|&header| header < MIN_CONTROL_HEADER);
+        let frame_bytes = header.map_or(0, |header| header & !BATCH_FLAG) as usize;
         let read_bytes =
             (frame_bytes.saturating_sub(self.received.len()) + MIN_READ_BYTES).min(scratch.len());
         let byte_count = match socket.read(&mut scratch[..read_bytes]) {
@@ -123,12 +131,15 @@ impl Session {
         let frame = match self.peek_header() {
             None => None,
             Some(MIN_CONTROL_HEADER..) => self.take_control().map(Frame::Control),
-            Some(length) if length as usize > max_message_bytes => {
-                return Err(io::Error::other(format!(
-                    "a frame of {length} bytes exceeds max_message_bytes ({max_message_bytes})"
-                )));
+            Some(header) => {
+                let (length, is_batch) = ((header & !BATCH_FLAG) as usize, header & BATCH_FLAG != 0);
+                if length > max_message_bytes {
+                    return Err(io::Error::other(format!(
+                        "a frame of {length} bytes exceeds max_message_bytes ({max_message_bytes})"
+                    )));
+                }
+                self.take_message(length).map(|bytes| Frame::Payload(Payload { bytes, is_batch }))
             }
-            Some(length) => self.take_message(length as usize).map(Frame::Message),
         };
         if self.consumed_bytes == self.received.len() {
             (self.received, self.consumed_bytes) = (Vec::new(), 0);
@@ -155,13 +166,14 @@ impl Session {
         Some(Bytes::from(std::mem::replace(&mut self.received, remainder)).slice(start..))
     }
 
-    /// Appends the next part of `message` to `batch`, and returns whether its frame is complete.
-    pub fn append_message(&mut self, batch: &mut Vec<u8>, message: &[u8]) -> bool {
+    /// Appends the next part of `payload` to `batch`, and returns whether its frame is complete.
+    pub fn append_message(&mut self, batch: &mut Vec<u8>, payload: &Payload) -> bool {
+        let (message, flag) = (&payload.bytes, if payload.is_batch { BATCH_FLAG } else { 0 });
         if batch.len() >= BATCH_BYTES {
             return false;
         }
         let start = self.written_bytes.unwrap_or_else(|| {
-            batch.extend((message.len() as u32).to_be_bytes());
+            batch.extend((message.len() as u32 | flag).to_be_bytes());
             0
         });
         let end = message.len().min(start + BATCH_BYTES.saturating_sub(batch.len()));

@@ -63,6 +63,10 @@ impl Shaper {
         self.fault_delay = Duration::from_millis(faults.delay_ms.min(MAX_DELAY_MS));
     }
 
+    pub fn has_region_delays(&self) -> bool {
+        self.delays.iter().any(|delay| !delay.is_zero())
+    }
+
     pub fn is_blocked(&self, peer: ValidatorIndex) -> bool {
         self.blocked_peers.contains(&peer)
     }
@@ -79,7 +83,7 @@ impl Shaper {
         let duration = Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
         self.all_sent_at = self.all_sent_at.max(now) + duration;
         match priority {
-            Priority::Bulk => self.all_sent_at,
+            Priority::Bulk | Priority::Stored => self.all_sent_at,
             Priority::Control => {
                 self.control_sent_at = self.control_sent_at.max(now) + duration;
                 self.control_sent_at

@@ -54,7 +54,7 @@ impl Driver {
                 },
                 Some(completion) = completions.recv() => match completion {
                     Completion::Input(input) => self.handle_input(input),
-                    Completion::FinalBlock { recipient, bytes } => self.network.send(recipient, bytes, Priority::Bulk),
+                    Completion::FinalBlock { recipient, bytes } => self.network.send(recipient, bytes, Priority::Stored),
                 },
                 event = self.network.next_event() => {
                     self.handle_event(event);

@@ -38,6 +38,8 @@ use tokio::{
 
 use crate::{clock::Clock, driver::Driver, log_writer::LogWriter, threads::spawn_thread};
 
+/// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
+const DISABLE_DATAGRAMS_VARIABLE: &str = "TIERCERT_DISABLE_DATAGRAMS";
 const COMMAND_QUEUE_LENGTH: usize = 1024;
 const COMPLETION_QUEUE_LENGTH: usize = 16;
 
@@ -74,6 +76,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         max_message_bytes: Message::MAX_SIZE,
         usual_message_bytes: Message::get_max_size(genesis.parameters.max_block_bytes),
         shaping: config.development.shaping,
+        use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
     })?;
     tracing::info!(%index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
 

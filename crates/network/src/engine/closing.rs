@@ -86,7 +86,9 @@ impl Engine {
     fn has_pending_work(&self, id: SocketId) -> bool {
         let connection = &self.connections[id];
         let has_output = |peer| !self.queues.is_empty(peer) && self.find_primary(peer) == Some(id);
-        connection.is_in_ready_queue || connection.peer.is_some_and(has_output)
+        connection.is_in_ready_queue
+            || connection.peer.is_some_and(has_output)
+            || self.datagrams.as_ref().is_some_and(|datagrams| datagrams.has_batches(id))
     }
 
     /// Starts a graceful close.
@@ -102,6 +104,9 @@ impl Engine {
             session.tls.send_close_notify();
             (*stage, *active_at) = (Stage::Closing, Instant::now());
             let peer = *peer;
+            if let Some(datagrams) = &mut self.datagrams {
+                datagrams.abandon_batches(id);
+            }
             self.schedule_write(peer);
         }
     }
@@ -165,6 +170,9 @@ impl Engine {
     /// Closes the socket at once. `error` is `None` if that says nothing about the peer's reachability.
     pub(super) fn remove_connection(&mut self, id: SocketId, error: Option<io::Error>) {
         let mut connection = self.connections.remove(id);
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.remove_path(id);
+        }
         if connection.is_in_ready_queue {
             self.ready.retain(|&other| other != id);
         }

@@ -6,6 +6,7 @@
 
 mod accepting;
 mod closing;
+mod datagrams;
 mod diagnosis;
 mod dialing;
 mod receiving;
@@ -34,6 +35,7 @@ use self::diagnosis::{Instance, WarningLimiter};
 use crate::{
     Error, Event, NetworkConfig, NetworkStatistics,
     control::{Control, Hello, list_parameters},
+    datagram::DatagramTransport,
     limits::{Limits, Timeouts},
     resolver::Resolver,
     send_queue::SendQueues,
@@ -43,11 +45,12 @@ use crate::{
     tls::TlsContext,
 };
 
-/// A key of `Engine::connections`, or one of the three constants below.
+/// A key of `Engine::connections`, or one of the four constants below.
 type SocketId = usize;
 const LISTENER: SocketId = usize::MAX;
 const TIMER: SocketId = usize::MAX - 1;
 const RESOLVER: SocketId = usize::MAX - 2;
+const DATAGRAMS: SocketId = usize::MAX - 3;
 
 /// While there is work, new readiness is collected at this interval.
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
@@ -111,6 +114,7 @@ struct Peer {
     /// The number of the last ping, or 0.
     last_ping: u64,
     is_cross_region: bool,
+    is_silence_logged: bool,
     needs_write: bool,
 }
 
@@ -129,7 +133,7 @@ pub struct Engine {
     timeouts: Timeouts,
     hello: Hello,
     warnings: WarningLimiter,
-    tls: TlsContext,
+    tls: Arc<TlsContext>,
     pub shaper: Shaper,
     resolver: Resolver,
     poll: Poll,
@@ -137,6 +141,8 @@ pub struct Engine {
     polled_at: Instant,
     listener: TcpListener,
     is_listener_scheduled: bool,
+    datagrams: Option<Box<DatagramTransport>>,
+    is_datagram_socket_scheduled: bool,
     /// Accepted connections that are not yet authenticated, oldest first.
     unauthenticated: VecDeque<SocketId>,
     connections: Slab<Connection>,
@@ -159,7 +165,7 @@ pub struct Engine {
 impl Engine {
     pub fn new(config: NetworkConfig) -> Result<Self, Error> {
         let NetworkConfig { genesis, index, transport_seed, listen_address, shaping, .. } = config;
-        let NetworkConfig { max_message_bytes, usual_message_bytes, .. } = config;
+        let NetworkConfig { max_message_bytes, usual_message_bytes, use_datagrams, .. } = config;
         for (name, value) in
             [("max_message_bytes", max_message_bytes), ("usual_message_bytes", usual_message_bytes)]
         {
@@ -192,12 +198,12 @@ impl Engine {
             .iter()
             .map(|validator| Peer { is_cross_region: validator.region != *region, ..Peer::default() });
         let parameters = list_parameters(&genesis.parameters).map(|(_, value)| value);
-        let engine = Self {
+        let mut engine = Self {
             index,
             timeouts,
             hello: Hello { instance_id: rand::random(), parameters },
             warnings: WarningLimiter::default(),
-            tls,
+            tls: Arc::new(tls),
             shaper,
             resolver: Resolver::new(Waker::new(poll.registry(), Token(RESOLVER))?),
             poll,
@@ -205,6 +211,8 @@ impl Engine {
             polled_at: Instant::now(),
             listener,
             is_listener_scheduled: false,
+            datagrams: None,
+            is_datagram_socket_scheduled: false,
             unauthenticated: VecDeque::new(),
             connections: Slab::new(),
             peers: peers.collect(),
@@ -226,6 +234,9 @@ impl Engine {
         if listen_address.is_ipv4() {
             engine.check_own_address();
         }
+        if use_datagrams {
+            engine.bind_datagrams()?;
+        }
         Ok(engine)
     }
 
@@ -236,11 +247,20 @@ impl Engine {
 
     pub fn get_statistics(&self) -> NetworkStatistics {
         let buffered_bytes = (self.queues.get_byte_count() + self.receive_buffer_bytes) as u64;
-        NetworkStatistics {
+        let mut statistics = NetworkStatistics {
             buffered_bytes,
             duplicate_key_validators: self.find_duplicate_keys(),
             ..self.statistics
+        };
+        if let Some(datagrams) = &self.datagrams {
+            statistics.bytes_sent += datagrams.get_bytes_sent();
+            statistics.cross_region_bytes_sent += datagrams.get_bytes_sent();
+            statistics.buffered_bytes += datagrams.get_buffered_bytes() as u64;
+            statistics.datagram_paths = datagrams.count_usable_paths() as u64;
+            statistics.datagram_messages_received = datagrams.received_count;
+            statistics.datagram_fallbacks = datagrams.fallback_count;
         }
+        statistics
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -257,6 +277,7 @@ impl Engine {
             match self.ready.pop_front()? {
                 LISTENER => self.accept_connection(),
                 RESOLVER => self.handle_resolutions(),
+                DATAGRAMS => self.serve_datagrams(),
                 id => self.serve_connection(id),
             }
             now = Instant::now();
@@ -276,6 +297,7 @@ impl Engine {
                 let was_scheduled = match id {
                     TIMER => true,
                     RESOLVER => false,
+                    DATAGRAMS => std::mem::replace(&mut self.is_datagram_socket_scheduled, true),
                     LISTENER => std::mem::replace(&mut self.is_listener_scheduled, true),
                     _ => {
                         // A child process holds closed sockets, and their registrations, until its `exec`.
@@ -297,6 +319,8 @@ impl Engine {
 
     /// Runs the expired timers, and writes to every peer that has something to write.
     pub fn flush(&mut self) {
+        // Datagrams have the longest way.
+        self.flush_datagrams();
         loop {
             if let Some(peer) = self.peers_to_write.pop_front() {
                 self.peers[peer].needs_write = false;
@@ -321,7 +345,9 @@ impl Engine {
         if !self.ready.is_empty() {
             return false;
         }
-        if let Some(&(time, _)) = self.timers.first()
+        let datagram_deadline = self.datagrams.as_ref().and_then(|datagrams| datagrams.get_deadline());
+        if let Some(time) =
+            self.timers.first().map(|&(time, _)| time).into_iter().chain(datagram_deadline).min()
             && self.timer_armed_for.replace(time) != Some(time)
         {
             // A zero timeout would disarm the timer.

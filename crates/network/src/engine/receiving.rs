@@ -5,7 +5,11 @@ use std::{io, time::Instant};
 use tiercert_types::ValidatorIndex;
 
 use super::{Engine, SocketId, Stage};
-use crate::{Event, control::Control, session::Frame};
+use crate::{
+    Event,
+    control::Control,
+    session::{Frame, Payload},
+};
 
 /// The most authenticated connections of one peer. Twins that dial simultaneously with this validator use 3.
 const MAX_PEER_CONNECTIONS: usize = 4;
@@ -68,6 +72,7 @@ impl Engine {
         (connection.stage, connection.peer, connection.active_at) = (Stage::Open, Some(peer), Instant::now());
         self.statistics.connections += 1;
         self.statistics.handshakes += 1;
+        self.open_path(id, peer);
         self.cancel_other_attempts(id, peer);
         self.close_duplicates(peer);
         self.close_excess_connections();
@@ -127,9 +132,13 @@ impl Engine {
             self.receive_buffer_bytes -= previous_bytes - session.get_buffered_bytes();
             match frame {
                 None => return Ok(false),
-                Some(Frame::Message(bytes)) => {
+                Some(Frame::Payload(Payload { bytes, is_batch })) => {
                     (connection.has_carried_message, connection.drained_at) = (true, connection.active_at);
-                    self.events.push_back(Event::Message { from, bytes });
+                    if is_batch {
+                        self.deliver_batch(from, bytes);
+                    } else {
+                        self.events.push_back(Event::Message { from, bytes });
+                    }
                     return Ok(true);
                 }
                 Some(Frame::Control(Control::KeepOpen(is_kept))) => session.is_kept_by_peer = is_kept,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId, Stage, Timer};
-use crate::{Priority, control::Control, limits::Timeouts, socket};
+use crate::{Priority, control::Control, limits::Timeouts, session::Payload, socket};
 
 /// A write to a peer with this many queued bytes is part of a large transfer.
 const MIN_TRANSFER_BYTES: usize = 1 << 20;
@@ -24,16 +24,33 @@ impl Engine {
         if self.shaper.is_blocked(peer) {
             return;
         }
-        if !self.queues.has_capacity(peer, priority, bytes.len()) {
+        let now = Instant::now();
+        let path_id = self.select_path(peer, priority, bytes.len(), now);
+        if path_id.is_none() && !self.queues.has_capacity(peer, priority, bytes.len()) {
             self.statistics.dropped_messages += 1;
             return;
         }
-        let now = Instant::now();
         let is_unreachable = self.peers[peer].is_unreachable;
         let departure =
             if is_unreachable { now } else { self.shaper.reserve_uplink(bytes.len(), priority, now) };
         let due = self.shaper.draw_due_time(peer, departure, now);
-        self.queues.push_message(peer, priority, due, bytes);
+        if let Some((id, datagrams)) = path_id.zip(self.datagrams.as_mut()) {
+            datagrams.enqueue(id, &bytes, priority, due, now);
+            return self.record_path_activity(id, now);
+        }
+        self.queue_payload(peer, Payload { bytes, is_batch: false }, priority, due, now);
+    }
+
+    /// Queues `payload` for TCP. Requires that its lane has capacity.
+    pub(super) fn queue_payload(
+        &mut self,
+        peer: ValidatorIndex,
+        payload: Payload,
+        priority: Priority,
+        due: Instant,
+        now: Instant,
+    ) {
+        self.queues.push_message(peer, priority, due, payload);
         if due > now {
             self.timers.insert((due, Timer::Release(peer)));
             self.schedule_dial(peer);

@@ -25,7 +25,7 @@ pub fn derive_key(index: u32) -> TransportKey {
 }
 
 /// Returns a bound socket that refuses connections, and lets a listener bind the same port.
-fn reserve_port() -> (Socket, SocketAddr) {
+pub fn reserve_port() -> (Socket, SocketAddr) {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
     socket.set_reuse_address(true).unwrap();
@@ -110,6 +110,7 @@ impl Cluster {
             max_message_bytes: MAX_MESSAGE_BYTES,
             usual_message_bytes: MAX_MESSAGE_BYTES,
             shaping: Default::default(),
+            use_datagrams: false,
         }
     }
 

@@ -3,9 +3,11 @@
 mod authentication;
 mod catch_up;
 mod connections;
+mod datagrams;
 mod diagnosis;
 mod fixture;
 mod limits;
 mod names;
 mod partition;
+mod relay;
 mod shaping;

@@ -1,0 +1,93 @@
+//! The unit of coding, repair and deduplication: one or more messages to one peer.
+//!
+//! A batch is its [`BatchId`], then its body: each message after a big-endian `u32` length.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+
+pub const ID_BYTES: usize = 16;
+pub const LENGTH_BYTES: usize = 4;
+pub const MAX_BODY_BYTES: usize = (2 << 20) + (256 << 10);
+pub const MAX_MESSAGE_COUNT: usize = 256;
+/// The processes of one validator whose batches are remembered.
+const MAX_INSTANCES: usize = 4;
+/// Beyond this many gaps in the sequence numbers, the oldest counts as delivered.
+const MAX_GAPS: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId {
+    /// The sender's random process id.
+    pub instance_id: u64,
+    /// Counts that process's batches to one peer.
+    pub sequence: u64,
+}
+
+impl BatchId {
+    pub fn encode(self, output: &mut Vec<u8>) {
+        output.put_u64(self.instance_id);
+        output.put_u64(self.sequence);
+    }
+
+    pub fn decode(input: &mut Bytes) -> Option<Self> {
+        Some(Self { instance_id: input.try_get_u64().ok()?, sequence: input.try_get_u64().ok()? })
+    }
+}
+
+pub fn append_message(body: &mut Vec<u8>, message: &[u8]) {
+    body.put_u32(message.len() as u32);
+    body.put_slice(message);
+}
+
+pub fn decode_batch(mut bytes: Bytes) -> Option<(BatchId, impl Iterator<Item = Bytes>)> {
+    Some((BatchId::decode(&mut bytes)?, split_messages(bytes)))
+}
+
+/// Ends at a malformed length. A small message is copied, so that it does not retain a much larger body.
+pub fn split_messages(mut body: Bytes) -> impl Iterator<Item = Bytes> {
+    let body_bytes = body.len();
+    let take_message = move || {
+        let length = body.try_get_u32().ok()? as usize;
+        let message = (length <= body.len()).then(|| body.split_to(length))?;
+        Some(if 2 * length < body_bytes { Bytes::copy_from_slice(&message) } else { message })
+    };
+    std::iter::from_fn(take_message).take(MAX_MESSAGE_COUNT)
+}
+
+/// The batches of one peer that were delivered, by datagrams or over TCP.
+#[derive(Default)]
+pub struct DeliveredBatches {
+    /// For each process, least recently used first: the sequence numbers not yet delivered, ascending.
+    instances: Vec<(u64, Vec<Range<u64>>)>,
+}
+
+impl DeliveredBatches {
+    pub fn contains(&self, id: BatchId) -> bool {
+        let instance = self.instances.iter().find(|(instance_id, _)| *instance_id == id.instance_id);
+        instance.is_some_and(|(_, gaps)| find_gap(gaps, id.sequence).is_none())
+    }
+
+    /// Returns whether `id` is new.
+    pub fn insert(&mut self, id: BatchId) -> bool {
+        match self.instances.iter().position(|(instance_id, _)| *instance_id == id.instance_id) {
+            Some(index) => self.instances[index..].rotate_left(1),
+            None => self.instances.push((id.instance_id, vec![Range { start: 0, end: u64::MAX }])),
+        }
+        if self.instances.len() > MAX_INSTANCES {
+            self.instances.remove(0);
+        }
+        let (_, gaps) = self.instances.last_mut().expect("the instance was just moved to the end");
+        let Some(index) = find_gap(gaps, id.sequence) else { return false };
+        let parts = [gaps[index].start..id.sequence, id.sequence + 1..gaps[index].end];
+        gaps.splice(index..=index, parts.into_iter().filter(|part| !part.is_empty()));
+        if gaps.len() > MAX_GAPS {
+            gaps.remove(0);
+        }
+        true
+    }
+}
+
+fn find_gap(gaps: &[Range<u64>], sequence: u64) -> Option<usize> {
+    let index = gaps.partition_point(|gap| gap.end <= sequence);
+    gaps.get(index)?.contains(&sequence).then_some(index)
+}

@@ -1,0 +1,174 @@
+//! The fragments of a batch, and their Reed-Solomon code.
+//!
+//! The body is cut into equal groups of data fragments, and each group is followed by its parity fragments. Any
+//! `data_count` fragments of a group restore it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::{Buf, BufMut, Bytes};
+use reed_solomon_erasure::galois_8::ReedSolomon;
+
+use super::batch::{BatchId, ID_BYTES, MAX_BODY_BYTES};
+
+/// The UDP payload. It fits an MTU of 1,408 with IPv6, and of 1,388 with IPv4.
+pub const PACKET_BYTES: usize = 1360;
+/// QUIC's short header, authentication tag and DATAGRAM frame header, at their longest.
+const QUIC_OVERHEAD_BYTES: usize = 1 + 8 + 4 + 16 + 9;
+const HEADER_BYTES: usize = 1 + ID_BYTES + 4 + 1 + 2;
+const MAX_SHARD_BYTES: usize = PACKET_BYTES - QUIC_OVERHEAD_BYTES - HEADER_BYTES;
+/// Coding time per byte grows with the parity count, and so with the size of a group.
+const MAX_DATA_COUNT: usize = 32;
+const MAX_PARITY_COUNT: usize = 5;
+/// The parity keeps the share of batches that need a repair below `MAX_FAILURE_RATE` at this packet loss rate.
+const DESIGN_LOSS_RATE: f64 = 0.01;
+const MAX_FAILURE_RATE: f64 = 0.001;
+const MAX_CACHED_CODECS: usize = 32;
+
+const FRAGMENT_TAG: u8 = 0;
+const REPORT_TAG: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    body_bytes: usize,
+    shard_bytes: usize,
+    pub group_count: usize,
+    /// For each group.
+    pub data_count: usize,
+    parity_count: usize,
+}
+
+impl Layout {
+    fn new(body_bytes: usize, parity_count: usize) -> Self {
+        let shard_count = body_bytes.div_ceil(MAX_SHARD_BYTES);
+        let group_count = shard_count.div_ceil(MAX_DATA_COUNT);
+        let data_count = shard_count.div_ceil(group_count);
+        let shard_bytes = body_bytes.div_ceil(group_count * data_count);
+        Self { body_bytes, shard_bytes, group_count, data_count, parity_count }
+    }
+
+    /// A body that fits one packet gets parity, which is a second copy, only if `has_recent_loss`.
+    pub fn choose(body_bytes: usize, has_recent_loss: bool) -> Self {
+        if body_bytes <= MAX_SHARD_BYTES {
+            return Self::new(body_bytes, has_recent_loss.into());
+        }
+        let mut layouts = (1..MAX_PARITY_COUNT).map(|parity_count| Self::new(body_bytes, parity_count));
+        let sufficient = layouts.find(|layout| layout.bound_failure_rate() <= MAX_FAILURE_RATE);
+        sufficient.unwrap_or(Self::new(body_bytes, MAX_PARITY_COUNT))
+    }
+
+    /// The union bound on the probability that some group loses more fragments than it has parity.
+    fn bound_failure_rate(self) -> f64 {
+        let factors = (0..=self.parity_count)
+            .map(|index| DESIGN_LOSS_RATE * (self.get_group_length() - index) as f64 / (index + 1) as f64);
+        self.group_count as f64 * factors.product::<f64>()
+    }
+
+    pub fn get_group_length(self) -> usize {
+        self.data_count + self.parity_count
+    }
+
+    pub fn get_fragment_count(self) -> usize {
+        self.group_count * self.get_group_length()
+    }
+}
+
+pub struct Fragment {
+    pub id: BatchId,
+    pub layout: Layout,
+    pub index: usize,
+    pub shard: Bytes,
+}
+
+/// The content of a QUIC DATAGRAM frame.
+pub enum Datagram {
+    Fragment(Fragment),
+    /// The rate at which the packets of the latest trains arrived.
+    Report {
+        bytes_per_second: u32,
+    },
+}
+
+impl Datagram {
+    pub fn encode(&self) -> Bytes {
+        let mut output = Vec::new();
+        match self {
+            Self::Fragment(Fragment { id, layout, index, shard }) => {
+                output.reserve_exact(HEADER_BYTES + shard.len());
+                output.put_u8(FRAGMENT_TAG);
+                id.encode(&mut output);
+                output.put_u32(layout.body_bytes as u32);
+                output.put_u8(layout.parity_count as u8);
+                output.put_u16(*index as u16);
+                output.put_slice(shard);
+            }
+            Self::Report { bytes_per_second } => {
+                output.put_u8(REPORT_TAG);
+                output.put_u32(*bytes_per_second);
+            }
+        }
+        output.into()
+    }
+
+    pub fn decode(mut input: Bytes) -> Option<Self> {
+        match input.try_get_u8().ok()? {
+            FRAGMENT_TAG => {
+                let id = BatchId::decode(&mut input)?;
+                let body_bytes = input.try_get_u32().ok()? as usize;
+                let parity_count = usize::from(input.try_get_u8().ok()?);
+                let index = usize::from(input.try_get_u16().ok()?);
+                let is_valid = (1..=MAX_BODY_BYTES).contains(&body_bytes) && parity_count <= MAX_PARITY_COUNT;
+                let layout = is_valid.then(|| Layout::new(body_bytes, parity_count))?;
+                (index < layout.get_fragment_count() && input.len() == layout.shard_bytes)
+                    .then_some(Self::Fragment(Fragment { id, layout, index, shard: input }))
+            }
+            REPORT_TAG => Some(Self::Report { bytes_per_second: input.try_get_u32().ok()? }),
+            _ => None,
+        }
+    }
+}
+
+/// The codecs by data count and parity count. Creating one inverts a matrix.
+#[derive(Default)]
+pub struct Codecs(HashMap<(usize, usize), ReedSolomon>);
+
+impl Codecs {
+    fn get_codec(&mut self, layout: Layout) -> &ReedSolomon {
+        let key = (layout.data_count, layout.parity_count);
+        if self.0.len() >= MAX_CACHED_CODECS && !self.0.contains_key(&key) {
+            self.0.clear();
+        }
+        self.0.entry(key).or_insert_with(|| ReedSolomon::new(key.0, key.1).expect("both counts are 1 to 32"))
+    }
+
+    /// Returns the shards of one group of `body`, parity last.
+    pub fn encode_group(&mut self, layout: Layout, body: &[u8], group_index: usize) -> Vec<Bytes> {
+        let mut groups = body.chunks(layout.data_count * layout.shard_bytes);
+        let mut buffer = groups.nth(group_index).unwrap_or_default().to_vec();
+        buffer.resize(layout.get_group_length() * layout.shard_bytes, 0);
+        if layout.parity_count > 0 {
+            let shards: Vec<_> = buffer.chunks_mut(layout.shard_bytes).collect();
+            self.get_codec(layout).encode(shards).expect("the shards match the codec");
+        }
+        let mut buffer = Bytes::from(buffer);
+        (0..layout.get_group_length()).map(|_| buffer.split_to(layout.shard_bytes)).collect()
+    }
+
+    /// Requires `data_count` of each group's shards, by fragment index.
+    pub fn decode_body(&mut self, layout: Layout, shards: &BTreeMap<usize, Bytes>) -> Bytes {
+        let mut body = Vec::with_capacity(layout.group_count * layout.data_count * layout.shard_bytes);
+        for start in (0..layout.get_fragment_count()).step_by(layout.get_group_length()) {
+            let data = shards.range(start..start + layout.data_count);
+            if data.clone().count() == layout.data_count {
+                data.for_each(|(_, shard)| body.extend_from_slice(shard));
+                continue;
+            }
+            let mut group: Vec<_> = (start..start + layout.get_group_length())
+                .map(|index| shards.get(&index).map(|shard| shard.to_vec()))
+                .collect();
+            self.get_codec(layout).reconstruct_data(&mut group).expect("the group has enough equal shards");
+            group[..layout.data_count].iter().flatten().for_each(|shard| body.extend_from_slice(shard));
+        }
+        body.truncate(layout.body_bytes);
+        body.into()
+    }
+}

@@ -1,0 +1,132 @@
+//! A batch from its first message until enough of its fragments are acknowledged.
+
+use std::{collections::VecDeque, time::Instant};
+
+use bytes::Bytes;
+
+use super::{
+    batch::{self, BatchId, ID_BYTES, LENGTH_BYTES, MAX_MESSAGE_COUNT},
+    coding::{Codecs, Fragment, Layout},
+    congestion::TRAIN_LENGTH,
+};
+use crate::Priority;
+
+/// The memory of a batch besides its bytes.
+pub const BATCH_OVERHEAD_BYTES: usize = 512;
+/// Control messages share a batch up to this size.
+const MAX_SHARED_BYTES: usize = 16 << 10;
+
+/// The position of a batch in the send order: its due time, then a counter.
+pub type QueueKey = (Instant, u64);
+
+pub struct OutgoingBatch {
+    pub id: BatchId,
+    pub priority: Priority,
+    pub queue_key: QueueKey,
+    /// The id, then the body.
+    pub bytes: Vec<u8>,
+    message_count: usize,
+    /// `None` until the first fragment leaves.
+    pub transmission: Option<Transmission>,
+}
+
+pub struct Transmission {
+    layout: Layout,
+    pub started_at: Instant,
+    unsent: VecDeque<usize>,
+    /// The index and the shards of the group that was encoded last.
+    encoded_group: Option<(usize, Vec<Bytes>)>,
+    /// For each group, a bit for each acknowledged fragment.
+    acknowledged: Vec<u64>,
+    pub in_flight_count: usize,
+    pub is_repeated: bool,
+}
+
+impl OutgoingBatch {
+    pub fn new(id: BatchId, priority: Priority, queue_key: QueueKey, message: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(ID_BYTES + LENGTH_BYTES + message.len());
+        id.encode(&mut bytes);
+        batch::append_message(&mut bytes, message);
+        Self { id, priority, queue_key, bytes, message_count: 1, transmission: None }
+    }
+
+    pub fn get_cost_bytes(&self) -> usize {
+        BATCH_OVERHEAD_BYTES + self.bytes.len()
+    }
+
+    /// Appends a control message if the batch can still take it, and returns whether it did.
+    pub fn try_append(&mut self, message: &[u8], max_bytes: usize) -> bool {
+        let has_space = self.priority == Priority::Control
+            && self.transmission.is_none()
+            && self.message_count < MAX_MESSAGE_COUNT
+            && self.bytes.len() + LENGTH_BYTES + message.len() <= max_bytes.min(MAX_SHARED_BYTES);
+        if has_space {
+            batch::append_message(&mut self.bytes, message);
+            self.message_count += 1;
+        }
+        has_space
+    }
+
+    /// Returns the unsent fragments of the next train, which then count as in flight.
+    pub fn take_train(&mut self, codecs: &mut Codecs, has_recent_loss: bool, now: Instant) -> Vec<Fragment> {
+        let body = &self.bytes[ID_BYTES..];
+        let transmission = self.transmission.get_or_insert_with(|| {
+            let layout = Layout::choose(body.len(), has_recent_loss);
+            Transmission {
+                layout,
+                started_at: now,
+                unsent: (0..layout.get_fragment_count()).collect(),
+                encoded_group: None,
+                acknowledged: vec![0; layout.group_count],
+                in_flight_count: 0,
+                is_repeated: false,
+            }
+        });
+        let Transmission { layout, unsent, encoded_group, in_flight_count, .. } = transmission;
+        let train_index = unsent.front().map(|index| index / TRAIN_LENGTH);
+        let mut train = Vec::new();
+        while let Some(index) = unsent.pop_front_if(|index| Some(*index / TRAIN_LENGTH) == train_index) {
+            let group_index = index / layout.get_group_length();
+            encoded_group.take_if(|(encoded_index, _)| *encoded_index != group_index);
+            let (_, shards) = encoded_group
+                .get_or_insert_with(|| (group_index, codecs.encode_group(*layout, body, group_index)));
+            let shard = shards[index % layout.get_group_length()].clone();
+            train.push(Fragment { id: self.id, layout: *layout, index, shard });
+        }
+        if unsent.is_empty() {
+            *encoded_group = None;
+        }
+        *in_flight_count += train.len();
+        train
+    }
+
+    pub fn has_unsent_fragments(&self) -> bool {
+        self.transmission.as_ref().is_none_or(|transmission| !transmission.unsent.is_empty())
+    }
+}
+
+impl Transmission {
+    pub fn acknowledge_fragment(&mut self, index: usize) {
+        let group_length = self.layout.get_group_length();
+        self.acknowledged[index / group_length] |= 1 << (index % group_length);
+    }
+
+    fn is_group_delivered(&self, bits: u64) -> bool {
+        bits.count_ones() as usize >= self.layout.data_count
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.acknowledged.iter().all(|&bits| self.is_group_delivered(bits))
+    }
+
+    /// Queues every lost fragment of the incomplete groups, which is again `parity_count` more than they need.
+    pub fn repeat_lost_fragments(&mut self) {
+        let group_length = self.layout.get_group_length();
+        let is_needed = |index: &usize| {
+            let bits = self.acknowledged[index / group_length];
+            !self.is_group_delivered(bits) && bits & (1 << (index % group_length)) == 0
+        };
+        self.unsent = (0..self.layout.get_fragment_count()).filter(is_needed).collect();
+        self.is_repeated = true;
+    }
+}

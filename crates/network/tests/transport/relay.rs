@@ -1,0 +1,120 @@
+//! A relay between validator 0 and the others, which impairs their UDP packets and passes TCP unchanged.
+
+use std::{
+    collections::BTreeMap,
+    net::{SocketAddr, UdpSocket},
+    sync::{Arc, Mutex, Weak},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use socket2::{SockRef, Socket};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::fixture::{Cluster, reserve_port};
+
+#[derive(Clone, Copy, Default)]
+pub struct Conditions {
+    pub loss_rate: f64,
+    pub duplicate_rate: f64,
+    pub delay: Duration,
+    /// Uniform for each packet, so it reorders them.
+    pub jitter: Duration,
+    /// Drops the packets to validator 0, which include the acknowledgements of what it sends.
+    pub is_return_blocked: bool,
+    /// The bytes a second and the queue size in bytes of validator 0's uplink.
+    pub bottleneck: Option<(f64, usize)>,
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub conditions: Conditions,
+    /// The packets from validator 0, and those of them that did not fit the bottleneck's queue.
+    pub packet_count: usize,
+    pub overflow_count: usize,
+    pub return_packet_count: usize,
+}
+
+pub struct Relay {
+    pub link: Arc<Mutex<Link>>,
+    _reservations: Vec<Socket>,
+}
+
+impl Relay {
+    /// Replaces the genesis addresses of all validators but 0, which must be the one that dials.
+    pub fn insert(cluster: &mut Cluster, conditions: Conditions) -> Self {
+        let (mut reservations, mut routes) = (Vec::new(), Vec::new());
+        for index in 1..cluster.genesis.validators.len() {
+            let ((reservation, address), target) = (reserve_port(), cluster.get_address(index as u32));
+            cluster.genesis.validators[index].address = address.to_string();
+            let listener = std::net::TcpListener::bind(address).unwrap();
+            listener.set_nonblocking(true).unwrap();
+            tokio::spawn(forward_connections(TcpListener::from_std(listener).unwrap(), target));
+            let socket = UdpSocket::bind(address).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            SockRef::from(&socket).set_recv_buffer_size(4 << 20).unwrap();
+            routes.push((socket, target));
+            reservations.push(reservation);
+        }
+        let link = Arc::new(Mutex::new(Link { conditions, ..Link::default() }));
+        let (weak_link, origin) = (Arc::downgrade(&link), cluster.get_address(0));
+        thread::spawn(move || forward_packets(&weak_link, origin, &routes));
+        Self { link, _reservations: reservations }
+    }
+
+    pub fn set_conditions(&self, conditions: Conditions) {
+        self.link.lock().unwrap().conditions = conditions;
+    }
+}
+
+async fn forward_connections(listener: TcpListener, target: SocketAddr) {
+    while let Ok((mut inbound, _)) = listener.accept().await {
+        tokio::spawn(async move {
+            let mut outbound = TcpStream::connect(target).await?;
+            inbound.set_nodelay(true)?;
+            outbound.set_nodelay(true)?;
+            tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+        });
+    }
+}
+
+/// Runs until the relay is dropped.
+fn forward_packets(link: &Weak<Mutex<Link>>, origin: SocketAddr, routes: &[(UdpSocket, SocketAddr)]) {
+    let (mut random, mut buffer) = (StdRng::seed_from_u64(1), [0; 2048]);
+    let (mut packets, mut packet_id, mut idle_at) = (BTreeMap::new(), 0, Instant::now());
+    while let Some(link) = link.upgrade() {
+        let mut link = link.lock().unwrap();
+        let conditions = link.conditions;
+        for (socket, target) in routes {
+            while let Ok((length, source)) = socket.recv_from(&mut buffer) {
+                let (is_outbound, mut departure) = (source == origin, Instant::now());
+                *if is_outbound { &mut link.packet_count } else { &mut link.return_packet_count } += 1;
+                if random.random_bool(conditions.loss_rate) || (!is_outbound && conditions.is_return_blocked)
+                {
+                    continue;
+                }
+                if let Some((rate, queue_bytes)) = conditions.bottleneck.filter(|_| is_outbound) {
+                    if (idle_at - departure).as_secs_f64() * rate > queue_bytes as f64 {
+                        link.overflow_count += 1;
+                        continue;
+                    }
+                    idle_at = idle_at.max(departure) + Duration::from_secs_f64(length as f64 / rate);
+                    departure = idle_at;
+                }
+                for _ in 0..=u8::from(random.random_bool(conditions.duplicate_rate)) {
+                    let due = departure + conditions.delay + conditions.jitter.mul_f64(random.random());
+                    let destination = if is_outbound { *target } else { origin };
+                    packet_id += 1;
+                    packets.insert((due, packet_id), (socket, destination, buffer[..length].to_vec()));
+                }
+            }
+        }
+        drop(link);
+        while let Some(entry) = packets.first_entry().filter(|entry| entry.key().0 <= Instant::now()) {
+            let (socket, destination, bytes) = entry.remove();
+            socket.send_to(&bytes, destination).unwrap();
+        }
+        thread::sleep(Duration::from_micros(100));
+    }
+}
