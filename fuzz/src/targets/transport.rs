@@ -158,6 +158,7 @@ impl TransportTarget {
             max_message_bytes: MAX_MESSAGE_BYTES,
             usual_message_bytes: MAX_MESSAGE_BYTES,
             shaping: Default::default(),
+            use_datagrams: false,
         };
         // `block_on` also makes the runtime free the registrations of earlier receivers.
         let receiver = self.runtime.block_on(async {
