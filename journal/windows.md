@@ -19,10 +19,15 @@ than f validators voted to skip each pending view, only a new descendant can fin
 limit is twice the proposers', so a voter whose root lags still prepares a correct proposer's block.
 
 **Wrong guess.** The depth first counted only heights. But a block with a prepare vote stays in the tree after its view is skipped, so while nothing
-became final a faulty proposer added a full block in each of its turns: 25 MB in a simulated hour with blocks of 256 KiB. Views beyond one cycle of
-proposers now count too.
+became final a faulty proposer added a full block in each of its turns: 25 MB in a simulated hour with blocks of 256 KiB. Counting the views beyond one cycle of
+proposers was not enough either: f proposers could pin f full blocks, 666 MiB at 1,000 validators. At most 16 views are now uncounted, so a
+validator votes for at most 32 non-empty blocks above its root. After a longer run of failed views, a correct proposer's empty block becomes final
+and moves the root, and the next one carries transactions again.
+
+A limit on the held bytes would trap the chain: faulty proposers can fill only the voters' trees, and a correct proposer would then keep proposing
+blocks that they refuse. Dropping the blocks of skipped views is unsafe for progress too, since one may have a prepare proof that only its voters can serve.
 
 **Cost.** While nothing becomes final, memory grows by a proof and at most an empty block for each view. Each takes t votes, so faulty validators
 cannot speed that up.
 
-The tests are in `crates/sim/tests/simulator/outages.rs`.
+The tests are `outages.rs` and `pending_depth.rs` in `crates/sim/tests/simulator`.

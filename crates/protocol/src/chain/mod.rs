@@ -33,6 +33,8 @@ use crate::{
 };
 
 const RECENT_HEADER_COUNT: usize = 64;
+/// The most views that do not count towards the pending depth. It bounds the blocks of skipped views for any n.
+const MAX_UNCOUNTED_VIEWS: usize = 16;
 /// The most certificates of one level in one answer.
 const MAX_ANSWER_COUNT: usize = 16;
 
@@ -133,13 +135,14 @@ impl Chain {
         self.tree.get_root_height()
     }
 
-    /// The distance of `header` from the root in heights, or in views beyond one cycle of proposers if that is more.
-    /// Views count because a block with a prepare vote stays in the tree after its view is skipped.
+    /// The distance of `header` from the root in heights, or in views beyond a few failed ones if that is more.
+    /// Views count because a block with a prepare vote stays in the tree after its view is skipped. The held bytes
+    /// cannot count instead: a proposer does not know what its voters hold.
     pub fn get_pending_depth(&self, header: &Header) -> u64 {
         let root = &self.tree.get_root().header;
         let view_distance = header.view.saturating_sub(root.view);
         (header.height.saturating_sub(root.height))
-            .max(view_distance.saturating_sub(self.config.validator_count as u64))
+            .max(view_distance.saturating_sub(self.config.validator_count.min(MAX_UNCOUNTED_VIEWS) as u64))
     }
 
     pub fn get_full_height(&self) -> Height {

@@ -8,6 +8,7 @@ mod hostile_input;
 mod outages;
 mod overlay;
 mod parameters;
+mod pending_depth;
 mod readiness;
 mod restart;
 mod seeds;
