@@ -22,6 +22,8 @@ for a block, so one peer cannot raise it. It counts from the start of the reques
 | Caught up 3 s after a one-way partition of 10 to 60 s | No | Yes, 6 of 6 |
 | Caught up 3 s after hearing only a slow peer for 10 to 60 s | No | Yes, 6 of 6 |
 
+On real processes, the slowest recovery of the independent check fell from 57 s to 6.2 s (3 seeds, on a busy machine).
+
 `late_answers_do_not_congest_slow_links` checks that the repeated requests do not fill slow links.
 
 The repair of damaged blocks needed no change: it asks another peer after at most 3 `max_delay_ms` without a block.

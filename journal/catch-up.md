@@ -15,7 +15,8 @@
 A validator that is far behind discards the live blocks that are saved: a saved certificate shows that peers will serve them. It also casts no vote, since it
 cannot validate a block without the transactions of its ancestors. It keeps the block that may be the only proof of the current view.
 
-**Timeouts.** A fixed timeout fails on a slow link, where four answers take 54 s at 2 Mbit/s. So it follows the time that the last block took, and backs off only
-while saved certificates keep arriving, which tells a slow link from a cut one. Any fast answer lowers it at once, so that a slow peer cannot keep it high.
+**Timeouts.** A fixed timeout fails on a slow link, where four answers take 54 s at 2 Mbit/s. The first replacement followed the time of the last block, and backed
+off while saved certificates kept arriving. One slow peer raised it to 60 s. A request now has two deadlines: a short one, which no single peer can raise, at
+which another peer is asked too, and a long one at which it is given up. See [catch-up-hedging.md](catch-up-hedging.md).
 
 The tests are in `crates/sim/tests/simulator/catch_up.rs`.
