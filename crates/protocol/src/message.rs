@@ -128,6 +128,8 @@ pub struct Answer {
     pub highest_view: View,
     /// Random for each start of the peer.
     pub incarnation: u64,
+    /// The peer's wall clock.
+    pub wall_us: u64,
 }
 
 impl Answer {

@@ -1,9 +1,9 @@
 //! The one place that decides whether a validator is ready, and why not.
 //!
 //! A ready validator presents its heights as the latest ones, and the absence of a transaction as a fact. New
-//! certificates do not show that: a peer can deliver old ones late. So each level must be recent on two clocks. It
-//! must have advanced recently on the monotonic clock, and its block's slot must be recent on the wall clock. A
-//! wall clock that is ahead can only cause refusals. One that is behind adds its lag until it is detected.
+//! certificates do not show that: a peer can deliver old ones late. So each level must have advanced recently, and its
+//! block's slot must be recent in the cluster's time. Round trips on the monotonic clock bound that time. The slot
+//! must also be recent on the wall clock, so a wrong wall clock can only cause refusals.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use crate::{
     chain::Chain,
     config::Config,
     overlay::router::Router,
+    recovery::PeerQueries,
     time::{Time, Timers},
     timeouts::Timeouts,
 };
@@ -21,6 +22,9 @@ use crate::{
 const BURST_US: u64 = 100_000;
 /// The most by which a final block's slot may be ahead of the wall clock.
 const MAX_CLOCK_LAG_US: i64 = 1_000_000;
+/// The part of the cluster's lead that is ignored, since the bound includes a request's delay. The promised
+/// staleness exceeds `freshness_us` by more.
+const IGNORED_LEAD_US: i64 = 150_000;
 
 /// Estimates when a quorum was last reachable, from the arrival times of the proofs of new views.
 ///
@@ -70,6 +74,7 @@ pub struct Readiness {
     delivery_age_us: i64,
     /// Since when only the wall clock has kept the validator from being ready.
     outdated_since_us: Option<u64>,
+    needs_clock_bound: bool,
     up_validators: Bitmap,
     health: Health,
     ready_until_us: u64,
@@ -95,6 +100,7 @@ impl Readiness {
             levels: get_heights(chain).map(|height| LevelProgress { height, advanced_at_us: None }),
             delivery_age_us: 0,
             outdated_since_us: None,
+            needs_clock_bound: false,
             up_validators: Bitmap::default(),
             health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
             ready_until_us: 0,
@@ -125,11 +131,15 @@ impl Readiness {
         self.quorum.get_silence_us(&router.get_timeouts())
     }
 
-    /// `responsive_peers` are those that answered a recent query, if there was one.
+    /// Whether only the bound on the cluster's time keeps the validator from being ready.
+    pub fn needs_clock_bound(&self) -> bool {
+        self.needs_clock_bound
+    }
+
     pub fn update(
         &mut self,
         is_voting: bool,
-        responsive_peers: Option<&Bitmap>,
+        queries: &PeerQueries,
         chain: &Chain,
         router: &Router,
         timers: &mut Timers,
@@ -143,8 +153,9 @@ impl Readiness {
                 }
             }
         }
-        let reason = self.find_reason(is_voting, chain, &router.get_timeouts(), timers);
-        self.update_up_validators(reason, responsive_peers, chain, router);
+        let lead_us = queries.get_clock_lead_us(timers.now);
+        let reason = self.find_reason(is_voting, lead_us, chain, &router.get_timeouts(), timers);
+        self.update_up_validators(reason, queries.get_responsive_peers(), chain, router);
         self.health.is_voting = is_voting;
         self.health.clock_error_ms = match reason {
             Some(NotReadyReason::WrongClock) => {
@@ -157,9 +168,11 @@ impl Readiness {
         }
     }
 
+    /// `lead_us` is the most by which the cluster's time is ahead of the wall clock, if that is known.
     fn find_reason(
         &mut self,
         is_voting: bool,
+        lead_us: Option<i64>,
         chain: &Chain,
         timeouts: &Timeouts,
         timers: &mut Timers,
@@ -177,7 +190,10 @@ impl Readiness {
             .map(|level| level.advanced_at_us.map_or(0, |at_us| at_us + timeouts.freshness_us));
         let advance_expiry_us = advance_expiry_us.min().unwrap_or(0);
         let slot_expiry_us = self.get_slot_expiry_us(chain, timeouts, now);
-        self.ready_until_us = self.quorum.expires_at_us.min(advance_expiry_us).min(slot_expiry_us);
+        let bounded_expiry_us = lead_us
+            .map_or(0, |lead_us| slot_expiry_us.saturating_sub((lead_us - IGNORED_LEAD_US).max(0) as u64));
+        self.ready_until_us = self.quorum.expires_at_us.min(advance_expiry_us).min(bounded_expiry_us);
+        self.needs_clock_bound = false;
         let outdated_since_us = self.outdated_since_us.take();
 
         Some(if tree.get_highest_view().0 == 0 && !timers.poll(now.to_monotonic_us(slots.origin_ms)) {
@@ -202,6 +218,9 @@ impl Readiness {
             } else {
                 NotReadyReason::FinalityStalled
             }
+        } else if timers.poll(bounded_expiry_us) {
+            self.needs_clock_bound = true;
+            NotReadyReason::FinalityStalled
         } else {
             return None;
         })

@@ -81,7 +81,7 @@ impl Validator {
             proposals: Proposals::default(),
             transactions: Transactions::new(config.clone()),
             fetcher: Fetcher::default(),
-            queries: PeerQueries::new(verifier.clone(), rng.random()),
+            queries: PeerQueries::new(&config, verifier.clone(), rng.random()),
             responder: Responder::new(signer.clone(), rng.random()),
             readiness: Readiness::new(config.clone(), &chain),
             traces: Traces::new(config.slots),
@@ -462,6 +462,7 @@ impl Validator {
             highest_view: self.chain.get_tree().get_highest_view(),
             has_recent_progress: !timers.poll(self.readiness.get_progress_expiry_us(&self.router)),
             has_started: self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
+            needs_clock_bound: self.readiness.needs_clock_bound(),
         };
         let recovery = self.agreement.get_voter().get_recovery();
         if let Some(event) = self.queries.poll(recovery, cluster, &mut self.router, timers) {
@@ -471,12 +472,6 @@ impl Validator {
     }
 
     fn advance_readiness(&mut self, timers: &mut Timers) {
-        self.readiness.update(
-            self.is_voting(),
-            self.queries.get_responsive_peers(),
-            &self.chain,
-            &self.router,
-            timers,
-        );
+        self.readiness.update(self.is_voting(), &self.queries, &self.chain, &self.router, timers);
     }
 }

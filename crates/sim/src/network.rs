@@ -151,6 +151,10 @@ impl Network {
         self.links[sender][recipient].delay_us + Self::MIN_DELAY_US
     }
 
+    pub fn set_delay_us(&mut self, sender: ProcessId, recipient: ProcessId, delay_us: u64) {
+        self.links[sender][recipient].delay_us = delay_us;
+    }
+
     /// Returns the arrival times of the copies of one message, of which there are at most two.
     pub(crate) fn draw_arrivals(
         &mut self,

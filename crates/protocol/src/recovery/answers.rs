@@ -48,6 +48,10 @@ impl Answers {
         Some(self.round - self.nonces.iter().position(|nonce| nonces.contains(nonce))? as u32)
     }
 
+    pub fn get_round(&self) -> u32 {
+        self.round
+    }
+
     pub fn has_answered(&self, peer: ValidatorIndex) -> bool {
         self.peers[peer].is_some()
     }
@@ -99,7 +103,7 @@ mod tests {
     use super::*;
 
     fn insert_answer(answers: &mut Answers, peer: u32, incarnation: u64, nonce: u64) {
-        let answer = Answer { condition: Condition::Stalled, highest_view: View(5), incarnation };
+        let answer = Answer { condition: Condition::Stalled, highest_view: View(5), incarnation, wall_us: 0 };
         answers.insert(ValidatorIndex(peer), answer, answers.find_round(&[nonce]).unwrap());
     }
 

@@ -1,8 +1,10 @@
 //! Gathers the answers that the restart rule needs, and decides when the cluster counts as stalled.
 //!
-//! Without a quorum, no block reports who is voting. The same query then finds the validators that are down.
+//! Without a quorum, no block reports who is voting. The same query then finds the validators that are down. Its
+//! answers also bound the cluster's time.
 
 mod answers;
+mod clock;
 mod delegate;
 mod query;
 mod responder;
@@ -13,12 +15,13 @@ use tiercert_consensus::{Phase, Recovery, RecoveryEvent};
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
 pub use self::responder::Responder;
-use self::{delegate::compute_challenge, query::Query};
+use self::{clock::ClusterClock, delegate::compute_challenge, query::Query};
 use crate::{
+    config::Config,
     keys::Verifier,
     message::{Answer, Attestation, Condition},
     overlay::router::Router,
-    time::Timers,
+    time::{Time, Timers},
 };
 
 /// How often the answers are evaluated.
@@ -35,6 +38,7 @@ enum Purpose {
     BothPaths,
     SecondPath,
     Probe,
+    Clock,
 }
 
 /// What the rest of the validator knows of the cluster.
@@ -45,6 +49,8 @@ pub struct ClusterStatus {
     pub has_recent_progress: bool,
     /// Whether the genesis time has passed.
     pub has_started: bool,
+    /// Whether only the bound on the cluster's time keeps the validator from being ready.
+    pub needs_clock_bound: bool,
 }
 
 struct ActiveQuery {
@@ -64,18 +70,20 @@ pub struct PeerQueries {
     active: Option<ActiveQuery>,
     /// The peers that answered within the last whole period.
     responsive_peers: Option<Bitmap>,
+    clock: ClusterClock,
     phase: Phase,
     phase_started_at_us: u64,
 }
 
 impl PeerQueries {
-    pub fn new(verifier: Verifier, seed: u64) -> Self {
+    pub fn new(config: &Config, verifier: Verifier, seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
             verifier,
             rng,
             active: None,
             responsive_peers: None,
+            clock: ClusterClock::new(config),
             phase: Phase::Querying,
             phase_started_at_us: 0,
         }
@@ -83,6 +91,11 @@ impl PeerQueries {
 
     pub fn get_responsive_peers(&self) -> Option<&Bitmap> {
         self.responsive_peers.as_ref()
+    }
+
+    /// See [`ClusterClock::get_lead_us`].
+    pub fn get_clock_lead_us(&self, now: Time) -> Option<i64> {
+        self.clock.get_lead_us(now)
     }
 
     pub fn is_expecting(&self, nonce: u64) -> bool {
@@ -94,7 +107,7 @@ impl PeerQueries {
             && let Some(round) = query.answers.find_round(&[nonce])
         {
             query.record_response(sender, router);
-            query.answers.insert(sender, answer, round);
+            query.insert_answer(sender, (answer, round), &mut self.clock, router);
         }
     }
 
@@ -105,15 +118,15 @@ impl PeerQueries {
         attestations: &[(ValidatorIndex, Attestation)],
         router: &Router,
     ) {
-        let Some(answers) = self.active.as_mut().map(|active| &mut active.query.answers) else { return };
-        let Some(round) = answers.find_round(nonces) else { return };
+        let Some(ActiveQuery { query, .. }) = &mut self.active else { return };
+        let Some(round) = query.answers.find_round(nonces) else { return };
         let challenge = compute_challenge(nonces);
         for (member, Attestation { answer, signature }) in attestations {
             let digest = answer.compute_digest(&router.get_config().chain_id, &challenge);
-            if answers.is_informative(*member, answer, round)
+            if query.answers.is_informative(*member, answer, round)
                 && self.verifier.verify_digest(*member, &digest, signature)
             {
-                answers.insert(*member, *answer, round);
+                query.insert_answer(*member, (*answer, round), &mut self.clock, router);
             }
         }
     }
@@ -150,6 +163,19 @@ impl PeerQueries {
         }
     }
 
+    /// Returns whether a query for the peers' clocks starts or continues.
+    fn poll_measurement(&mut self, cluster: ClusterStatus, router: &Router, timers: &mut Timers) -> bool {
+        if let Some(active) = self.active.as_ref().filter(|active| active.purpose == Purpose::Clock) {
+            let answer_count = active.query.answers.count(View(u64::MAX), |_| true);
+            if answer_count + 1 < router.get_config().threshold && !timers.poll(active.period_end_us) {
+                return true;
+            }
+            self.active = None;
+            self.clock.finish_measurement(timers.now.monotonic_us);
+        }
+        self.clock.is_measurement_due(cluster.needs_clock_bound, &router.get_timeouts(), timers)
+    }
+
     /// Returns what the answers so far allow.
     pub fn poll(
         &mut self,
@@ -159,9 +185,14 @@ impl PeerQueries {
         timers: &mut Timers,
     ) -> Option<RecoveryEvent> {
         let purpose = self.select_purpose(recovery, cluster, router, timers);
-        let Some(purpose) = purpose.filter(|&purpose| cluster.has_started || purpose != Purpose::Probe)
-        else {
-            (self.active, self.responsive_peers) = (None, None);
+        self.clock.update_bound();
+        let purpose =
+            purpose.filter(|&purpose| cluster.has_started || purpose != Purpose::Probe).or_else(|| {
+                self.responsive_peers = None;
+                self.poll_measurement(cluster, router, timers).then_some(Purpose::Clock)
+            });
+        let Some(purpose) = purpose else {
+            self.active = None;
             return None;
         };
         let period_us = 2 * router.get_timeouts().connect_us
@@ -178,11 +209,9 @@ impl PeerQueries {
         if !timers.poll(active.scan_at_us) {
             return None;
         }
-        active.scan_at_us = timers.start(if purpose == Purpose::Probe {
-            router.get_timeouts().hedge_us
-        } else {
-            SCAN_INTERVAL_US
-        });
+        let is_recovery = matches!(purpose, Purpose::BothPaths | Purpose::SecondPath);
+        active.scan_at_us =
+            timers.start(if is_recovery { SCAN_INTERVAL_US } else { router.get_timeouts().hedge_us });
         if timers.now.monotonic_us >= active.period_end_us {
             self.responsive_peers = Some(active.query.answers.get_answered());
             if purpose == Purpose::Probe {
@@ -190,7 +219,7 @@ impl PeerQueries {
                     (Query::new(self.rng.random(), router), router.get_deadline_us(period_us));
             }
         }
-        let event = (purpose != Purpose::Probe)
+        let event = is_recovery
             .then(|| active.evaluate(recovery, cluster.highest_view, &mut self.rng, router))
             .flatten();
         if event.is_none() {
@@ -237,7 +266,7 @@ impl ActiveQuery {
             return Some(RecoveryEvent::Stalled { peer_count });
         }
         if now_us >= self.next_round_at_us {
-            self.query.start_round(rng.random());
+            self.query.start_round(rng.random(), now_us);
             self.next_round_at_us = now_us + timeouts.connect_us;
         }
         None

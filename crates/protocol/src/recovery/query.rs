@@ -6,9 +6,9 @@
 
 use tiercert_types::ValidatorIndex;
 
-use super::answers::Answers;
+use super::{answers::Answers, clock::ClusterClock};
 use crate::{
-    message::Message,
+    message::{Answer, Message},
     overlay::{
         retry::{Retry, RetryKind},
         router::Router,
@@ -33,18 +33,43 @@ struct ShardRequest {
 pub struct Query {
     pub answers: Answers,
     requests: Vec<ShardRequest>,
+    /// When the nonce of the latest round was drawn.
+    round_started_at_us: u64,
 }
 
 impl Query {
     pub fn new(nonce: u64, router: &Router) -> Self {
         let config = router.get_config();
         let requests = vec![ShardRequest::default(); config.topology.shards.len()];
-        Self { answers: Answers::new(config.validator_count, nonce), requests }
+        Self {
+            answers: Answers::new(config.validator_count, nonce),
+            requests,
+            round_started_at_us: router.get_time().monotonic_us,
+        }
     }
 
-    pub fn start_round(&mut self, nonce: u64) {
+    pub fn start_round(&mut self, nonce: u64, now_us: u64) {
+        self.round_started_at_us = now_us;
         self.answers.start_round(nonce);
         self.requests.iter_mut().for_each(|request| request.retry = Retry::default());
+    }
+
+    /// Takes the authentic `answer` of `peer` to `round`.
+    pub fn insert_answer(
+        &mut self,
+        peer: ValidatorIndex,
+        (answer, round): (Answer, u32),
+        clock: &mut ClusterClock,
+        router: &Router,
+    ) {
+        self.answers.insert(peer, answer, round);
+        if round == self.answers.get_round() {
+            clock.record_reading(
+                peer,
+                answer.wall_us,
+                (self.round_started_at_us, router.get_time().monotonic_us),
+            );
+        }
     }
 
     pub fn record_response(&mut self, peer: ValidatorIndex, router: &Router) {

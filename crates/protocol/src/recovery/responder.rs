@@ -21,8 +21,9 @@ impl Responder {
         Self { signer, incarnation, delegate: Delegate::default() }
     }
 
-    fn build_answer(&self, condition: Condition, chain: &Chain) -> Answer {
-        Answer { condition, highest_view: chain.get_tree().get_highest_view(), incarnation: self.incarnation }
+    fn build_answer(&self, condition: Condition, chain: &Chain, router: &Router) -> Answer {
+        let (highest_view, wall_us) = (chain.get_tree().get_highest_view(), router.get_time().wall_us);
+        Answer { condition, highest_view, incarnation: self.incarnation, wall_us }
     }
 
     pub fn send_attestation(
@@ -33,7 +34,7 @@ impl Responder {
         chain: &Chain,
         router: &mut Router,
     ) {
-        let attestation = self.signer.sign_answer(self.build_answer(condition, chain), &challenge);
+        let attestation = self.signer.sign_answer(self.build_answer(condition, chain, router), &challenge);
         router.send([delegate], Message::Attestation { challenge, attestation });
     }
 
@@ -61,7 +62,7 @@ impl Responder {
             saved.map(|saved| Certificate::clone(saved)).filter(lists_requester),
         ];
         let (answer, evidence) =
-            (self.build_answer(condition, chain), evidence.into_iter().flatten().collect());
+            (self.build_answer(condition, chain, router), evidence.into_iter().flatten().collect());
         router.send(
             [requester],
             Message::RecoveryResponse(RecoveryResponse { nonce, answer, certificates, evidence }),

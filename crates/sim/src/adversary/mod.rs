@@ -136,6 +136,7 @@ impl Adversary {
             condition: conditions[self.rng.random_range(0..3)],
             highest_view,
             incarnation: self.rng.random_range(0..2),
+            wall_us: [0, u64::MAX][self.rng.random_range(0..2)],
         }
     }
 

@@ -12,6 +12,7 @@ mod pending_depth;
 mod readiness;
 mod restart;
 mod seeds;
+mod slow_clock;
 mod support;
 mod timing;
 mod trials;

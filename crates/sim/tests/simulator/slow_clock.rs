@@ -1,0 +1,75 @@
+//! Late blocks look recent on a clock that is behind. The checker judges the heights of every `ready` validator.
+
+use tiercert_protocol::Message;
+use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation};
+use tiercert_types::{Level, State};
+
+use crate::support::*;
+
+/// Lets the blocks of validator 0 arrive as late as its clock is behind.
+fn set_lag(simulation: &mut Simulation, lag_ms: u64) {
+    simulation.processes[0].clock_offset_us = -((lag_ms * MILLISECOND) as i64);
+    for process in 1..simulation.processes.len() {
+        simulation.network.set_delay_us(process, 0, lag_ms * MILLISECOND);
+    }
+}
+
+/// Checks that validator 0 follows the chain without being ready, and is ready again after the lag has ended.
+fn check_refusal_and_return(simulation: &mut Simulation) -> TestResult {
+    let height = simulation.get_height(0, Level::Saved);
+    simulation.run_for(40 * SECOND)?;
+    assert!(simulation.get_height(0, Level::Saved) > height, "{}", simulation.describe_processes());
+    assert_ne!(simulation.get_state(0), Some(State::Ready));
+    set_lag(simulation, 0);
+    wait_until_ready(simulation, &[0], 15 * SECOND).map(drop)
+}
+
+#[test]
+fn clock_step_does_not_hide_late_blocks() -> TestResult {
+    for seed in 0..4 {
+        let mut simulation = start_cluster(Config { seed, ..Config::new(7) })?;
+        set_lag(&mut simulation, 5000);
+        check_refusal_and_return(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn clock_drift_does_not_hide_a_growing_delay() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    for lag_ms in (0..6000).step_by(20) {
+        set_lag(&mut simulation, lag_ms);
+        simulation.run_for(500 * MILLISECOND)?;
+    }
+    check_refusal_and_return(&mut simulation)
+}
+
+/// The process has never seen a timely block or a correct clock.
+#[test]
+fn slow_clock_does_not_hide_late_blocks_from_the_start() -> TestResult {
+    let mut simulation = Simulation::new(Config::new(7));
+    set_lag(&mut simulation, 4000);
+    check_refusal_and_return(&mut simulation)
+}
+
+/// The only round trips so far took seconds, so the bound on the cluster's time is that much too high.
+#[test]
+fn validator_is_ready_soon_after_its_requests_were_slow() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    (1..7).for_each(|process| simulation.network.set_delay_us(0, process, 5 * SECOND));
+    restart_processes(&mut simulation, &[0]);
+    simulation.run_for(120 * SECOND)?;
+    (1..7).for_each(|process| simulation.network.set_delay_us(0, process, 0));
+    wait_until_ready(&mut simulation, &[0], 9 * SECOND).map(drop)
+}
+
+#[test]
+fn healthy_cluster_sends_no_queries_for_ten_minutes() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    let requests = record_messages(&mut simulation, |sender, message| {
+        matches!(message, Message::RecoveryRequest { .. }).then_some(sender)
+    });
+    simulation.run_for(600 * SECOND)?;
+    assert_eq!(requests.take().len(), 0);
+    Ok(())
+}
