@@ -38,12 +38,13 @@ fn deliver_messages(cluster: &mut Cluster, peer: u32, message_count: usize) {
 fn measure_fan_out(cluster: &mut Cluster, payload_bytes: usize, batch_size: u32) -> (Duration, Duration) {
     const ROUNDS: u32 = 20;
     let payload = Bytes::from(vec![1; payload_bytes]);
+    let priority = if payload_bytes > 5000 { Priority::Bulk } else { Priority::Control };
     let (start, mut send_time) = (get_cpu_time(), Duration::ZERO);
     for _ in 0..ROUNDS {
         let send_start = get_cpu_time();
         for peer in 1..=PEER_COUNT {
             (0..batch_size).for_each(|_| {
-                cluster.nodes[0].network.enqueue(ValidatorIndex(peer), payload.clone(), Priority::Bulk)
+                cluster.nodes[0].network.enqueue(ValidatorIndex(peer), payload.clone(), priority)
             });
             cluster.nodes[0].network.flush();
         }
@@ -54,8 +55,13 @@ fn measure_fan_out(cluster: &mut Cluster, payload_bytes: usize, batch_size: u32)
     ((get_cpu_time() - start) / message_count, send_time / message_count)
 }
 
-fn measure_costs() {
-    let mut cluster = Cluster::start_all(PEER_COUNT + 1);
+fn measure_costs(use_datagrams: bool) {
+    println!("use_datagrams = {use_datagrams}");
+    let mut cluster = Cluster::new(PEER_COUNT + 1);
+    cluster.genesis.validators[0].region = "hub".into();
+    for index in 0..=PEER_COUNT {
+        cluster.start_node_with(index, |config| config.use_datagrams = use_datagrams);
+    }
     let (start, heap_bytes) = (get_cpu_time(), get_heap_bytes());
     let print_memory = |label| {
         let bytes = (get_heap_bytes() - heap_bytes) / (2 * PEER_COUNT as usize);
@@ -66,10 +72,13 @@ fn measure_costs() {
         cluster.nodes.iter_mut().for_each(fixture::Node::drain_events);
     }
     (1..=PEER_COUNT).for_each(|peer| deliver_messages(&mut cluster, peer, 1));
+    while use_datagrams && cluster.get_statistics(0).datagram_paths < PEER_COUNT.into() {
+        cluster.nodes.iter_mut().for_each(fixture::Node::drain_events);
+    }
     println!("connection setup: {:?} of CPU", (get_cpu_time() - start) / PEER_COUNT);
     print_memory("after setup");
     cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..=PEER_COUNT).map(ValidatorIndex)));
-    for (payload_bytes, batch_size) in [(300, 1), (300, 4), (125_000, 1)] {
+    for (payload_bytes, batch_size) in [(300, 1), (300, 4), (17_000, 1)] {
         let (total, send) = measure_fan_out(&mut cluster, payload_bytes, batch_size);
         println!("{payload_bytes} bytes, {batch_size} per flush: {total:?} of CPU each, {send:?} in send");
     }
@@ -106,6 +115,6 @@ async fn measure_delay() {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    measure_costs();
+    [false, true].into_iter().for_each(measure_costs);
     measure_delay().await;
 }

@@ -91,3 +91,43 @@ fn find_gap(gaps: &[Range<u64>], sequence: u64) -> Option<usize> {
     let index = gaps.partition_point(|gap| gap.end <= sequence);
     gaps.get(index)?.contains(&sequence).then_some(index)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_new_once_in_any_order_and_for_each_process() {
+        let mut delivered = DeliveredBatches::default();
+        for expected in [true, false] {
+            for sequence in (0..200).map(|index| index * 77 % 200) {
+                for id in [1, 2].map(|instance_id| BatchId { instance_id, sequence }) {
+                    assert_eq!((!delivered.contains(id), delivered.insert(id)), (expected, expected));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn gaps_and_processes_are_bounded_without_a_second_delivery() {
+        let mut delivered = DeliveredBatches::default();
+        for instance_id in 0..10 {
+            for expected in [true, false] {
+                for sequence in (1..2000).step_by(2).chain([u64::MAX - 1]) {
+                    assert_eq!(delivered.insert(BatchId { instance_id, sequence }), expected);
+                }
+            }
+            assert!(!delivered.insert(BatchId { instance_id, sequence: u64::MAX }));
+        }
+        assert_eq!(
+            Vec::from_iter(delivered.instances.iter().map(|(_, gaps)| gaps.len())),
+            [MAX_GAPS; MAX_INSTANCES]
+        );
+    }
+
+    #[test]
+    fn a_body_yields_a_bounded_number_of_messages_up_to_a_malformed_length() {
+        assert_eq!(split_messages(vec![0; 1 << 20].into()).count(), MAX_MESSAGE_COUNT);
+        assert_eq!(Vec::from_iter(split_messages(Bytes::from_static(b"\0\0\0\x01a\0\0\0\x02b"))), ["a"]);
+    }
+}

@@ -20,9 +20,9 @@ const MAX_SHARD_BYTES: usize = PACKET_BYTES - QUIC_OVERHEAD_BYTES - HEADER_BYTES
 const MAX_DATA_COUNT: usize = 32;
 const MAX_PARITY_COUNT: usize = 5;
 /// The parity keeps the share of batches that need a repair below `MAX_FAILURE_RATE` at this packet loss rate.
-const DESIGN_LOSS_RATE: f64 = 0.01;
+pub const DESIGN_LOSS_RATE: f64 = 0.01;
 const MAX_FAILURE_RATE: f64 = 0.001;
-const MAX_CACHED_CODECS: usize = 32;
+const MAX_CACHED_CODECS: usize = 64;
 
 const FRAGMENT_TAG: u8 = 0;
 const REPORT_TAG: u8 = 1;

@@ -8,13 +8,17 @@
 //! too fast for a path, that path's [`CircuitBreaker`] leaves the traffic to TCP.
 
 use std::{
+    cmp::Reverse,
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
 use tiercert_types::ValidatorIndex;
 
-use super::{batch::BatchId, coding::PACKET_BYTES};
+use super::{
+    batch::BatchId,
+    coding::{DESIGN_LOSS_RATE, PACKET_BYTES},
+};
 
 /// The fragments whose indices have the same quotient by this number leave back to back.
 pub const TRAIN_LENGTH: usize = 16;
@@ -27,8 +31,8 @@ const MIN_REPORT_COUNT: usize = 3;
 const MAX_REPORT_COUNT: usize = 9;
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 const DECREASE_FACTOR: f64 = 0.7;
-const FLOOR_FACTOR: f64 = 0.25;
-const RATE_DOUBLING_TIME: Duration = Duration::from_secs(3);
+const MIN_CAPACITY_FRACTION: f64 = 0.25;
+const RATE_DOUBLING_TIME: Duration = Duration::from_secs(6);
 /// Without congestion the ceiling rises too, because jitter makes reports too low.
 const CEILING_DOUBLING_TIME: Duration = Duration::from_secs(60);
 /// An idle sender may send this much of its rate at once.
@@ -39,6 +43,8 @@ const MIN_SAMPLE_PACKETS: usize = 32;
 /// A loss is recent for this many packets. Then at most 1 / (400 e) of single packets need a repair, at any
 /// loss rate up to 3%.
 const RECENT_LOSS_PACKETS: usize = 400;
+/// One lost acknowledgement times out a whole batch, so the timeouts of this many peers are no sign of congestion.
+const EXCUSED_PEER_COUNT: usize = 2;
 const BREAKER_SAMPLE_COUNT: usize = 3;
 const BREAKER_OPEN_TIME: Duration = Duration::from_secs(5);
 /// The least number of gaps between packets that make a report.
@@ -49,13 +55,23 @@ pub enum Outcome {
     Delivered,
     /// Delivered through a long queue.
     Delayed,
+    /// Not acknowledged, though a later packet was.
     Lost,
+    /// Not acknowledged, like all later packets. Perhaps only the acknowledgement was lost.
+    TimedOut,
+}
+
+impl Outcome {
+    pub fn is_acknowledged(self) -> bool {
+        matches!(self, Self::Delivered | Self::Delayed)
+    }
 }
 
 struct Sample {
     started_at: Instant,
     packet_count: usize,
     delayed_count: usize,
+    /// The packets that were lost or timed out.
     lost_count: usize,
 }
 
@@ -67,16 +83,17 @@ impl Sample {
     fn add_outcome(&mut self, outcome: Outcome) {
         self.packet_count += 1;
         self.delayed_count += usize::from(outcome == Outcome::Delayed);
-        self.lost_count += usize::from(outcome == Outcome::Lost);
+        self.lost_count += usize::from(!outcome.is_acknowledged());
     }
 
     fn is_complete(&self, now: Instant) -> bool {
         self.packet_count >= MIN_SAMPLE_PACKETS && now >= self.started_at + SAMPLE_TIME
     }
 
-    /// Random loss of 1% stays far below 5 packets plus 4%.
-    fn shows_congestion(&self) -> bool {
-        self.lost_count >= 5 + self.packet_count / 25
+    /// The loss must be well over 4 standard deviations above the random loss that the parity is designed for.
+    fn shows_congestion(&self, excused_count: usize) -> bool {
+        let expected_count = DESIGN_LOSS_RATE * self.packet_count as f64;
+        (self.lost_count - excused_count) as f64 >= 4.0 + 1.25 * expected_count + 4.0 * expected_count.sqrt()
             || self.delayed_count >= MIN_SAMPLE_PACKETS.max(self.packet_count / 2)
     }
 }
@@ -84,12 +101,14 @@ impl Sample {
 pub struct Pacer {
     /// When everything sent so far has left at the pacing rate.
     idle_at: Instant,
-    /// The time of the last decrease, and the rate after it.
+    /// The time of the last decrease, and the rate after it as a fraction of `capacity`.
     decrease: Option<(Instant, f64)>,
     /// The latest report of each of the peers that reported last, oldest first.
     reports: VecDeque<(ValidatorIndex, Instant, f64)>,
     capacity: f64,
     sample: Sample,
+    /// The packets of `sample` that timed out, for each peer, most first.
+    timeout_counts: Vec<(ValidatorIndex, usize)>,
     packets_since_loss: usize,
 }
 
@@ -101,16 +120,18 @@ impl Pacer {
             reports: VecDeque::new(),
             capacity: MAX_RATE,
             sample: Sample::new(now),
+            timeout_counts: Vec::new(),
             // The first packets count as after a loss, because nothing is known yet.
             packets_since_loss: RECENT_LOSS_PACKETS * 3 / 4,
         }
     }
 
     pub fn get_rate(&self, now: Instant) -> f64 {
-        let Some((decreased_at, rate)) = self.decrease else { return MAX_RATE };
+        let Some((decreased_at, fraction)) = self.decrease else { return MAX_RATE };
         let compute_growth = |doubling_time| (now - decreased_at).div_duration_f64(doubling_time).exp2();
-        let ceiling = (self.capacity * compute_growth(CEILING_DOUBLING_TIME)).min(MAX_RATE);
-        (rate * compute_growth(RATE_DOUBLING_TIME)).clamp(self.capacity * FLOOR_FACTOR, ceiling)
+        let fraction =
+            (fraction * compute_growth(RATE_DOUBLING_TIME)).min(compute_growth(CEILING_DOUBLING_TIME));
+        (fraction * self.capacity).min(MAX_RATE)
     }
 
     /// Returns when the next train may leave. A control message need not wait for the last two trains.
@@ -131,18 +152,32 @@ impl Pacer {
         self.packets_since_loss < RECENT_LOSS_PACKETS
     }
 
-    pub fn record_outcome(&mut self, outcome: Outcome, sent_at: Instant, now: Instant) {
-        self.packets_since_loss = if outcome == Outcome::Lost { 0 } else { self.packets_since_loss + 1 };
+    pub fn record_outcome(&mut self, peer: ValidatorIndex, outcome: Outcome, sent_at: Instant, now: Instant) {
+        self.packets_since_loss = if outcome.is_acknowledged() { self.packets_since_loss + 1 } else { 0 };
         if self.decrease.is_some_and(|(decreased_at, _)| sent_at <= decreased_at) {
             return;
         }
         if self.sample.is_complete(now) {
-            self.sample = Sample::new(now);
+            (self.sample, self.timeout_counts) = (Sample::new(now), Vec::new());
         }
         self.sample.add_outcome(outcome);
-        if self.sample.shows_congestion() {
-            self.decrease = Some((now, self.get_rate(now) * DECREASE_FACTOR));
-            self.sample = Sample::new(now);
+        if outcome == Outcome::TimedOut {
+            match self.timeout_counts.iter_mut().find(|(other, _)| *other == peer) {
+                Some((_, count)) => *count += 1,
+                None => self.timeout_counts.push((peer, 1)),
+            }
+            self.timeout_counts.sort_by_key(|&(_, count)| Reverse(count));
+        }
+        let excused_count = self.timeout_counts.iter().take(EXCUSED_PEER_COUNT).map(|(_, count)| count).sum();
+        if self.sample.shows_congestion(excused_count) {
+            let fraction = DECREASE_FACTOR * self.get_rate(now) / self.capacity;
+            self.decrease = Some((now, fraction.max(MIN_CAPACITY_FRACTION)));
+            tracing::debug!(
+                rate = self.get_rate(now),
+                capacity = self.capacity,
+                "congestion lowered the datagram rate"
+            );
+            (self.sample, self.timeout_counts) = (Sample::new(now), Vec::new());
         }
     }
 
@@ -216,5 +251,175 @@ impl TrainMeter {
     pub fn take_rate(&mut self) -> Option<u32> {
         let Self { gap_count, byte_count, duration, .. } = std::mem::take(self);
         (gap_count >= MIN_REPORTED_GAPS).then(|| (byte_count as f64 / duration.as_secs_f64()) as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(300);
+    const SLOW_RATE: f64 = 5e6;
+
+    /// A pacer that sends a burst every 500 ms through a drop-tail queue with 1% random loss, in virtual time.
+    struct Model {
+        pacer: Pacer,
+        now: Instant,
+        random: StdRng,
+        /// The rate of the link, which trains show, and the part of it that other traffic leaves.
+        link_rate: f64,
+        available_rate: f64,
+        queue_bytes: f64,
+        idle_at: Instant,
+        feedback: VecDeque<(Instant, Outcome)>,
+    }
+
+    impl Model {
+        fn new(link_rate: f64, available_rate: f64, queue_bytes: f64) -> Self {
+            let (now, random, feedback) = (Instant::now(), StdRng::seed_from_u64(1), VecDeque::new());
+            Self {
+                pacer: Pacer::new(now),
+                now,
+                random,
+                link_rate,
+                available_rate,
+                queue_bytes,
+                idle_at: now,
+                feedback,
+            }
+        }
+
+        /// Sends up to `max_bytes` within 500 ms. Returns the bytes sent, and those that overflowed the queue.
+        fn send_burst(&mut self, max_bytes: usize) -> (usize, usize) {
+            let (end, mut sent_bytes, mut overflow_bytes) = (self.now + SAMPLE_TIME, 0, 0);
+            while self.now < end {
+                while let Some((sent_at, outcome)) =
+                    self.feedback.pop_front_if(|(sent_at, _)| *sent_at + ROUND_TRIP <= self.now)
+                {
+                    let peer = ValidatorIndex(self.random.random_range(0..12));
+                    self.pacer.record_report(peer, self.link_rate as u32, self.now);
+                    self.pacer.record_outcome(peer, outcome, sent_at, self.now);
+                }
+                while sent_bytes < max_bytes && self.pacer.get_send_time(false, self.now) <= self.now {
+                    let queue_time = self.idle_at - self.now;
+                    let mut outcome =
+                        if queue_time.as_millis() > 100 { Outcome::Delayed } else { Outcome::Delivered };
+                    if queue_time.as_secs_f64() * self.available_rate > self.queue_bytes {
+                        (outcome, overflow_bytes) = (Outcome::Lost, overflow_bytes + PACKET_BYTES);
+                    } else {
+                        let duration = Duration::from_secs_f64(PACKET_BYTES as f64 / self.available_rate);
+                        self.idle_at = self.idle_at.max(self.now) + duration;
+                    }
+                    self.feedback.push_back((
+                        self.now,
+                        if self.random.random_bool(0.01) { Outcome::Lost } else { outcome },
+                    ));
+                    self.pacer.charge_bytes(PACKET_BYTES, self.now);
+                    sent_bytes += PACKET_BYTES;
+                }
+                self.now += Duration::from_micros(500);
+            }
+            (sent_bytes, overflow_bytes)
+        }
+
+        /// Sends as fast as the pacer allows for 20 s. Returns the link's utilization, and the overflowed fraction.
+        fn saturate_link(&mut self) -> (f64, f64) {
+            let (sent, overflowed): (Vec<_>, Vec<_>) = (0..40).map(|_| self.send_burst(usize::MAX)).unzip();
+            let [sent, overflowed] = [sent, overflowed].map(|counts| counts.iter().sum::<usize>() as f64);
+            ((sent - overflowed) / 20.0 / self.available_rate, overflowed / sent)
+        }
+    }
+
+    #[test]
+    fn random_loss_does_not_lower_the_rate() {
+        for burst_bytes in [5000, 250_000, 2_000_000] {
+            let mut model = Model::new(MAX_RATE, MAX_RATE, 1e6);
+            (0..200).for_each(|_| assert_eq!(model.send_burst(burst_bytes).1, 0));
+            assert_eq!(model.pacer.decrease, None);
+        }
+    }
+
+    #[test]
+    fn one_burst_adapts_the_rate_to_a_slow_link_and_one_to_its_recovery() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
+        assert!(model.send_burst(250_000).1 > 150_000);
+        for _ in 0..40 {
+            assert_eq!(model.send_burst(250_000).1, 0);
+            assert!(model.pacer.get_rate(model.now) >= SLOW_RATE);
+        }
+        (model.link_rate, model.available_rate) = (MAX_RATE, MAX_RATE);
+        model.send_burst(250_000);
+        assert_eq!(model.pacer.get_rate(model.now), MAX_RATE);
+    }
+
+    #[test]
+    fn sustained_overload_backs_off_to_the_available_rate() {
+        for (available_rate, queue_bytes) in
+            [(SLOW_RATE, 64e3), (SLOW_RATE / 2.0, 256e3), (SLOW_RATE / 3.0, 64e3)]
+        {
+            let mut model = Model::new(SLOW_RATE, available_rate, queue_bytes);
+            model.saturate_link();
+            let (utilization, overflow) = model.saturate_link();
+            assert!(utilization > 0.75 && overflow < 0.03, "{available_rate}: {utilization}, {overflow}");
+        }
+    }
+
+    #[test]
+    fn delay_lowers_the_rate_before_a_deep_queue_overflows() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE / 2.0, f64::MAX);
+        model.send_burst(1_000_000);
+        let (utilization, _) = model.saturate_link();
+        assert!(utilization > 0.75 && model.idle_at - model.now < SAMPLE_TIME, "{utilization}");
+    }
+
+    #[test]
+    fn timeouts_show_congestion_only_at_three_peers() {
+        let now = Instant::now();
+        let mut pacer = Pacer::new(now);
+        for peer in (0..3).map(ValidatorIndex) {
+            assert_eq!(pacer.get_rate(now), MAX_RATE);
+            (0..100).for_each(|_| pacer.record_outcome(peer, Outcome::TimedOut, now, now));
+        }
+        assert_eq!(pacer.get_rate(now), DECREASE_FACTOR * MAX_RATE);
+    }
+
+    #[test]
+    fn a_minority_of_peers_leaves_a_quarter_of_the_rate() {
+        let mut now = Instant::now();
+        let mut pacer = Pacer::new(now);
+        for index in 0..10_000 {
+            now += Duration::from_millis(1);
+            pacer.record_report(ValidatorIndex(index % 12), if index % 3 == 0 { 0 } else { u32::MAX }, now);
+            pacer.record_outcome(ValidatorIndex(0), Outcome::Lost, now, now);
+        }
+        assert!((MAX_RATE / 4.0..MAX_RATE / 3.0).contains(&pacer.get_rate(now)));
+    }
+
+    #[test]
+    fn the_circuit_breaker_opens_only_on_sustained_loss() {
+        for (loss_interval, lossy_ms, expected) in [(50, 3000, false), (2, 600, false), (4, 3000, true)] {
+            let start = Instant::now();
+            let mut breaker = CircuitBreaker::new(start);
+            for time_ms in 0..3000 {
+                let is_lost = time_ms < lossy_ms && time_ms % loss_interval == 0;
+                let outcome = if is_lost { Outcome::Lost } else { Outcome::Delivered };
+                breaker.record_outcome(outcome, start + Duration::from_millis(time_ms));
+            }
+            assert_eq!(breaker.is_open(start + Duration::from_secs(3)), expected);
+            assert!(!breaker.is_open(start + Duration::from_secs(8)));
+        }
+    }
+
+    #[test]
+    fn the_meter_ignores_the_pauses_between_trains() {
+        let (mut meter, id) = (TrainMeter::default(), BatchId { instance_id: 0, sequence: 0 });
+        for index in 0..3 * TRAIN_LENGTH {
+            let arrival = Duration::from_millis((index + 100 * (index / TRAIN_LENGTH)) as u64);
+            meter.record_fragment(id, index, 1000, arrival);
+        }
+        assert!(meter.take_rate().is_some_and(|rate| rate.abs_diff(1_000_000) <= 1));
+        assert_eq!(meter.take_rate(), None);
     }
 }

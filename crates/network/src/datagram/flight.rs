@@ -18,7 +18,7 @@ pub struct SentFragment {
     pub sent_at: Instant,
     pub sequence: u64,
     pub index: usize,
-    /// `Lost` until it is acknowledged.
+    /// `Lost` until it is acknowledged or resolved.
     pub outcome: Outcome,
 }
 
@@ -65,11 +65,14 @@ impl Flight {
     /// Removes the oldest fragment if it is acknowledged, or if its deadline is not after `expiry`.
     pub fn take_resolved(&mut self, round_trip: Duration, expiry: Option<Instant>) -> Option<SentFragment> {
         let is_expired = Some(self.get_deadline(round_trip)?) <= expiry;
-        let fragment =
-            self.fragments.pop_front_if(|fragment| is_expired || fragment.outcome != Outcome::Lost);
+        let mut fragment =
+            self.fragments.pop_front_if(|fragment| is_expired || fragment.outcome.is_acknowledged())?;
+        if self.newest_acknowledged.is_none_or(|(sent_at, _)| sent_at < fragment.sent_at) {
+            fragment.outcome = Outcome::TimedOut;
+        }
         if self.fragments.is_empty() {
             self.fragments.shrink_to(8);
         }
-        fragment
+        Some(fragment)
     }
 }

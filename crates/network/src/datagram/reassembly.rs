@@ -105,3 +105,104 @@ impl Reassembly {
         state
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+    use super::*;
+    use crate::datagram::{batch::MAX_BODY_BYTES, coding::Datagram};
+
+    fn encode_body(body: &[u8], sequence: u64, codecs: &mut Codecs) -> Vec<Bytes> {
+        let (id, layout) = (BatchId { instance_id: 1, sequence }, Layout::choose(body.len(), true));
+        let shards = (0..layout.group_count).flat_map(|index| codecs.encode_group(layout, body, index));
+        shards
+            .enumerate()
+            .map(|(index, shard)| Datagram::Fragment(Fragment { id, layout, index, shard }).encode())
+            .collect()
+    }
+
+    fn add_datagram(
+        reassembly: &mut Reassembly,
+        peer: u32,
+        bytes: Bytes,
+        codecs: &mut Codecs,
+    ) -> Option<Bytes> {
+        let Datagram::Fragment(fragment) = Datagram::decode(bytes)? else { return None };
+        reassembly.add_fragment(ValidatorIndex(peer), fragment, codecs)
+    }
+
+    #[test]
+    fn any_data_count_fragments_of_each_group_restore_the_body_once() {
+        let (mut random, mut codecs) = (StdRng::seed_from_u64(1), Codecs::default());
+        let mut reassembly = Reassembly::new(usize::MAX, usize::MAX);
+        for (sequence, length) in (0..).zip((1..90_000).step_by(649).chain([MAX_BODY_BYTES])) {
+            let (mut body, layout) = (vec![0; length], Layout::choose(length, true));
+            random.fill_bytes(&mut body);
+            let mut datagrams = Vec::new();
+            for group in encode_body(&body, sequence, &mut codecs).chunks_mut(layout.get_group_length()) {
+                group.shuffle(&mut random);
+                datagrams.extend_from_slice(&group[..layout.data_count]);
+            }
+            datagrams.extend_from_within(..);
+            datagrams.shuffle(&mut random);
+            let bodies = datagrams
+                .into_iter()
+                .filter_map(|bytes| add_datagram(&mut reassembly, 0, bytes, &mut codecs));
+            assert!(Vec::from_iter(bodies) == [body], "length {length}");
+            assert_eq!(reassembly.get_byte_count(), 0);
+        }
+    }
+
+    #[test]
+    fn at_most_about_one_batch_in_1000_needs_a_repair_at_1_percent_loss() {
+        let mut random = StdRng::seed_from_u64(1);
+        for length in [100, 2500, 5000, 17_000, 50_000, 170_000] {
+            let layout = Layout::choose(length, true);
+            let mut is_group_lost = || {
+                (0..layout.get_group_length()).filter(|_| random.random_bool(0.99)).count()
+                    < layout.data_count
+            };
+            let failure_count =
+                (0..50_000).filter(|_| (0..layout.group_count).any(|_| is_group_lost())).count();
+            assert!(failure_count <= 70, "length {length}: {failure_count} of 50,000");
+        }
+    }
+
+    #[test]
+    fn incomplete_batches_are_bounded_and_evicted_from_the_largest_holder() {
+        let (max_peer_bytes, max_bytes) = (20 * FRAGMENT_COST_BYTES, 50 * FRAGMENT_COST_BYTES);
+        let (mut reassembly, mut codecs) = (Reassembly::new(max_peer_bytes, max_bytes), Codecs::default());
+        let datagrams = encode_body(&[7; 2000], 0, &mut codecs);
+        add_datagram(&mut reassembly, 0, datagrams[0].clone(), &mut codecs);
+        for (peer, sequence) in (1..6).flat_map(|peer| (0..100).map(move |sequence| (peer, sequence))) {
+            let bytes = encode_body(&[0; 2000], sequence, &mut codecs).remove(0);
+            add_datagram(&mut reassembly, peer, bytes, &mut codecs);
+            assert!(
+                reassembly.get_byte_count()
+                    <= max_bytes.min(FRAGMENT_COST_BYTES + peer as usize * max_peer_bytes)
+            );
+        }
+        assert_eq!(
+            add_datagram(&mut reassembly, 0, datagrams[2].clone(), &mut codecs).unwrap(),
+            vec![7; 2000]
+        );
+        (1..6).for_each(|peer| reassembly.clear_peer(ValidatorIndex(peer)));
+        assert_eq!(reassembly.get_byte_count(), 0);
+    }
+
+    #[test]
+    fn corrupt_headers_stay_within_the_limit() {
+        let (mut random, mut codecs) = (StdRng::seed_from_u64(1), Codecs::default());
+        let mut reassembly = Reassembly::new(1 << 20, 1 << 20);
+        for sequence in 0..3000 {
+            for bytes in encode_body(&vec![1; random.random_range(1..8000)], sequence / 2, &mut codecs) {
+                let mut bytes = bytes.to_vec();
+                bytes[random.random_range(0..24)] ^= 1 << random.random_range(0..8);
+                bytes.truncate(random.random_range(0..10_000));
+                add_datagram(&mut reassembly, 0, bytes.into(), &mut codecs);
+                assert!(reassembly.get_byte_count() <= 1 << 20);
+            }
+        }
+    }
+}

@@ -6,7 +6,6 @@ use super::{
     DatagramTransport, Output, PathId, Silence,
     batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES},
     coding::Datagram,
-    congestion::Outcome,
     get_path,
     outgoing::{BATCH_OVERHEAD_BYTES, OutgoingBatch},
 };
@@ -140,13 +139,13 @@ impl DatagramTransport {
             let path = get_path(&mut self.paths, path_id);
             let Some((_, connection)) = &path.connection else { return };
             let Some(fragment) = path.flight.take_resolved(connection.rtt(), expiry) else { return };
-            self.pacer.record_outcome(fragment.outcome, fragment.sent_at, now);
+            self.pacer.record_outcome(path.peer, fragment.outcome, fragment.sent_at, now);
             path.breaker.record_outcome(fragment.outcome, now);
             let Some(batch) = path.batches.get_mut(&fragment.sequence) else { continue };
             let has_unsent_fragments = batch.has_unsent_fragments();
             let transmission = batch.transmission.as_mut().expect("a fragment of the batch was sent");
             transmission.in_flight_count -= 1;
-            if fragment.outcome != Outcome::Lost {
+            if fragment.outcome.is_acknowledged() {
                 transmission.acknowledge_fragment(fragment.index);
             }
             if transmission.is_delivered() {

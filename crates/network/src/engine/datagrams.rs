@@ -69,10 +69,17 @@ impl Engine {
         self.datagrams.as_mut()?.check_path(id, priority, message_bytes, now).then_some(id)
     }
 
-    /// Keeps an on-demand connection open while its path is in use.
+    /// Keeps a connection open while its path is in use.
     pub(super) fn record_path_activity(&mut self, id: SocketId, now: Instant) {
         let connection = &mut self.connections[id];
         (connection.has_carried_message, connection.active_at) = (true, now);
+        // One lost keepalive probe would reset the connection, and the path with it. A frame is retransmitted.
+        if now - connection.stream_active_at >= self.timeouts.keepalive / 2
+            && let Some(peer) = connection.peer
+        {
+            (connection.announced_keep_open, connection.stream_active_at) = (None, now);
+            self.schedule_write(peer);
+        }
     }
 
     pub(super) fn schedule_datagrams(&mut self) {

@@ -89,6 +89,8 @@ struct Connection {
     is_in_ready_queue: bool,
     /// The last read or write once open; before that, the start of the stage.
     active_at: Instant,
+    /// The same without the traffic of its datagram path.
+    stream_active_at: Instant,
     /// The last write of a large transfer, while the socket has the timeout for those.
     transfer_at: Option<Instant>,
     /// When the receive buffer was last empty, or last yielded a message.
@@ -389,6 +391,7 @@ impl Engine {
             has_hangup: false,
             is_in_ready_queue: false,
             active_at: now,
+            stream_active_at: now,
             transfer_at: None,
             drained_at: now,
         });

@@ -113,7 +113,7 @@ impl Engine {
             connection.drained_at = now;
         }
         if connection.stage != Stage::Handshaking {
-            connection.active_at = now;
+            (connection.active_at, connection.stream_active_at) = (now, now);
         }
         let result = session.read_socket(&mut connection.stream, &mut self.read_scratch);
         self.receive_buffer_bytes += session.get_buffered_bytes() - previous_bytes;

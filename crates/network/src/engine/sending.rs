@@ -133,7 +133,7 @@ impl Engine {
                 break;
             }
             session.tls.writer().write_all(batch)?;
-            connection.active_at = now;
+            (connection.active_at, connection.stream_active_at) = (now, now);
         }
         Ok(())
     }

@@ -16,30 +16,8 @@ use tiercert_types::{
 use crate::{
     diagnosis::Log,
     fixture::{Cluster, MAX_MESSAGE_BYTES},
-    relay::{Conditions, Relay},
+    relay::{Conditions, Relay, start_node, start_relayed, wait_for_paths},
 };
-
-fn start_node(cluster: &mut Cluster, index: u32) {
-    cluster.start_node_with(index, |config| config.use_datagrams = true);
-}
-
-async fn wait_for_paths(cluster: &mut Cluster, path_count: u64) {
-    let count_paths = |cluster: &Cluster| -> u64 {
-        (0..cluster.nodes.len()).map(|index| cluster.get_statistics(index).datagram_paths).sum()
-    };
-    cluster.run_until(|cluster| count_paths(cluster) == 2 * path_count).await;
-}
-
-/// Starts all validators, and connects validator 0 to the others through a relay.
-async fn start_relayed(validator_count: u32, conditions: Conditions) -> (Cluster, Relay) {
-    let mut cluster = Cluster::new(validator_count);
-    let relay = Relay::insert(&mut cluster, Conditions::default());
-    (0..validator_count).for_each(|index| start_node(&mut cluster, index));
-    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..validator_count).map(ValidatorIndex)));
-    wait_for_paths(&mut cluster, (validator_count / 2).into()).await;
-    relay.set_conditions(conditions);
-    (cluster, relay)
-}
 
 fn create_payload(seed: usize, byte_count: usize) -> Bytes {
     let mut bytes = vec![0; byte_count];
@@ -204,6 +182,20 @@ async fn datagrams_keep_an_on_demand_connection_open() {
     assert!(cluster.get_statistics(1).datagram_messages_received > 0);
     cluster.run_until(|cluster| cluster.count_connections() == [0, 0]).await;
     wait_for_paths(&mut cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_datagram_that_crosses_an_idle_close_is_not_lost() {
+    let mut cluster = Cluster::new(2);
+    (0..2).for_each(|index| start_node(&mut cluster, index));
+    cluster.send_control(0, 1, "opens the connection");
+    wait_for_paths(&mut cluster, 1).await;
+    cluster.wait_for_messages(1, 1).await;
+    cluster.nodes[0].network.set_faults(&Faults { delay_ms: 4500, ..Faults::default() });
+    let start = Instant::now();
+    check_delivery(&mut cluster, 0, 1, &[100, 20_000]).await;
+    assert!(start.elapsed() >= Duration::from_millis(4500));
+    assert_eq!(cluster.get_statistics(0).datagram_fallbacks, 2);
 }
 
 #[tokio::test]

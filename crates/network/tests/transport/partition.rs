@@ -2,14 +2,24 @@
 
 use std::{fs, net::SocketAddr, os::fd::BorrowedFd, time::Instant};
 
-use socket2::{SockFilter, SockRef};
+use socket2::{SockFilter, SockRef, Type};
 use tiercert_network::Event;
 use tiercert_types::ValidatorIndex;
 
-use crate::fixture::Cluster;
+use crate::{
+    fixture::Cluster,
+    relay::{start_node, wait_for_paths},
+};
 
-/// Drops or admits every packet for this process's sockets at `address`: a listener and what it accepted.
 fn set_packet_loss(address: SocketAddr, is_dropping: bool) {
+    for socket_type in [Type::STREAM, Type::DGRAM] {
+        set_packet_loss_by_type(address, socket_type, is_dropping);
+    }
+}
+
+/// Drops or admits every packet for this process's sockets at `address`: a listener and what it accepted, or the
+/// UDP socket.
+fn set_packet_loss_by_type(address: SocketAddr, socket_type: Type, is_dropping: bool) {
     const BPF_RETURN: u16 = 6;
     let filter = [SockFilter::new(BPF_RETURN, 0, 0, if is_dropping { 0 } else { u32::MAX })];
     for entry in fs::read_dir("/proc/self/fd").unwrap() {
@@ -18,7 +28,9 @@ fn set_packet_loss(address: SocketAddr, is_dropping: bool) {
         // at `address` belong to the calling test's thread.
         let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
         let socket = SockRef::from(&descriptor);
-        if socket.local_addr().is_ok_and(|local| local.as_socket() == Some(address)) {
+        if socket.local_addr().is_ok_and(|local| local.as_socket() == Some(address))
+            && socket.r#type().unwrap() == socket_type
+        {
             socket.attach_filter(&filter).unwrap();
         }
     }
@@ -97,8 +109,39 @@ async fn assert_longest_delay_is_tolerated() {
     assert_eq!(cluster.get_statistics(0).handshakes, 3);
 }
 
+/// The outage of TCP covers the time at which TCP would probe a stream that has been idle since it opened.
+async fn assert_path_in_use_survives_a_short_outage_but_not_a_partition() {
+    let mut cluster = Cluster::new(2);
+    (0..2).for_each(|index| start_node(&mut cluster, index));
+    cluster.connect_nodes(0, 1).await;
+    let start = Instant::now();
+    wait_for_paths(&mut cluster, 1).await;
+    let mut message_count = 0;
+    while start.elapsed().as_secs() < 13 {
+        set_packet_loss_by_type(
+            cluster.get_address(1),
+            Type::STREAM,
+            (9900..10_900).contains(&start.elapsed().as_millis()),
+        );
+        cluster.send_control(0, 1, "vote");
+        message_count += 1;
+        cluster.run_for(100).await;
+    }
+    cluster.wait_for_messages(1, message_count).await;
+    assert_eq!((cluster.nodes[1].messages.len(), cluster.get_statistics(0).handshakes), (message_count, 1));
+    set_packet_loss(cluster.get_address(1), true);
+    cluster.send_control(0, 1, "lost");
+    cluster
+        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
+        .await;
+}
+
 /// These cases mostly wait, so they share one test thread.
 #[tokio::test]
 async fn keepalive_finds_a_silent_peer_and_timeouts_follow_max_delay_ms() {
-    tokio::join!(assert_idle_partition_is_noticed(), assert_longest_delay_is_tolerated());
+    tokio::join!(
+        assert_idle_partition_is_noticed(),
+        assert_longest_delay_is_tolerated(),
+        assert_path_in_use_survives_a_short_outage_but_not_a_partition()
+    );
 }

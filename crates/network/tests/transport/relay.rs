@@ -10,6 +10,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use socket2::{SockRef, Socket};
+use tiercert_types::ValidatorIndex;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{Cluster, reserve_port};
@@ -66,6 +67,28 @@ impl Relay {
     pub fn set_conditions(&self, conditions: Conditions) {
         self.link.lock().unwrap().conditions = conditions;
     }
+}
+
+pub fn start_node(cluster: &mut Cluster, index: u32) {
+    cluster.start_node_with(index, |config| config.use_datagrams = true);
+}
+
+pub async fn wait_for_paths(cluster: &mut Cluster, path_count: u64) {
+    let count_paths = |cluster: &Cluster| -> u64 {
+        (0..cluster.nodes.len()).map(|index| cluster.get_statistics(index).datagram_paths).sum()
+    };
+    cluster.run_until(|cluster| count_paths(cluster) == 2 * path_count).await;
+}
+
+/// Starts all validators, and connects validator 0 to the others through a relay.
+pub async fn start_relayed(validator_count: u32, conditions: Conditions) -> (Cluster, Relay) {
+    let mut cluster = Cluster::new(validator_count);
+    let relay = Relay::insert(&mut cluster, Conditions { delay: conditions.delay, ..Conditions::default() });
+    (0..validator_count).for_each(|index| start_node(&mut cluster, index));
+    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..validator_count).map(ValidatorIndex)));
+    wait_for_paths(&mut cluster, (validator_count / 2).into()).await;
+    relay.set_conditions(conditions);
+    (cluster, relay)
 }
 
 async fn forward_connections(listener: TcpListener, target: SocketAddr) {
