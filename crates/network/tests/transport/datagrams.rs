@@ -1,7 +1,7 @@
 //! The datagram path between regions. Validators with an odd index are in another region than validator 0.
 
 use std::{
-    net::UdpSocket,
+    net::{Ipv6Addr, UdpSocket},
     time::{Duration, Instant},
 };
 
@@ -158,6 +158,23 @@ async fn a_restarted_peer_gets_a_new_path_and_its_messages_are_no_duplicates() {
         .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
         .await;
     assert_eq!(cluster.get_statistics(0).datagram_paths, 0);
+}
+
+#[tokio::test]
+async fn a_dual_stack_validator_has_paths_with_ipv4_peers_in_both_directions() {
+    let mut cluster = Cluster::new(4);
+    cluster.start_node_with(0, |config| {
+        config.use_datagrams = true;
+        config.listen_address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+    });
+    (1..4).for_each(|index| start_node(&mut cluster, index));
+    cluster.connect_nodes(0, 1).await;
+    cluster.connect_nodes(3, 0).await;
+    wait_for_paths(&mut cluster, 2).await;
+    for (from, to) in [(0, 1), (1, 0), (0, 3), (3, 0)] {
+        check_delivery(&mut cluster, from, to, &[20_000]).await;
+    }
+    assert_eq!([0, 1, 3].map(|index| cluster.get_statistics(index).datagram_messages_received), [2, 1, 1]);
 }
 
 #[tokio::test]
