@@ -19,15 +19,22 @@ fn skipped_blocks_are_bounded_for_any_validator_count() -> TestResult {
     drop_traffic(&mut simulation, &all, &all, &[Traffic::PrepareVotes]);
     simulation.set_tactics(Tactics { proposals: ProposalTactic::FullBlock, ..Tactics::default() });
     let first_view = get_diagnostics(&simulation, 0).roles.view;
-    let mut run_views = |view_count| {
-        while get_diagnostics(&simulation, 0).roles.view < first_view + view_count {
+    // The minimum over several views leaves out the proposals that are being assembled.
+    let mut measure_retained_bytes = |views: std::ops::Range<u64>| {
+        let mut min_bytes = usize::MAX;
+        loop {
             assert!(simulation.get_time_us() < 2000 * SECOND, "{}", simulation.describe_processes());
             simulation.run_for(SECOND)?;
+            let view_count = get_diagnostics(&simulation, 0).roles.view - first_view;
+            if views.contains(&view_count) {
+                min_bytes = min_bytes.min(simulation.get_heap_usage(0).current_bytes);
+            } else if view_count >= views.end {
+                return Ok(min_bytes);
+            }
         }
-        Ok(simulation.get_heap_usage(0).peak_bytes)
     };
-    let (early_bytes, late_bytes) = (run_views(34)?, run_views(56)?);
-    assert!(late_bytes < early_bytes + 3 * max_block_bytes, "{early_bytes} bytes, then {late_bytes}");
+    let (early_bytes, late_bytes) = (measure_retained_bytes(34..44)?, measure_retained_bytes(52..62)?);
+    assert!(late_bytes < early_bytes + 2 * max_block_bytes, "{early_bytes} bytes, then {late_bytes}");
 
     simulation.set_tactics(Tactics::default());
     simulation.network.drop_rules.clear();
