@@ -19,4 +19,7 @@ cannot validate a block without the transactions of its ancestors. It keeps the 
 off while saved certificates kept arriving. One slow peer raised it to 60 s. A request now has two deadlines: a short one, which no single peer can raise, at
 which another peer is asked too, and a long one at which it is given up. See [catch-up-hedging.md](catch-up-hedging.md).
 
-The tests are in `crates/sim/tests/simulator/catch_up.rs`.
+**Peers.** The first requests went to random members of the own shard. A whole region can lack a block, and each such request then cost a timeout. The signers
+of the saved certificate provably store it, so the nearest ones are asked first. Every other retry may go to any validator, since those may all be faulty.
+
+The tests are `catch_up.rs` and `history_peers.rs` in `crates/sim/tests/simulator`.

@@ -15,8 +15,8 @@ use std::{
 use parking_lot::{RwLock, RwLockReadGuard};
 use tiercert_consensus::{BlockId, BlockTree, Missing, ProposalError, Verified, find_parent};
 use tiercert_types::{
-    Block, Certificate, DurableState, FinalBlock, Hash, Header, Height, Record, SavedCertificate, Statement,
-    TransactionIndex, View,
+    Bitmap, Block, Certificate, DurableState, FinalBlock, Hash, Header, Height, Record, SavedCertificate,
+    Statement, TransactionIndex, View,
 };
 
 pub use self::{
@@ -173,6 +173,12 @@ impl Chain {
 
     pub fn get_saved_certificate(&self) -> Option<&Verified<Certificate>> {
         self.saved.as_ref()
+    }
+
+    /// The signers of the saved certificate, if it covers `height`. The correct ones store that block.
+    pub fn get_holders(&self, height: Height) -> Option<&Bitmap> {
+        let saved = self.saved.as_ref().filter(|_| height <= self.get_highest_saved())?;
+        Some(&saved.aggregate.signers)
     }
 
     fn get_backlog_entry(&self, height: Height) -> Option<&(Arc<Block>, Verified<Certificate>)> {

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
 
@@ -210,6 +210,17 @@ impl Router {
         let order = &self.config.topology.proposer_order;
         let start = (self.now.wall_us / self.retries.timeouts.fallback_term_us) as usize % order.len();
         (0..count).map(|offset| order[(start + offset * order.len() / count) % order.len()]).collect()
+    }
+
+    /// Returns one of the `signers` of a certificate, of this region if possible. Unlike a neighbour, which may lack
+    /// the block like its whole region, a correct signer holds it.
+    pub fn select_signer(&mut self, signers: &Bitmap) -> Option<ValidatorIndex> {
+        let is_usable = |peer: &ValidatorIndex| *peer != self.config.index && !self.health.is_avoided(*peer);
+        let (local, remote): (Vec<_>, Vec<_>) = signers
+            .iter_validators()
+            .filter(is_usable)
+            .partition(|&peer| self.config.topology.get_region(peer) == self.config.region);
+        if local.is_empty() { remote } else { local }.choose(&mut self.rng).copied()
     }
 
     /// Widens with each `attempt`, from the shard's combiners over the aggregators to any validator.

@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use tiercert_consensus::Verified;
-use tiercert_types::{Block, Height, ValidatorIndex};
+use tiercert_types::{Bitmap, Block, Height, ValidatorIndex};
 
 use crate::{
     chain::Chain,
@@ -264,8 +264,24 @@ impl HistoryFetcher {
         (self.buffer_bytes < BUFFER_BYTES || first == chain.get_full_height() + 1).then_some(first..=last)
     }
 
-    /// Prefers a peer that has just answered. After a timeout it tries the `source` of the certificates.
-    fn select_peer(&mut self, source: Option<ValidatorIndex>, router: &mut Router) -> Option<ValidatorIndex> {
+    /// Returns one of `holders` that has no open request. After every other timeout it returns none, since the
+    /// nearest ones may all be faulty.
+    fn select_holder(&self, holders: Option<&Bitmap>, router: &mut Router) -> Option<ValidatorIndex> {
+        let mut holders = holders.filter(|_| self.timeout_count.is_multiple_of(2))?.clone();
+        let occupied = self.requests.iter().map(|request| &request.peer).chain(self.busy_peers.keys());
+        occupied.for_each(|&peer| holders.remove(peer));
+        router.select_signer(&holders)
+    }
+
+    /// Prefers a peer that has just answered, and then one of the `holders` of the blocks. After a timeout it
+    /// tries the `source` of the certificates.
+    fn select_peer(
+        &mut self,
+        source: Option<ValidatorIndex>,
+        holders: Option<&Bitmap>,
+        router: &mut Router,
+    ) -> Option<ValidatorIndex> {
+        let holder = self.select_holder(holders, router);
         let is_idle = |peer: &ValidatorIndex| {
             let mut requests = self.requests.iter().filter(|request| request.peer == *peer);
             !self.busy_peers.contains_key(peer)
@@ -274,7 +290,7 @@ impl HistoryFetcher {
         let responsive = std::iter::from_fn(|| self.responsive_peers.pop());
         let source = source.filter(|_| self.timeout_count % 4 == 1);
         let others = (0..8).map(|offset| router.select_pull_peer(4 + self.timeout_count % 2 + offset));
-        source.into_iter().chain(responsive).chain(others).find(is_idle)
+        source.into_iter().chain(responsive).chain(holder).chain(others).find(is_idle)
     }
 
     pub fn poll(
@@ -305,7 +321,7 @@ impl HistoryFetcher {
         }
         while self.has_request_capacity()
             && let Some(heights) = self.find_gap(target_height, chain)
-            && let Some(peer) = self.select_peer(source, router)
+            && let Some(peer) = self.select_peer(source, chain.get_holders(*heights.start()), router)
         {
             let (from_height, last_height) = (*heights.start(), *heights.end());
             let block_count = last_height.distance_from(from_height) as u32 + 1;

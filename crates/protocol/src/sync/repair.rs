@@ -48,7 +48,10 @@ impl Repair {
         let block_count = run.take_while(|(height, offset)| **height + *offset == last).count() as u32;
         let from_height = last - u64::from(block_count - 1);
         (self.requested, self.has_progress) = (Some(from_height..=last), false);
-        let peer = router.select_pull_peer(attempt.saturating_add(4));
+        // Every other request may go to any validator, since the nearest holders may be faulty or damaged.
+        let holders = chain.get_holders(last).filter(|_| attempt.is_multiple_of(2));
+        let holder = holders.and_then(|holders| router.select_signer(holders));
+        let peer = holder.unwrap_or_else(|| router.select_pull_peer(attempt.saturating_add(4)));
         router.send([peer], Message::FinalRequest { from_height, block_count });
     }
 }

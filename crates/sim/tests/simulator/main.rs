@@ -4,6 +4,7 @@ mod catch_up;
 mod censorship;
 mod consensus;
 mod disk_sequence;
+mod history_peers;
 mod hostile_input;
 mod outages;
 mod overlay;

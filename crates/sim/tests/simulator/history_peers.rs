@@ -1,0 +1,58 @@
+//! A whole region can lack blocks, so stored blocks are requested from the signers of the saved certificate.
+
+use std::{cell::RefCell, rc::Rc};
+
+use tiercert_protocol::Message;
+use tiercert_sim::{Config, SECOND, Simulation, Traffic};
+use tiercert_types::Level;
+
+use crate::support::*;
+
+/// The other members of the region of validator 0.
+const NEIGHBOURS: [usize; 3] = [1, 2, 3];
+
+/// The neighbours run and receive no block. `fault` makes validator 0 lack blocks, and it then restarts.
+fn check_first_request(fault: fn(&mut Simulation) -> TestResult) -> TestResult {
+    for seed in 0..4 {
+        let regions = [vec![0; 4], vec![1; 4], vec![2; 5]].concat();
+        let mut simulation = start_cluster(Config { seed, regions, ..Config::new(13) })?;
+        drop_traffic(
+            &mut simulation,
+            &Vec::from_iter(0..13),
+            &NEIGHBOURS,
+            &[Traffic::Proposals, Traffic::Blocks],
+        );
+        simulation.run_for(10 * SECOND)?;
+        fault(&mut simulation)?;
+        let first_peer = Rc::new(RefCell::new(None));
+        let sink = first_peer.clone();
+        simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
+            if sender == 0 && matches!(message, Message::FinalRequest { .. }) {
+                sink.borrow_mut().get_or_insert(recipients[0].as_usize());
+            }
+        }));
+        simulation.start(0);
+        wait_until_ready(&mut simulation, &[0], 10 * SECOND)?;
+        let peer = first_peer.take().expect("validator 0 requested stored blocks");
+        assert!(!NEIGHBOURS.contains(&peer), "seed {seed}: validator {peer} was asked first");
+    }
+    Ok(())
+}
+
+#[test]
+fn catch_up_asks_a_signer_first() -> TestResult {
+    check_first_request(|simulation| {
+        simulation.crash(0);
+        simulation.run_for(15 * SECOND)
+    })
+}
+
+#[test]
+fn repair_asks_a_signer_first() -> TestResult {
+    check_first_request(|simulation| {
+        let height = simulation.get_height(0, Level::Saved) - 2;
+        simulation.crash(0);
+        simulation.damage_block(0, height);
+        Ok(())
+    })
+}
