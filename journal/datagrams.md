@@ -39,6 +39,14 @@ was missing, and none fell back to TCP.
 | The same, four in one flush | 7 µs | 9 µs |
 | CPU for 17 KB | 48 µs | 162 µs |
 
+The whole validator over emulated packets, before the block's dissemination was redesigned. One run each, on the same busy
+machine, with the emulator flagged as a bottleneck in the first row. Full p50 / p99:
+
+| Case, at 1,000 transactions a second | `TIERCERT_DISABLE_DATAGRAMS=1` | Datagrams |
+|---|---|---|
+| 48 validators, 1% loss | 880 / 3,820 ms, 23% refused | 340 / 400 ms, none refused |
+| 13 validators at 40 Mbit/s, 0.1% loss | 523 / 1,264 ms | 373 / 538 ms |
+
 ## What failed
 
 - **A lost ACK looked like congestion.** One ACK covers a whole stripe, so its loss timed out 16 packets, which lowered the
@@ -50,8 +58,12 @@ was missing, and none fell back to TCP.
   hard on TCP traffic beside it. A threshold that follows the standard deviation of 1% loss, with 6 s, stays below 3%.
 - **TCP became idle, so its keepalive ran.** With `TCP_USER_TIMEOUT`, one lost probe resets the connection, and its path with
   it. A path in use now sends a TCP frame every 5 s, which is retransmitted.
+- **A backlog bounded only in bytes made overload worse than TCP.** In `overload-burst.toml`, without admission control, the
+  many TCP flows pushed the one datagram rate to its floor of about 0.8 MB/s, where the limit of 18 MiB is a queue of 20 s. 72 of
+  100 slots were missed, against 40 to 43 with TCP alone. With the backlog limited to 500 ms, 39 to 43 were missed.
 
 ## Not done
 
-- The first burst of a process is paced at 1 Gbit/s on any link.
+- The first burst of a process is paced at 1 Gbit/s on any link. In that overload, full queues dropped about 25,000 packets,
+  against 4,000 with TCP alone.
 - Groups are not interleaved, so a run of lost packets longer than the parity costs a round trip.

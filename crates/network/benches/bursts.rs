@@ -70,13 +70,9 @@ async fn measure_bursts(cluster: &mut Cluster, relay: &Relay, message_bytes: usi
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let fast = Conditions { delay: DELAY, loss_rate: 0.01, ..Conditions::default() };
-    for (message_bytes, queue_bytes) in [
-        (17_000, None),
-        (170_000, None),
-        (17_000, Some(64_000)),
-        (50_000, Some(256_000)),
-        (300_000, Some(256_000)),
-    ] {
+    for (message_bytes, queue_bytes) in
+        [(17_000, None), (170_000, None), (17_000, Some(64_000)), (50_000, Some(256_000))]
+    {
         let bottleneck = queue_bytes.map(|queue_bytes| (5e6, queue_bytes));
         let (mut cluster, relay) =
             start_relayed(2 * PEER_COUNT as u32, Conditions { bottleneck, ..fast }).await;

@@ -19,6 +19,7 @@ use super::{
     batch::BatchId,
     coding::{DESIGN_LOSS_RATE, PACKET_BYTES},
 };
+use crate::Priority;
 
 /// The fragments whose indices have the same quotient by this number leave back to back.
 pub const TRAIN_LENGTH: usize = 16;
@@ -37,6 +38,9 @@ const RATE_DOUBLING_TIME: Duration = Duration::from_secs(6);
 const CEILING_DOUBLING_TIME: Duration = Duration::from_secs(60);
 /// An idle sender may send this much of its rate at once.
 const BURST_TIME: Duration = Duration::from_millis(1);
+/// Bulk messages go over TCP while the backlog takes longer than this at the pacing rate. In an overload, one long
+/// queue for all peers would make every message late.
+const MAX_BACKLOG_TIME: Duration = Duration::from_millis(500);
 /// The least duration over which outcomes are counted together.
 const SAMPLE_TIME: Duration = Duration::from_millis(500);
 const MIN_SAMPLE_PACKETS: usize = 32;
@@ -141,6 +145,15 @@ impl Pacer {
         }
         let advance = Duration::from_secs_f64((2 * TRAIN_LENGTH * PACKET_BYTES) as f64 / self.get_rate(now));
         now + (self.idle_at - now).saturating_sub(advance)
+    }
+
+    /// Returns whether more may be queued behind `backlog_bytes` of unacknowledged batches.
+    pub fn admits_priority(&self, priority: Priority, backlog_bytes: usize, now: Instant) -> bool {
+        match priority {
+            Priority::Control => true,
+            Priority::Bulk => backlog_bytes as f64 <= self.get_rate(now) * MAX_BACKLOG_TIME.as_secs_f64(),
+            Priority::Stored => false,
+        }
     }
 
     pub fn charge_bytes(&mut self, byte_count: usize, now: Instant) {
@@ -352,6 +365,17 @@ mod tests {
         (model.link_rate, model.available_rate) = (MAX_RATE, MAX_RATE);
         model.send_burst(250_000);
         assert_eq!(model.pacer.get_rate(model.now), MAX_RATE);
+    }
+
+    #[test]
+    fn the_bulk_backlog_shrinks_with_the_rate_and_control_is_always_admitted() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
+        assert!(model.pacer.admits_priority(Priority::Bulk, 4_000_000, model.now));
+        model.send_burst(250_000);
+        let admits =
+            |priority, backlog_bytes| model.pacer.admits_priority(priority, backlog_bytes, model.now);
+        assert!(admits(Priority::Bulk, 2_000_000) && !admits(Priority::Bulk, 4_000_000));
+        assert!(admits(Priority::Control, 4_000_000));
     }
 
     #[test]

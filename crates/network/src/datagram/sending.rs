@@ -49,7 +49,7 @@ impl DatagramTransport {
             let reserved_bytes = if priority == Priority::Control { 0 } else { max_bytes / 8 };
             used_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes + reserved_bytes <= max_bytes
         };
-        priority != Priority::Stored
+        self.pacer.admits_priority(priority, self.batch_bytes, now)
             && !path.breaker.is_open(now)
             && body_bytes <= MAX_BODY_BYTES
             && ID_BYTES + body_bytes <= self.limits.message_bytes
@@ -152,11 +152,15 @@ impl DatagramTransport {
                 self.remove_batch(path_id, fragment.sequence);
             } else if transmission.in_flight_count > 0 || has_unsent_fragments {
                 continue;
-            } else if !transmission.is_repeated {
+            } else if !transmission.is_repeated
+                && self.pacer.admits_priority(batch.priority, self.batch_bytes, now)
+            {
                 transmission.repeat_lost_fragments();
                 self.queues[batch.priority as usize].insert(batch.queue_key, (path_id, fragment.sequence));
                 self.transmit_at = Some(now);
-            } else if path.flight.has_acknowledgement_since(transmission.started_at) {
+            } else if !transmission.is_repeated
+                || path.flight.has_acknowledgement_since(transmission.started_at)
+            {
                 self.abandon_batch(path_id, fragment.sequence);
             } else {
                 path.silence = Some(Silence { started_at: now, probed_at: now });
