@@ -29,6 +29,9 @@ use crate::{
     slots::SlotSchedule,
 };
 
+/// Bounds the memory of a validator that follows the chain and never gets enough answers.
+const MAX_RETAINED_VOTES: usize = 1024;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProposalError {
     Invalid,
@@ -153,8 +156,11 @@ enum Unsynced {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Voter {
     recovery: Recovery,
-    /// The logged votes above the root's view.
+    /// The logged votes above the view of `horizon`.
     votes: BTreeSet<Vote>,
+    /// The view and the height of the root, or of an earlier one while the log is trusted. Otherwise catching up
+    /// would erase the evidence that a slower peer still brings.
+    horizon: (View, Height),
     unsynced: VecDeque<Unsynced>,
     proposed_view: View,
     /// A bound on this validator's store votes, unless the log is known to have lost blocks.
@@ -167,6 +173,7 @@ impl Voter {
         let voter = Self {
             recovery: Recovery::new(threshold, log.floor, log.is_lost),
             votes: log.votes.clone(),
+            horizon: (tree.get_root().header.get_view(), tree.get_root_height()),
             unsynced: VecDeque::new(),
             proposed_view: View::ZERO,
             stored_height: (log.floor <= tree.get_root().header.get_view()).then(|| log.get_tip_height()),
@@ -180,8 +187,7 @@ impl Voter {
     }
 
     pub fn handle(&mut self, event: Event, tree: &mut BlockTree) -> Vec<Action> {
-        let root_view = tree.get_root().header.get_view();
-        self.votes.extract_if(..=Vote { view: root_view, kind: VoteKind::Skip }, |_| true).for_each(drop);
+        self.prune_votes(tree);
         match event {
             Event::ProposerTurn => self.propose(tree).into_iter().collect(),
             Event::Proposal(block) => self.prepare(block, tree).into_iter().collect(),
@@ -192,6 +198,17 @@ impl Voter {
             Event::Synced => self.release(),
             Event::Recovery(event) => self.recover(event, tree).into_iter().collect(),
             Event::OwnVote(statement) => self.check_log(&statement, tree).into_iter().collect(),
+        }
+    }
+
+    fn prune_votes(&mut self, tree: &BlockTree) {
+        let root_view = tree.get_root().header.get_view();
+        if !self.recovery.is_trusting_log(root_view)
+            || self.horizon.0 < self.recovery.get_recorded_floor()
+            || self.votes.len() > MAX_RETAINED_VOTES
+        {
+            self.horizon = (root_view, tree.get_root_height());
+            self.votes.extract_if(..=Vote { view: root_view, kind: VoteKind::Skip }, |_| true).for_each(drop);
         }
     }
 
@@ -244,10 +261,15 @@ impl Voter {
     }
 
     fn store(&mut self, height: Height, tree: &BlockTree) -> Option<Action> {
-        (height <= tree.get_root_height()).then(|| {
+        (height <= tree.get_root_height() && self.can_store()).then(|| {
             self.stored_height = self.stored_height.map(|stored_height| stored_height.max(height));
             self.persist(Vec::new(), Unsynced::Vote(Statement::Store { height }))
         })
+    }
+
+    /// Until the peers have answered, a store vote for a new height would hide an earlier one that the log lacks.
+    pub fn can_store(&self) -> bool {
+        self.recovery.get_phase() != Phase::Querying || self.recovery.is_log_lost()
     }
 
     /// Whether rules 2 to 4 apply in `view`. Votes up to the root's view are pruned, so none is cast there.
@@ -326,18 +348,18 @@ impl Voter {
 
     /// Whether this validator's signature on `statement` would show that its log is old.
     pub fn lacks_vote(&self, statement: &Statement, tree: &BlockTree) -> bool {
-        let (root_view, floor) = (tree.get_root().header.get_view(), self.recovery.get_recorded_floor());
-        let is_unlogged = |vote: Vote| vote.view > root_view.max(floor) && !self.votes.contains(&vote);
-        self.recovery.is_trusting_log(root_view)
+        let ((pruned_view, pruned_height), floor) = (self.horizon, self.recovery.get_recorded_floor());
+        let is_unlogged = |vote: Vote| vote.view > pruned_view.max(floor) && !self.votes.contains(&vote);
+        self.recovery.is_trusting_log(tree.get_root().header.get_view())
             && match *statement {
                 Statement::Prepare { view, block_hash } => {
                     is_unlogged(Vote { view, kind: VoteKind::Prepare(block_hash) })
                 }
                 Statement::Skip { view } => is_unlogged(Vote { view, kind: VoteKind::Skip }),
-                // A certified block above the root is of a later view than the root.
+                // A certified block above the horizon is of a later view than the horizon.
                 Statement::Commit { height, block_hash } => {
-                    height > tree.get_root_height()
-                        && floor <= root_view
+                    height > pruned_height
+                        && floor <= pruned_view
                         && self.votes.iter().all(|vote| vote.kind != VoteKind::Commit(block_hash))
                 }
                 Statement::Store { height } => self.stored_height.is_some_and(|stored| height > stored),

@@ -53,11 +53,13 @@ impl Equivocator {
         let expires_at_ms = self.genesis.get_slot_time_ms(original.header.slot);
         let marker = Transaction { payload: original.header.compute_hash().0.to_vec().into(), expires_at_ms };
         let block = Block::seal(original.header.clone(), original.metadata.clone(), [&marker]);
-        let stripe_hashes = vec![Hash::compute(&[&block.body])];
-        let mut proposal = Proposal { header: block.header.clone(), stripe_hashes, ..original.clone() };
+        let mut proposal = Proposal {
+            evidence: original.evidence.clone(),
+            ..Proposal::for_whole_block(&block, original.proofs.clone())
+        };
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.genesis.chain_id));
         let stripe =
-            Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Transit };
+            Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Region };
         (block.header, stripe)
     }
 
@@ -69,7 +71,7 @@ impl Equivocator {
                 self.combiners.clone_from(&recipients)
             }
             Message::Share { is_direct: false, .. } => self.checkers.clone_from(&recipients),
-            Message::Stripe { proposal, hop: Hop::Transit, .. }
+            Message::Stripe { proposal, hop: Hop::Region, .. }
                 if proposal.header.get_proposer() == self.index =>
             {
                 self.first_relay.take_if(|(view, _)| *view != proposal.header.view);

@@ -6,10 +6,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
 use tiercert_protocol::Message;
-use tiercert_types::{Hash, Signature, Statement, View, development::Faults};
+use tiercert_types::{Bitmap, Hash, Signature, Statement, View, development::Faults};
 
 pub struct Forger {
     scheme: Arc<dyn Scheme>,
+    validator_count: usize,
     rng: ChaCha8Rng,
     pub bad_share_count: u64,
 }
@@ -25,8 +26,8 @@ fn get_earlier_statement(mut statement: Statement) -> Statement {
 }
 
 impl Forger {
-    pub fn new(scheme: Arc<dyn Scheme>, seed: u64) -> Self {
-        Self { scheme, rng: ChaCha8Rng::seed_from_u64(seed), bad_share_count: 0 }
+    pub fn new(scheme: Arc<dyn Scheme>, validator_count: usize, seed: u64) -> Self {
+        Self { scheme, validator_count, rng: ChaCha8Rng::seed_from_u64(seed), bad_share_count: 0 }
     }
 
     fn draw(&mut self, probability: f64) -> bool {
@@ -58,13 +59,16 @@ impl Forger {
                     self.bad_share_count += 1;
                 }
             }
+            Message::Activity(votes) if faults.inflate_activity => {
+                votes.aggregate.signers = Bitmap::full(self.validator_count)
+            }
             _ if !faults.corrupt_combine => {}
             Message::ShardVotes { votes: certificate, .. } | Message::Certificate(certificate) => {
                 certificate.aggregate.signature = self.forge_point();
             }
             Message::Full(proof) => proof.full.signature = self.forge_point(),
             Message::PartialSum { sum: Some(sum), .. } => *sum = self.forge_point(),
-            Message::CheckedShares { block_id, shares } => {
+            Message::CheckedShares { block_id, shares, .. } => {
                 let forged = self.scheme.sign_share(&get_earlier_statement(block_id.to_statement()));
                 shares[0].1 = self.scheme.decode_unchecked(&forged).expect("an own share decodes");
             }

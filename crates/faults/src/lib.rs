@@ -35,7 +35,8 @@ fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
         | Message::CheckedShares { .. }
         | Message::MergeRequest { .. }
         | Message::PartialSum { .. }
-        | Message::Activity { .. } => true,
+        | Message::VoteReminder
+        | Message::Activity(_) => true,
         _ => false,
     }
 }
@@ -46,7 +47,7 @@ impl FaultInjector {
         Self {
             index,
             faults: Faults::default(),
-            forger: Forger::new(scheme.clone(), seed),
+            forger: Forger::new(scheme.clone(), genesis.validators.len(), seed),
             equivocator: Equivocator::new(genesis, index, scheme),
             pending: VecDeque::new(),
         }
@@ -71,10 +72,18 @@ impl FaultInjector {
 
     /// Takes the place of [`Validator::take_output`].
     pub fn take_output(&mut self, validator: &mut Validator) -> Option<Output> {
-        let Faults { forge_probability, stale_probability, equivocate, corrupt_combine, withhold, .. } =
-            self.faults;
+        let Faults {
+            forge_probability,
+            stale_probability,
+            equivocate,
+            corrupt_combine,
+            withhold,
+            inflate_activity,
+            ..
+        } = self.faults;
         let changes_all = equivocate || withhold;
-        let changes_control = changes_all || forge_probability + stale_probability > 0.0 || corrupt_combine;
+        let changes_control =
+            changes_all || forge_probability + stale_probability > 0.0 || corrupt_combine || inflate_activity;
         loop {
             while let Some((recipients, mut message)) = self.pending.pop_front() {
                 if !(withhold && is_withheld(&message, self.index)) {

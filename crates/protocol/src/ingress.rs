@@ -13,14 +13,15 @@ use tiercert_types::{Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, Valida
 use crate::{
     chain::Chain,
     config::Config,
-    data::Proposals,
+    data::{Proposals, is_scheduled},
     keys::Verifier,
     message::{
-        BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, VerifiedMessage, VerifiedProposal,
+        BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, ShareRoute, VerifiedMessage,
+        VerifiedProposal,
     },
-    overlay::{roles::MAX_STRIPE_COUNT, router::Router},
+    overlay::router::Router,
     recovery::PeerQueries,
-    schedule::Metadata,
+    schedule::{MAX_EVIDENCE_COUNT, Metadata},
     sync::Fetcher,
 };
 
@@ -96,13 +97,13 @@ impl Ingress<'_> {
                     is_in_one_shard(&aggregate.signers, if *is_relayed { first } else { sender })
                 })
             }
-            Message::Activity { voters, hop } => {
-                is_set(voters) && (*hop == Hop::Direct || is_in_one_shard(voters, sender))
-            }
+            Message::Activity(votes) => is_set(&votes.aggregate.signers),
+            Message::ProbeReply { delays_us, .. } => delays_us.len() == topology.region_count,
             Message::Share { share, .. } => share.0.len() == *share_width,
-            Message::CheckedShares { shares, .. } => shares
-                .iter()
-                .all(|(owner, share)| is_in_shard_of(*owner, sender) && share.0.len() == *share_width),
+            Message::CheckedShares { shares, route, .. } => shares.iter().all(|(owner, share)| {
+                let member = if *route == ShareRoute::Relayed { shares[0].0 } else { sender };
+                is_in_shard_of(*owner, member) && share.0.len() == *share_width
+            }),
             Message::HeldShares { owners, .. } => is_set(owners),
             Message::MergeRequest { request, .. } => {
                 is_set(&request.contributors)
@@ -116,7 +117,14 @@ impl Ingress<'_> {
             }
             Message::Stripe { proposal, index, .. } => {
                 proposal.header.get_proposer().as_usize() < *validator_count
-                    && (usize::from(*index) + 1..=MAX_STRIPE_COUNT).contains(&proposal.stripe_hashes.len())
+                    && proposal.layout.is_well_formed()
+                    && usize::from(*index) < proposal.layout.hashes.len()
+                    && proposal.transits.is_sorted_by(|first, second| first.destination < second.destination)
+                    && proposal.transits.iter().all(|transit| {
+                        (transit.via.max(transit.destination) as usize) < topology.region_count
+                    })
+                    && proposal.evidence.len() <= MAX_EVIDENCE_COUNT
+                    && proposal.evidence.iter().all(|votes| is_set(&votes.aggregate.signers))
                     && proposal.proofs.len() <= 2 * VerifiedProposal::MAX_ATTACHED_VIEWS
                     && proposal.proofs.iter().all(|proof| proof.statement.get_view().is_some())
             }
@@ -183,11 +191,16 @@ impl Ingress<'_> {
             }
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
             Message::ShardVotes { votes, is_relayed } => Message::ShardVotes { votes, is_relayed },
-            Message::Activity { voters, hop } => Message::Activity { voters, hop },
+            Message::Activity(votes) => Message::Activity(votes),
+            Message::VoteReminder => Message::VoteReminder,
+            Message::Probe { sent_at_us } => Message::Probe { sent_at_us },
+            Message::ProbeReply { sent_at_us, delays_us } => Message::ProbeReply { sent_at_us, delays_us },
             Message::Share { block_id, share, attempt, is_direct } => {
                 Message::Share { block_id, share, attempt, is_direct }
             }
-            Message::CheckedShares { block_id, shares } => Message::CheckedShares { block_id, shares },
+            Message::CheckedShares { block_id, shares, route } => {
+                Message::CheckedShares { block_id, shares, route }
+            }
             Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, attempt, hop } => {
@@ -238,35 +251,35 @@ impl Ingress<'_> {
         bytes: Bytes,
     ) -> Result<(Arc<VerifiedProposal>, Bytes), Rejection> {
         // A correct peer can send a larger one while `max_block_bytes` is being lowered.
-        require(
-            bytes.len() <= self.config.parameters.max_block_bytes.div_ceil(proposal.stripe_hashes.len()),
-            Unneeded,
-        )?;
+        require(proposal.layout.body_bytes as usize <= self.config.parameters.max_block_bytes, Unneeded)?;
         let proposal = match self.proposals.get_assembly(&proposal.header) {
             Some(assembly) => {
-                require(assembly.get_proposal().stripe_hashes == proposal.stripe_hashes, Unneeded)?;
-                if let Some(held) = assembly.get_stripe(index) {
+                require(assembly.get_proposal().layout == proposal.layout, Unneeded)?;
+                if let Some(held) = assembly.get_stripe(index.into()) {
                     return Ok((assembly.get_proposal().clone(), held.clone()));
                 }
                 assembly.get_proposal().clone()
             }
             None => Arc::new(self.verify_proposal(proposal)?),
         };
-
-        require(Hash::compute(&[&bytes]) == proposal.stripe_hashes[usize::from(index)], Invalid)?;
-
+        require(proposal.layout.matches_stripe(index.into(), &bytes), Invalid)?;
         Ok((proposal, bytes))
     }
 
     fn verify_proposal(&self, proposal: Proposal) -> Result<VerifiedProposal, Rejection> {
         require(proposal.header.get_view() >= self.chain.get_tree().get_highest_view(), Unneeded)?;
+        // A new proof may change the schedule. It can do so only once.
+        let has_new_proof =
+            proposal.proofs.iter().any(|proof| self.chain.needs_certificate(&proof.statement));
+        require(has_new_proof || is_scheduled(&proposal.header, self.chain, self.config), Unneeded)?;
         let (proposer, digest) =
             (proposal.header.get_proposer(), proposal.compute_digest(&self.config.chain_id));
-        let Proposal { header, metadata, stripe_hashes, signature, proofs } = proposal;
+        let Proposal { header, metadata, layout, transits, evidence, signature, proofs } = proposal;
         require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
         let is_valid = Metadata::decode(&metadata, self.config).is_some();
         require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
-        Ok(Proposal { header, metadata, stripe_hashes, signature, proofs: self.verify_certificates(proofs)? })
+        let proofs = self.verify_certificates(proofs)?;
+        Ok(Proposal { header, metadata, layout, transits, evidence, signature, proofs })
     }
 }
 
@@ -278,6 +291,8 @@ fn is_expensive_request(message: &Message) -> bool {
             | BlockRequest { .. }
             | StripeRequest { .. }
             | Progress(_)
+            | Probe { .. }
+            | VoteReminder
             | RecoveryRequest { .. }
             | AttestationRequest { .. }
             | Attestations { .. }

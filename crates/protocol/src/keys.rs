@@ -104,7 +104,12 @@ impl Verifier {
     /// Whether the signers of `votes` have signed its statement. Those of a view need not be a quorum.
     pub fn verify_evidence(&self, votes: &Certificate) -> bool {
         (votes.statement.get_view().is_some() || self.has_quorum(&votes.statement, &votes.aggregate))
-            && self.scheme.verify(&[Claim::Aggregate(&votes.statement, &votes.aggregate)])
+            && self.verify_votes(votes)
+    }
+
+    /// Whether the signers of `votes`, however few, have signed its statement.
+    pub fn verify_votes(&self, votes: &Certificate) -> bool {
+        self.scheme.verify(&[Claim::Aggregate(&votes.statement, &votes.aggregate)])
     }
 
     pub fn verify_digest(

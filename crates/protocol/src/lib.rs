@@ -14,6 +14,7 @@
 
 mod agreement;
 mod chain;
+mod coding;
 mod config;
 mod data;
 mod identity;
@@ -35,12 +36,13 @@ mod topology;
 mod traces;
 mod validator;
 
+pub use coding::StripeLayout;
 pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
 pub use interface::{Input, Output, Setup, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     Answer, Attestation, BlockParts, Condition, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
-    Progress, Proposal, RecoveryResponse, VerifiedMessage,
+    Progress, Proposal, RecoveryResponse, ShareRoute, Transit, VerifiedMessage,
 };
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

@@ -18,6 +18,8 @@ use tiercert_types::{
     MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
+use crate::coding::StripeLayout;
+
 /// An answer with blocks ends once it has reached this size, so that it fits into the peer's send queue.
 pub const MAX_ANSWER_BYTES: usize = 3 << 20;
 /// The most blocks in one answer.
@@ -53,12 +55,22 @@ impl From<&FinalBlock> for FullProof {
     }
 }
 
+/// The relays of region `via` pass a proposal on to region `destination`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transit {
+    pub via: u32,
+    pub destination: u32,
+}
+
 /// The part of a proposal that accompanies each stripe of its body.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal<C = Certificate> {
     pub header: Header,
     pub metadata: Bytes,
-    pub stripe_hashes: Vec<Hash>,
+    pub layout: StripeLayout,
+    pub transits: Vec<Transit>,
+    /// Recent votes of the validators that the metadata makes active. Voters verify them, and relays do not.
+    pub evidence: Vec<Certificate>,
     pub signature: TransportSignature,
     /// The most recent proofs that justify the parent. They are not signed: each relay answers for them.
     pub proofs: Vec<C>,
@@ -68,12 +80,37 @@ impl<C> Proposal<C> {
     /// The most views whose proofs accompany a proposal. Older proofs are pulled.
     pub const MAX_ATTACHED_VIEWS: usize = 8;
 
+    /// Returns an unsigned proposal whose only stripe is the body of `block`.
+    pub fn for_whole_block(block: &Block, proofs: Vec<C>) -> Self {
+        Self {
+            header: block.header.clone(),
+            metadata: block.metadata.clone(),
+            layout: StripeLayout::new(&block.body, 1, std::slice::from_ref(&block.body)),
+            transits: Vec::new(),
+            evidence: Vec::new(),
+            signature: Default::default(),
+            proofs,
+        }
+    }
+
     /// Returns the digest that the proposer signs.
     pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        let block_hash = self.header.compute_hash();
-        let mut parts: Vec<&[u8]> = vec![b"tiercert/v1/proposal", &chain_id.0, &block_hash.0];
-        parts.extend(self.stripe_hashes.iter().map(|hash| &hash.0[..]));
-        Hash::compute(&parts)
+        let signed = (self.header.compute_hash(), &self.layout, &self.transits, &self.evidence);
+        Hash::compute(&[b"tiercert/v2/proposal", &chain_id.0, &encode(&signed)])
+    }
+
+    /// Returns the region that passes the proposal on to `region`.
+    pub(crate) fn find_transit(&self, region: usize) -> Option<usize> {
+        self.transits
+            .iter()
+            .find(|transit| transit.destination as usize == region)
+            .map(|transit| transit.via as usize)
+    }
+
+    /// Iterates over the regions to which `region` passes the proposal on.
+    pub(crate) fn iter_destinations(&self, region: usize) -> impl Iterator<Item = usize> {
+        let transits = self.transits.iter().filter(move |transit| transit.via as usize == region);
+        transits.map(|transit| transit.destination as usize)
     }
 }
 
@@ -82,12 +119,21 @@ impl<C> Proposal<C> {
 pub enum Hop {
     /// The recipient is the destination, and passes nothing on.
     Direct,
-    /// The recipient acts for its shard.
+    /// The recipient acts for its shard, or with a stripe for its cell.
     Shard,
     /// The recipient acts for its region.
     Region,
-    /// As `Region`, and the recipient also passes the message to third regions.
-    Transit,
+}
+
+/// How checked shares came to a merger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ShareRoute {
+    /// From their checker.
+    Regular,
+    /// From a checker to which their owners repeated them.
+    Hedged,
+    /// From a merger of another region, which has not checked them.
+    Relayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -204,10 +250,17 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         is_relayed: bool,
     },
     Certificate(C),
-    /// Validators that voted recently.
-    Activity {
-        voters: Bitmap,
-        hop: Hop,
+    /// The commit votes that reached an aggregator in time. They need not be a quorum.
+    Activity(Certificate),
+    /// The sender, an aggregator, lacks the recipient's vote and many others of its shard.
+    VoteReminder,
+    Probe {
+        sent_at_us: u64,
+    },
+    /// Also has the responder's delay to each region.
+    ProbeReply {
+        sent_at_us: u64,
+        delays_us: Vec<u32>,
     },
     /// To a checker, or with `is_direct` to a fallback merger that checks it too.
     Share {
@@ -219,6 +272,7 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     CheckedShares {
         block_id: BlockId,
         shares: Vec<(ValidatorIndex, CheckedShare)>,
+        route: ShareRoute,
     },
     /// The validators whose shares the sender can merge.
     HeldShares {
@@ -354,13 +408,10 @@ mod tests {
     #[test]
     fn only_blocks_and_stripes_may_be_large() {
         let bytes = vec![0; MAX_OVERHEAD_BYTES];
-        let proposal = Arc::new(Proposal {
-            header: Header::default(),
-            metadata: Bytes::new(),
-            stripe_hashes: Vec::new(),
-            signature: Default::default(),
-            proofs: Vec::new(),
-        });
+        let proposal = Arc::new(Proposal::for_whole_block(
+            &Block::seal(Header::default(), Bytes::new(), []),
+            Vec::new(),
+        ));
         let stripe: Message =
             Message::Stripe { proposal, index: 0, bytes: bytes.clone().into(), hop: Hop::Direct };
         let request: Message =

@@ -8,7 +8,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Bitmap, Block, Header, MAX_SUBMISSION_EXPIRY_MS, ValidatorIndex, View};
+use tiercert_types::{
+    Bitmap, Block, Certificate, Header, MAX_SUBMISSION_EXPIRY_MS, Statement, ValidatorIndex, View,
+};
 
 use crate::{config::Config, topology::Topology};
 
@@ -16,6 +18,16 @@ use crate::{config::Config, topology::Topology};
 const MAX_FAILED_VIEWS: u64 = 6;
 /// With f validators offline, about one view in 2^16 reaches this debt, and gets an offline proposer.
 const MAX_DEBT: u64 = 16;
+
+/// The most aggregates that prove the validators that one block makes active, and their highest age.
+pub const MAX_EVIDENCE_COUNT: usize = 3;
+const MAX_EVIDENCE_AGE: u64 = 8;
+/// Roles last this long, unless they are drawn anew.
+pub const TERM_VIEWS: u64 = 256;
+/// How many views ahead connections are opened for a role.
+pub const CONNECT_AHEAD_VIEWS: u64 = 5;
+/// The least life of roles that were drawn anew, which bounds what faulty proposers can cause.
+const MIN_TERM_VIEWS: u64 = 8;
 
 /// With long views the cap is lower, so that faulty proposers lose the turn well within the longest expiry. A
 /// timeout is then short beside a view, so an offline proposer costs little.
@@ -36,26 +48,71 @@ impl Cursor {
     }
 }
 
+/// How often proposers have ended a term early, and the first view of the roles that were drawn last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Redraws {
+    count: u64,
+    first_view: View,
+}
+
+impl Redraws {
+    /// Returns the value with which a block of `view` ends the term, unless it is too young.
+    pub fn get_next(self, view: View) -> Option<Self> {
+        (view >= self.first_view + MIN_TERM_VIEWS)
+            .then_some(Self { count: self.count + 1, first_view: view + CONNECT_AHEAD_VIEWS })
+    }
+
+    pub fn get_term(self, view: View) -> u64 {
+        view.0 / TERM_VIEWS + self.count - u64::from(view < self.first_view)
+    }
+}
+
+/// Whether `votes` show that their signers ran shortly before the block with `header`.
+pub fn is_recent_evidence(votes: &Certificate, header: &Header) -> bool {
+    let age = match votes.statement {
+        Statement::Prepare { view, .. } | Statement::Skip { view } => header.get_view().distance_from(view),
+        Statement::Commit { height, .. } | Statement::Store { height } => {
+            header.get_height().distance_from(height)
+        }
+    };
+    age <= MAX_EVIDENCE_AGE
+}
+
 /// The content of a block's metadata.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Metadata {
     pub cursor: Cursor,
-    /// At least t validators that the proposer saw voting recently.
+    /// At least t validators that voted promptly in the last views.
     pub report: Bitmap,
     /// The parent's report, so that one block alone cannot take a validator out of its roles.
     pub parent_report: Bitmap,
     /// At least t validators that may propose next: the report, or after a skipped view the signers of its
     /// proof. A report lags a few views behind a mass failure, and each offline proposer costs a slot.
     pub proposers: Bitmap,
+    pub redraws: Redraws,
 }
 
 impl Metadata {
     fn for_genesis(validator_count: usize) -> Self {
         let report = Bitmap::full(validator_count);
-        Self { cursor: Cursor::default(), parent_report: report.clone(), proposers: report.clone(), report }
+        Self {
+            cursor: Cursor::default(),
+            parent_report: report.clone(),
+            proposers: report.clone(),
+            report,
+            redraws: Redraws::default(),
+        }
+    }
+
+    /// Whether `bytes` have the length that the first release wrote, which ends before `redraws`.
+    pub fn is_first_release(bytes: &[u8], config: &Config) -> bool {
+        bytes.len() == 12 + 3 * (4 + config.validator_count.div_ceil(8))
     }
 
     pub fn decode(bytes: &[u8], config: &Config) -> Option<Self> {
+        if Self::is_first_release(bytes, config) {
+            return Self::decode(&[bytes, &borsh::to_vec(&Redraws::default()).ok()?].concat(), config);
+        }
         let is_valid = |report: &Bitmap| {
             report.is_valid_for(config.validator_count) && report.count() >= config.threshold
         };
@@ -121,12 +178,21 @@ impl Parent {
         self.get_child_cursor(config, view).get_proposer(&config.topology)
     }
 
-    /// Whether `child` comes from the scheduled proposer, and continues the schedule.
-    pub fn is_scheduled_child(&self, child: &Block, config: &Config) -> bool {
-        let cursor = self.get_child_cursor(config, child.header.get_view());
+    /// Whether `child` comes from the scheduled proposer, continues the schedule, and makes only signers of
+    /// `evidence` active. The caller verifies their signatures.
+    pub fn is_scheduled_child(&self, child: &Block, evidence: &[Certificate], config: &Config) -> bool {
+        let (view, redraws) = (child.header.get_view(), self.metadata.redraws);
+        let (cursor, mut proven) = (self.get_child_cursor(config, view), self.metadata.get_active());
+        let recent = evidence.iter().filter(|votes| is_recent_evidence(votes, &child.header));
+        recent.for_each(|votes| proven.union_with(&votes.aggregate.signers));
         child.header.get_proposer() == cursor.get_proposer(&config.topology)
+            && !Metadata::is_first_release(&child.metadata, config)
             && Metadata::decode(&child.metadata, config).is_some_and(|metadata| {
-                metadata.cursor == cursor && metadata.parent_report == self.metadata.report
+                metadata.cursor == cursor
+                    && metadata.parent_report == self.metadata.report
+                    && (metadata.redraws == redraws || Some(metadata.redraws) == redraws.get_next(view))
+                    && metadata.report.is_subset(&proven)
+                    && metadata.proposers.is_subset(&proven)
             })
     }
 }

@@ -14,6 +14,8 @@ pub struct Timeouts {
     /// The longest one-way delay: 150 ms.
     pub delay_us: u64,
     pub block_interval_us: u64,
+    /// For an answer from the same region: 37.5 ms.
+    pub local_us: u64,
     /// Between two pulls: 150 ms, stretched like `hedge_us`.
     pub pull_us: u64,
     /// Between two attempts to send a vote or share: 400 ms, stretched while the overlay is slow.
@@ -24,8 +26,9 @@ pub struct Timeouts {
     pub fallback_term_us: u64,
     /// From the start of a view until it is skipped, without any part of a proposal: 450 ms.
     pub proposal_us: u64,
-    /// Likewise, if the proposer did not sign the skip proof of the previous view: 350 ms.
-    pub silent_proposer_us: u64,
+    /// Likewise for a view that was entered before its slot, and so starts at one time everywhere: 350 ms.
+    pub punctual_proposal_us: u64,
+
     /// Likewise, with an incomplete proposal: 750 ms.
     pub body_us: u64,
     /// Likewise, with a complete proposal: 1,500 ms. It outlasts the hedges before the direct one.
@@ -35,6 +38,8 @@ pub struct Timeouts {
     pub quorum_us: u64,
     /// For how long a final block counts as the latest one: 2,800 ms.
     pub freshness_us: u64,
+    /// From a slot to its full certificate, beyond which the roles have failed: 650 ms.
+    pub slow_round_us: u64,
     /// The time from a submission to its block, with one slot to spare: 1,600 ms.
     pub inclusion_us: u64,
 }
@@ -50,16 +55,18 @@ impl Timeouts {
         Self {
             delay_us,
             block_interval_us,
+            local_us: (delay_us / 4).max(30_000),
             pull_us: delay_us,
             hedge_us: get_base_hedge_us(delay_us),
             connect_us: 6 * delay_us + 200_000,
             fallback_term_us: (FALLBACK_TERM_HEDGES * get_base_hedge_us(delay_us)).max(2_000_000),
             proposal_us: delay_us + 300_000,
-            silent_proposer_us: delay_us + 200_000,
+            punctual_proposal_us: delay_us + 200_000,
             body_us: 3 * delay_us + 300_000,
             view_us: 8 * delay_us + 300_000,
             quorum_us: block_interval_us + (8 * delay_us).max(1_700_000),
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
+            slow_round_us: 3 * delay_us + 200_000,
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
         }
     }

@@ -1,4 +1,4 @@
-//! The fixed division of the validators into regions, shards and check groups.
+//! The fixed division of the validators into regions, shards, cells and check groups.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,11 @@ use tiercert_types::{Hash, ValidatorIndex, development::CombineMode};
 
 use crate::identity::ValidatorSet;
 
-pub struct Shard {
+/// A host with at least this many validators of a region has cells of its own.
+const MIN_HOST_CELL_SIZE: usize = 8;
+
+/// Some validators of one region.
+pub struct Subset {
     pub region: usize,
     pub members: Vec<ValidatorIndex>,
 }
@@ -15,6 +19,7 @@ pub struct Shard {
 struct Placement {
     host: u32,
     shard: u32,
+    cell: u32,
     group: u32,
 }
 
@@ -23,7 +28,13 @@ pub struct Topology {
     pub region_count: usize,
     pub redundancy: usize,
     pub is_merge_global: bool,
-    pub shards: Vec<Shard>,
+    /// The members of each region.
+    pub regions: Vec<Vec<ValidatorIndex>>,
+    /// The validators whose votes one combiner adds up.
+    pub shards: Vec<Subset>,
+    /// The validators to which one relay sends a stripe. Unlike shards they follow the hosts exactly, so that a
+    /// block crosses the link of a crowded host once.
+    pub cells: Vec<Subset>,
     /// Subsets of a shard whose threshold shares one validator checks.
     pub groups: Vec<Vec<ValidatorIndex>>,
     pub proposer_order: Vec<ValidatorIndex>,
@@ -37,7 +48,7 @@ fn split_evenly<T>(items: &[T], max_size: usize) -> impl Iterator<Item = &[T]> {
 }
 
 /// Takes one item of each list in turn.
-pub fn interleave(lists: &[Vec<ValidatorIndex>]) -> Vec<ValidatorIndex> {
+fn interleave(lists: &[Vec<ValidatorIndex>]) -> Vec<ValidatorIndex> {
     let max_length = lists.iter().map(Vec::len).max().unwrap_or(0);
     (0..max_length)
         .flat_map(|offset| lists.iter().filter_map(move |list| list.get(offset).copied()))
@@ -60,7 +71,7 @@ impl Topology {
         let max_group_size =
             if validators.parameters.combine_mode == CombineMode::Individual { 4 } else { 8 };
         let group_size = (validator_count / 32).clamp(1, max_group_size);
-        let (mut shards, mut groups) = (Vec::new(), Vec::new());
+        let (mut shards, mut cells, mut groups) = (Vec::new(), Vec::new(), Vec::new());
         for (region, members) in regions.values_mut().enumerate() {
             // Validators on one host share a shard, which keeps most traffic on that host.
             members.sort_by_key(|&member| placements[member].host);
@@ -72,7 +83,16 @@ impl Topology {
                     }
                     groups.push(group.to_vec());
                 }
-                shards.push(Shard { region, members: members.to_vec() });
+                shards.push(Subset { region, members: members.to_vec() });
+            }
+            let (crowded, others): (Vec<_>, Vec<_>) = members
+                .chunk_by(|first, second| placements[*first].host == placements[*second].host)
+                .partition(|host| host.len() >= MIN_HOST_CELL_SIZE);
+            let (others, max_size) = (others.concat(), validators.parameters.shard_size);
+            let on_one_host = crowded.into_iter().flat_map(|host| split_evenly(host, max_size * 3 / 2));
+            for members in on_one_host.chain(split_evenly(&others, max_size)) {
+                members.iter().for_each(|&member| placements[member].cell = cells.len() as u32);
+                cells.push(Subset { region, members: members.to_vec() });
             }
         }
 
@@ -84,7 +104,9 @@ impl Topology {
             region_count: regions.len(),
             redundancy,
             is_merge_global: validators.parameters.global_merge,
+            regions: regions.into_values().collect(),
             shards,
+            cells,
             groups,
             proposer_order,
             placements,
@@ -93,6 +115,10 @@ impl Topology {
 
     pub fn get_shard(&self, validator: ValidatorIndex) -> usize {
         self.placements[validator].shard as usize
+    }
+
+    pub fn get_cell(&self, validator: ValidatorIndex) -> usize {
+        self.placements[validator].cell as usize
     }
 
     pub fn get_group(&self, validator: ValidatorIndex) -> usize {

@@ -75,7 +75,7 @@ impl Validator {
         let mut router = Router::new(config.clone(), rng.random());
         router.set_time(now);
         Self {
-            agreement: Agreement::restore(config.clone(), &durable_state, &chain, &mut log),
+            agreement: Agreement::restore(config.clone(), verifier.clone(), &durable_state, &chain, &mut log),
             overlay: Overlay::new(config.clone(), signer.clone(), verifier.clone()),
             threshold: Threshold::new(config.clone(), signer.clone(), verifier.clone()),
             proposals: Proposals::default(),
@@ -249,8 +249,22 @@ impl Validator {
                 overlay.observe_certificate_sender(sender, router);
                 self.accept_certificate(&certificate, sender);
             }
-            Message::Activity { voters, hop } => {
-                overlay.handle_activity(sender, voters, hop, chain.get_view(), router)
+            Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, router),
+            Message::VoteReminder => {
+                if overlay.handle_reminder(sender, router)
+                    && proposals.get_arrival(chain.get_view()) == Arrival::Nothing
+                {
+                    self.fetcher.pull_view_from(sender);
+                }
+            }
+            Message::Probe { sent_at_us } => router.send(
+                [sender],
+                Message::ProbeReply { sent_at_us, delays_us: router.delays.get_own_row_us() },
+            ),
+            Message::ProbeReply { sent_at_us, delays_us } => {
+                let (region, now_us) =
+                    (self.config.topology.get_region(sender), router.get_time().monotonic_us);
+                router.delays.handle_reply((sender, region), (sent_at_us, now_us), delays_us)
             }
             Message::Share { block_id, .. }
             | Message::CheckedShares { block_id, .. }
@@ -371,7 +385,7 @@ impl Validator {
     }
 
     fn update_roles(&mut self) {
-        self.router.update_roles(self.chain.get_view(), self.chain.get_latest().metadata.get_active());
+        self.router.update_roles(self.chain.get_view(), &self.chain.get_latest().metadata);
     }
 
     /// Adds the blocks that have arrived, and delivers each level as far as it is complete.
@@ -393,6 +407,9 @@ impl Validator {
         }
         while let Some(height) = chain.deliver_full(log) {
             traces.record_height(height, |trace| &mut trace.full_us, now);
+            if let Some(header) = chain.get_delivered_header(height) {
+                self.overlay.record_full(header, &self.router);
+            }
         }
         let previous_height = chain.get_saved_height();
         chain.deliver_saved(log);
@@ -441,13 +458,14 @@ impl Validator {
     fn advance_data(&mut self, timers: &mut Timers) {
         let Self { chain, router, .. } = self;
         self.transactions.poll(self.agreement.get_valid_block(chain), chain, router, timers);
-        self.proposals.pull_missing(chain.get_view(), router, timers);
-        self.overlay.prepare_next_views(chain, router);
+        self.proposals.poll(chain, router, timers);
+        self.overlay.prepare_next_views(chain, router, timers);
     }
 
     fn advance_sync(&mut self, timers: &mut Timers) {
         let status = ViewStatus {
             has_proposal: self.proposals.get_arrival(self.chain.get_view()) != Arrival::Nothing,
+            is_assembling: self.proposals.is_assembling(&self.chain),
             proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.router),
             missing: self.agreement.get_missing(),
         };

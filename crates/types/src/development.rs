@@ -43,6 +43,8 @@ pub struct Faults {
     pub equivocate: bool,
     pub corrupt_combine: bool,
     pub withhold: bool,
+    /// As an aggregator, claims that every validator has voted.
+    pub inflate_activity: bool,
 }
 
 /// The wide-area network that one validator emulates for what it sends. The default adds nothing.
@@ -68,6 +70,9 @@ pub struct RoleAssignment {
     pub aggregators: Vec<u32>,
     pub combiners: Vec<u32>,
     pub mergers: Vec<u32>,
+    /// The relays of the regions, in the order of their stripes.
+    #[serde(default)]
+    pub relays: Vec<u32>,
 }
 
 /// Counters since the start of the process, and maxima since then or since `DELETE /v1/development/maxima`.
@@ -111,7 +116,7 @@ pub struct Statistics {
     pub connections: u64,
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,
-    /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of at least 8 stripes.
+    /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of 8 data stripes.
     pub max_block_amplification: f64,
     pub disk_bytes_written: u64,
     pub syncs: u64,

@@ -88,7 +88,7 @@ impl Default for Parameters {
             max_block_bytes: 2 << 20,
             shard_size: 32,
             redundancy: 2,
-            stripe_bytes: 48 << 10,
+            stripe_bytes: 16 << 10,
             global_merge: false,
             max_delay_ms: 150,
         }

@@ -364,6 +364,7 @@ impl<'a> Timeline<'a> {
             Role::Combiner => roles.combiners,
             Role::Aggregator => roles.aggregators,
             Role::Merger => roles.mergers,
+            Role::Relay => roles.relays,
             Role::Observer => unreachable!("the plan draws these targets"),
         };
         let mut holders = Vec::new();

@@ -206,6 +206,7 @@ impl Validators {
                 (FaultKind::Equivocate, true) => faults.equivocate = true,
                 (FaultKind::CorruptCombine, true) => faults.corrupt_combine = true,
                 (FaultKind::Withhold, true) => faults.withhold = true,
+                (FaultKind::InflateActivity, true) => faults.inflate_activity = true,
                 _ => {}
             }
         }

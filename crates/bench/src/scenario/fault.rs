@@ -59,6 +59,7 @@ pub enum FaultKind {
     Equivocate,
     CorruptCombine,
     Withhold,
+    InflateActivity,
     ClockSkew,
 }
 
@@ -89,7 +90,14 @@ impl FaultKind {
 
     /// Whether the target sends input for which other validators may rightly blame it.
     pub fn sends_invalid_input(self) -> bool {
-        matches!(self, Self::ForgeShares | Self::StaleShares | Self::Equivocate | Self::CorruptCombine)
+        matches!(
+            self,
+            Self::ForgeShares
+                | Self::StaleShares
+                | Self::Equivocate
+                | Self::CorruptCombine
+                | Self::InflateActivity
+        )
     }
 }
 
@@ -134,6 +142,7 @@ pub enum Role {
     Combiner,
     Aggregator,
     Merger,
+    Relay,
     /// The validators that the observers follow first.
     Observer,
 }

@@ -87,3 +87,17 @@ fn logged_votes_and_votes_below_the_floor_are_no_evidence() {
         assert!(statements.iter().all(|statement| !node.voter.lacks_vote(statement, &node.tree)));
     }
 }
+
+#[test]
+fn catching_up_erases_no_evidence() {
+    let block = build_child(&build_genesis(), 1, &[]);
+    for statement in [build_prepare(&block), build_commit(&block), Statement::Store { height: Height(1) }] {
+        let mut node = Node::restart(DurableState::default());
+        node.insert_certificate(build_commit(&block));
+        node.tree.insert_proven_block(&block);
+        node.tree.advance_root().unwrap();
+        assert_eq!(node.handle(Event::Stored(Height(1))), []);
+        node.handle(Event::OwnVote(statement));
+        assert!(node.log.is_lost, "{statement:?}");
+    }
+}

@@ -7,10 +7,10 @@ mod pacemaker;
 use std::{collections::VecDeque, sync::Arc};
 
 use tiercert_consensus::{
-    Action, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit, ValidBlock,
+    Action, BlockId, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit, ValidBlock,
     VotePermit, Voter, find_parent, validate_block,
 };
-use tiercert_types::{Block, DurableState, Hash, Height, Slot, Statement, View};
+use tiercert_types::{Block, Certificate, DurableState, Hash, Height, Slot, Statement, View, VoteKind};
 
 use self::pacemaker::Pacemaker;
 use crate::{
@@ -18,9 +18,10 @@ use crate::{
     config::Config,
     data::{MAX_PENDING_DEPTH, Proposals},
     interface::SyncId,
+    keys::Verifier,
     log::Log,
     overlay::router::Router,
-    schedule::Parent,
+    schedule::{Metadata, Parent},
     time::Timers,
 };
 
@@ -46,6 +47,7 @@ struct ViewState {
 
 pub struct Agreement {
     config: Arc<Config>,
+    verifier: Verifier,
     voter: Voter,
     pacemaker: Pacemaker,
     view_state: ViewState,
@@ -59,14 +61,28 @@ pub struct Agreement {
     /// The highest height for which a store vote was cast.
     store_vote_height: Height,
     was_voting: bool,
+    /// The first release did not log the votes of rule 5, which follow a skip vote. So up to this height, a commit
+    /// vote that its log lacks does not show that the log is old.
+    unlogged_commit_height: Height,
 }
 
 impl Agreement {
-    pub fn restore(config: Arc<Config>, state: &DurableState, chain: &Chain, log: &mut Log) -> Self {
+    pub fn restore(
+        config: Arc<Config>,
+        verifier: Verifier,
+        state: &DurableState,
+        chain: &Chain,
+        log: &mut Log,
+    ) -> Self {
         let (voter, actions) = Voter::restore(config.threshold, state, chain.get_tree());
         let (pacemaker, view_state, sync_ids, permits, store_vote_height) = Default::default();
+        let may_lack_votes = Metadata::is_first_release(&chain.get_tree().get_root().metadata, &config)
+            && state.votes.iter().any(|vote| vote.kind == VoteKind::Skip);
+        let heights = state.blocks.values().map(|block| block.header.get_height());
         let mut agreement = Self {
             config,
+            verifier,
+            unlogged_commit_height: heights.max().filter(|_| may_lack_votes).unwrap_or_default(),
             voter,
             pacemaker,
             view_state,
@@ -137,7 +153,9 @@ impl Agreement {
 
     /// Takes a verified signature of this validator on `statement`.
     pub fn handle_own_vote(&mut self, statement: Statement, chain: &mut Chain, log: &mut Log) {
-        if self.voter.lacks_vote(&statement, chain.get_tree()) {
+        let is_exempt =
+            BlockId::from_statement(&statement).is_some_and(|id| id.height <= self.unlogged_commit_height);
+        if !is_exempt && self.voter.lacks_vote(&statement, chain.get_tree()) {
             tracing::warn!(
                 ?statement,
                 "the log lacks a vote that this validator sent: waiting for t running peers"
@@ -227,7 +245,7 @@ impl Agreement {
             let is_judged =
                 self.view_state.valid_block.is_some() || self.view_state.invalid_hashes.contains(&block.hash);
             if is_affordable && !is_judged && chain.damage.is_index_complete() {
-                match self.validate(block, chain, timers) {
+                match self.validate(block, proposals.get_evidence(&block.header), chain, timers) {
                     Ok(valid_block) => self.view_state.valid_block = Some(valid_block),
                     Err(ProposalError::Invalid) => self.view_state.invalid_hashes.push(block.hash),
                     Err(ProposalError::Missing(missing)) => self.view_state.missing = Some(missing),
@@ -247,6 +265,7 @@ impl Agreement {
     fn validate(
         &self,
         block: &Arc<Block>,
+        evidence: &[Certificate],
         chain: &Chain,
         timers: &Timers,
     ) -> Result<ValidBlock, ProposalError> {
@@ -259,8 +278,9 @@ impl Agreement {
             (*epoch, slots, current_slot),
         )?;
         let parent = chain.get_tree().get_block(&block.header.parent_hash);
-        let is_scheduled = parent
-            .is_some_and(|parent| Parent::new(parent, &self.config).is_scheduled_child(block, &self.config));
+        let is_scheduled = parent.is_some_and(|parent| {
+            Parent::new(parent, &self.config).is_scheduled_child(block, evidence, &self.config)
+        }) && evidence.iter().all(|votes| self.verifier.verify_votes(votes));
         if is_scheduled { Ok(valid_block) } else { Err(ProposalError::Invalid) }
     }
 
@@ -286,7 +306,7 @@ impl Agreement {
             chain,
             router,
         )) {
-            self.pacemaker.record_timeout();
+            self.pacemaker.record_timeout(chain, router);
             self.dispatch(Event::Timeout(view), chain, log);
         }
     }
@@ -294,7 +314,7 @@ impl Agreement {
     /// A validator that is catching up votes only near the top, since a saved certificate covers all lower heights.
     fn cast_store_votes(&mut self, chain: &mut Chain, log: &mut Log) {
         let lowest_useful = chain.get_highest_full().saturating_sub(2).max(chain.get_highest_saved());
-        if chain.damage.get_heights().is_empty() {
+        if chain.damage.get_heights().is_empty() && self.voter.can_store() {
             for height in
                 (self.store_vote_height + 1).max(lowest_useful).iter_through(chain.get_full_height())
             {

@@ -5,6 +5,7 @@ use tiercert_types::View;
 use crate::{chain::Chain, data::Arrival, overlay::router::Router};
 
 const MAX_BACKOFF_LEVEL: u64 = 6;
+const MAX_SUSPICION_VIEWS: u64 = 12;
 
 #[derive(Default)]
 pub struct Pacemaker {
@@ -30,9 +31,12 @@ impl Pacemaker {
         self.started_at_us = now_us;
     }
 
-    pub fn record_timeout(&mut self) {
+    /// A silent proposer shows no slow network.
+    pub fn record_timeout(&mut self, chain: &Chain, router: &Router) {
         self.timeout_count += 1;
-        self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+        if !self.is_proposer_silent(chain, router) {
+            self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+        }
     }
 
     pub fn record_final_block(&mut self) {
@@ -48,11 +52,13 @@ impl Pacemaker {
         if next_slot == 1 { slot_us } else { slot_us.min(latest_us) }.max(self.started_at_us)
     }
 
-    /// Whether the previous view was skipped without the vote of this view's proposer.
+    /// Whether the view's proposer is known to be silent. The suspicion may be false, or forged by aggregators, so
+    /// it counts only for some views after a final block.
     fn is_proposer_silent(&self, chain: &Chain, router: &Router) -> bool {
-        chain.get_tree().get_skip_proof(self.view - 1).is_some_and(|proof| {
-            !proof.aggregate.signers.contains(chain.get_latest().get_proposer(router.get_config(), self.view))
-        })
+        self.view <= chain.get_tree().get_root().header.get_view() + MAX_SUSPICION_VIEWS
+            && router
+                .health
+                .is_confirmed_silent(chain.get_latest().get_proposer(router.get_config(), self.view))
     }
 
     /// `may_get_vote` tells whether a complete proposal is neither invalid nor of a distant slot.
@@ -63,16 +69,17 @@ impl Pacemaker {
         chain: &Chain,
         router: &Router,
     ) -> u64 {
-        let timeouts = router.get_timeouts();
+        let (timeouts, proposal_time_us) = (router.get_timeouts(), self.get_proposal_time_us(chain, router));
         let timeout_us = match arrival {
-            Arrival::Nothing if !timeouts.is_stretched() && self.is_proposer_silent(chain, router) => {
-                timeouts.silent_proposer_us
+            Arrival::Nothing if self.is_proposer_silent(chain, router) => 0,
+            Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
+                timeouts.punctual_proposal_us
             }
             Arrival::Partial => timeouts.body_us,
             Arrival::Complete if may_get_vote => timeouts.view_us,
             Arrival::Nothing | Arrival::Complete => timeouts.proposal_us,
         };
         // The factor is from 1 to 7.75. It starts slowly, because a few crashed proposers show no slow network.
-        self.get_proposal_time_us(chain, router) + timeout_us + timeout_us * self.backoff_level.pow(3) / 32
+        proposal_time_us + timeout_us + timeout_us * self.backoff_level.pow(3) / 32
     }
 }

@@ -1,199 +1,256 @@
-//! The stripes of one proposal, each of which travels along its own tree.
-//!
-//! ```text
-//! proposer -> the stripe's relay in each region -> its relay in each shard -> validator
-//! ```
+//! The stripes of one proposal: they are stored, passed on, repaired, and pulled when they are overdue.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use tiercert_types::{Block, Statement, ValidatorIndex};
+use tiercert_types::{Block, ValidatorIndex};
 
+use super::tree;
 use crate::{
+    chain::Chain,
+    coding::MAX_DATA_STRIPE_COUNT,
     message::{Hop, Message, VerifiedProposal},
     overlay::{
         retry::{Retry, RetryKind},
-        roles::MAX_STRIPE_COUNT,
         router::Router,
     },
     time::Timers,
 };
 
+/// How long the first repairer waits for a relay after it has restored the relay's stripe.
+const REPAIR_DELAY_US: u64 = 4_000;
+
+#[derive(Clone)]
+struct StripeState {
+    /// The highest level at which it was passed on.
+    forwarded: Hop,
+    /// Whether a copy came along its tree.
+    is_relayed: bool,
+    is_pulled: bool,
+}
+
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
     stripes: Vec<Option<Bytes>>,
-    /// The highest level at which each stripe was passed on.
-    forwarded: Vec<Hop>,
+    states: Vec<StripeState>,
     /// Peers that asked for a stripe before it arrived.
-    waiters: BTreeSet<(u8, ValidatorIndex)>,
-    upstream: ValidatorIndex,
+    waiters: BTreeSet<(usize, ValidatorIndex)>,
+    /// The first peer that sent a stripe to this validator as a member.
+    first_sender: Option<ValidatorIndex>,
+    /// The longest pause between two stripes that causes no pull.
+    pull_timeout_us: u64,
     pull: Retry,
+    /// The number of pulls from peers nearer to the proposer.
+    source_index: usize,
+    pull_peers: BTreeSet<ValidatorIndex>,
+    repair_at_us: Option<u64>,
     sent_bytes: usize,
+    /// Whether a stripe that was pulled has still come along its tree.
+    pub has_spurious_pull: bool,
     /// Set once the body is complete and matches the header.
     pub block: Option<Arc<Block>>,
 }
 
 impl Assembly {
-    pub fn new(proposal: Arc<VerifiedProposal>, upstream: ValidatorIndex) -> Self {
-        let stripe_count = proposal.stripe_hashes.len();
+    pub fn new(proposal: Arc<VerifiedProposal>, pull_timeout_us: u64) -> Self {
+        let stripe_count = proposal.layout.hashes.len();
+        let state = StripeState { forwarded: Hop::Direct, is_relayed: false, is_pulled: false };
         Self {
             proposal,
             stripes: vec![None; stripe_count],
-            forwarded: vec![Hop::Direct; stripe_count],
+            states: vec![state; stripe_count],
             waiters: BTreeSet::new(),
-            upstream,
+            first_sender: None,
+            pull_timeout_us,
             pull: Retry::default(),
+            source_index: 0,
+            pull_peers: BTreeSet::new(),
+            repair_at_us: None,
             sent_bytes: 0,
+            has_spurious_pull: false,
             block: None,
         }
+    }
+
+    /// Sends the `stripes` of this validator's own `block` to every region.
+    pub fn publish(
+        proposal: Arc<VerifiedProposal>,
+        (block, stripes): (Block, Vec<Bytes>),
+        router: &mut Router,
+    ) -> Self {
+        let mut assembly = Self::new(proposal, 0);
+        assembly.stripes = stripes.into_iter().map(Some).collect();
+        assembly.block = Some(Arc::new(block));
+        for (index, relays) in tree::list_first_hops(&assembly.proposal, router) {
+            assembly.send(relays, index, Hop::Region, router);
+        }
+        assembly
     }
 
     pub fn get_proposal(&self) -> &Arc<VerifiedProposal> {
         &self.proposal
     }
 
-    pub fn get_stripe(&self, index: u8) -> Option<&Bytes> {
-        self.stripes.get(usize::from(index))?.as_ref()
+    pub fn get_stripe(&self, index: usize) -> Option<&Bytes> {
+        self.stripes.get(index)?.as_ref()
     }
 
-    fn iter_indices(&self) -> impl Iterator<Item = u8> + use<> {
-        0..self.stripes.len() as u8
+    fn count_missing(&self) -> usize {
+        self.proposal.layout.get_data_count().saturating_sub(self.stripes.iter().flatten().count())
     }
 
+    /// Whether enough stripes are held to restore the body.
     pub fn is_complete(&self) -> bool {
-        self.stripes.iter().all(Option::is_some)
+        self.count_missing() == 0
+    }
+
+    /// Whether the block is incomplete here, and proven in `chain`.
+    pub fn is_missed_by(&self, chain: &Chain) -> bool {
+        let header = &self.proposal.header;
+        !self.is_complete() && chain.get_tree().lacks_proven_block(header, header.compute_hash())
     }
 
     /// The stripe bytes that were sent, divided by the size of a complete body of the most stripes.
     pub fn get_amplification(&self) -> Option<f64> {
-        let block = self.block.as_ref().filter(|_| self.stripes.len() == MAX_STRIPE_COUNT)?;
-        Some(self.sent_bytes as f64 / block.body.len().max(1) as f64)
+        let is_largest = self.proposal.layout.get_data_count() == MAX_DATA_STRIPE_COUNT;
+        Some(self.sent_bytes as f64 / self.block.as_ref().filter(|_| is_largest)?.body.len() as f64)
     }
 
-    /// Stores a stripe that matches its hash, and sends it to those who wait. Returns whether it is new.
-    pub fn insert(&mut self, index: u8, bytes: Bytes, router: &mut Router) -> bool {
-        let is_new = self.get_stripe(index).is_none();
-        if is_new {
-            self.stripes[usize::from(index)] = Some(bytes);
-            self.pull.reschedule(router.get_deadline_us(router.get_timeouts().pull_us));
-            let waiters =
-                self.waiters.extract_if(.., |waiter| waiter.0 == index).map(|(_, peer)| peer).collect();
-            self.send(waiters, index, Hop::Direct, router);
+    /// Stores an authentic stripe, and passes it on as `hop` asks. Returns whether it completes the body.
+    pub fn insert(
+        &mut self,
+        sender: ValidatorIndex,
+        (index, bytes, hop): (usize, Bytes, Hop),
+        router: &mut Router,
+    ) -> bool {
+        let (was_complete, config, state) =
+            (self.is_complete(), router.get_config(), &mut self.states[index]);
+        let is_local = |peer: ValidatorIndex| config.topology.get_region(peer) == config.region;
+        if !self.pull_peers.contains(&sender) {
+            state.is_relayed |= is_local(sender);
+            self.has_spurious_pull |= state.is_pulled;
+            // The tree has worked after all, so the waiters get this stripe from it too.
+            self.waiters.retain(|&(waited_index, waiter)| waited_index != index || !is_local(waiter));
         }
-        is_new
+        if hop == Hop::Direct {
+            self.first_sender.get_or_insert(sender);
+        }
+        if self.stripes[index].is_none() {
+            self.stripes[index] = Some(bytes);
+            self.pull.reschedule(router.get_deadline_us(self.pull_timeout_us));
+        }
+        self.forward(index, hop, router);
+        self.serve_waiters(router);
+        !was_complete && self.is_complete()
     }
 
-    /// Selects the relay of stripe `index`. Roles change only with a prepared block, which silent relays would
-    /// prevent. So after a skipped view the relays rotate, and the signers of the skip proof are preferred.
-    fn select_relay(&self, relays: &[ValidatorIndex], index: u8, router: &Router) -> Vec<ValidatorIndex> {
-        let mut proofs = self.proposal.proofs.iter();
-        let Some(skip) = proofs.find(|proof| matches!(proof.statement, Statement::Skip { .. })) else {
-            return router.select(relays, index.into(), 1);
-        };
-        let signers: Vec<_> =
-            relays.iter().copied().filter(|&relay| skip.aggregate.signers.contains(relay)).collect();
-        let start = usize::from(index) + self.proposal.header.view as usize % MAX_STRIPE_COUNT;
-        router.select(if signers.len() > 1 { &signers } else { relays }, start, 1)
-    }
-
-    fn send(&mut self, mut recipients: Vec<ValidatorIndex>, index: u8, hop: Hop, router: &mut Router) {
+    fn send(&mut self, mut recipients: Vec<ValidatorIndex>, index: usize, hop: Hop, router: &mut Router) {
         let Some(bytes) = self.get_stripe(index).cloned() else { return };
         let own_index = router.get_config().index;
         if hop == Hop::Direct {
             recipients.retain(|&peer| peer != own_index && peer != self.proposal.header.get_proposer());
         }
         self.sent_bytes += bytes.len() * recipients.iter().filter(|&&peer| peer != own_index).count();
-        router.send(recipients, Message::Stripe { proposal: self.proposal.clone(), index, bytes, hop });
+        let (proposal, index) = (self.proposal.clone(), index as u8);
+        router.send(recipients, Message::Stripe { proposal, index, bytes, hop });
     }
 
-    /// Sends the stripes of this validator's own proposal to every region, remote ones first.
-    pub fn publish(&mut self, router: &mut Router) {
-        let (roles, own_region) =
-            (router.get_roles(self.proposal.header.get_view()), router.get_config().region);
-        for offset in 1..=roles.regions.len() {
-            for index in self.iter_indices() {
-                let relay = self.select_relay(
-                    &roles.regions[(own_region + offset) % roles.regions.len()].relays,
-                    index,
-                    router,
-                );
-                self.send(relay, index, Hop::Transit, router);
+    fn forward(&mut self, index: usize, hop: Hop, router: &mut Router) {
+        let previous_hop = self.states[index].forwarded;
+        if hop > previous_hop {
+            self.states[index].forwarded = hop;
+            for (recipients, hop) in tree::list_next_hops(&self.proposal, index, (previous_hop, hop), router)
+            {
+                self.send(recipients, index, hop, router);
             }
         }
     }
 
-    /// Passes stripe `index` on as far as `hop` asks, and as it has not been passed on before.
-    pub fn forward(&mut self, index: u8, hop: Hop, router: &mut Router) {
-        let previous_hop = self.forwarded[usize::from(index)];
-        if hop <= previous_hop {
-            return;
-        }
-        self.forwarded[usize::from(index)] = hop;
-        let (config, roles) =
-            (router.get_config().clone(), router.get_roles(self.proposal.header.get_view()));
-        let mut is_shard_relay = hop == Hop::Shard;
-        if hop >= Hop::Region && previous_hop < Hop::Region {
-            let origin = config.topology.get_region(self.proposal.header.get_proposer());
-            if hop == Hop::Transit && config.region != origin {
-                let third_regions =
-                    (0..roles.regions.len()).filter(|&third| third != config.region && third != origin);
-                let relays = third_regions
-                    .flat_map(|third| self.select_relay(&roles.regions[third].relays, index, router));
-                self.send(relays.collect(), index, Hop::Region, router);
-            }
-            let shards = roles
-                .shards
-                .iter()
-                .zip(&config.topology.shards)
-                .filter(|(_, shard)| shard.region == config.region);
-            let relays = shards.flat_map(|(shard, _)| self.select_relay(&shard.relays, index, router));
-            let (own, others): (Vec<_>, Vec<_>) = relays.partition(|&relay| relay == config.index);
-            self.send(others, index, Hop::Shard, router);
-            is_shard_relay = !own.is_empty() && previous_hop < Hop::Shard;
-        }
-        if is_shard_relay {
-            self.send(config.get_shard_members().to_vec(), index, Hop::Direct, router);
+    fn serve_waiters(&mut self, router: &mut Router) {
+        let served: Vec<_> =
+            self.waiters.extract_if(.., |(index, _)| self.stripes[*index].is_some()).collect();
+        for waiters in served.chunk_by(|first, second| first.0 == second.0) {
+            self.send(waiters.iter().map(|(_, peer)| *peer).collect(), waiters[0].0, Hop::Direct, router);
         }
     }
 
     pub fn handle_request(&mut self, sender: ValidatorIndex, indices: &[u8], router: &mut Router) {
-        for index in self.iter_indices().filter(|index| indices.contains(index)) {
-            if self.get_stripe(index).is_some() {
-                self.send(vec![sender], index, Hop::Direct, router);
-            } else {
-                self.waiters.insert((index, sender));
-            }
+        let requested =
+            (0..self.proposal.layout.get_data_count()).filter(|&index| indices.contains(&(index as u8)));
+        let had_waiters = !self.waiters.is_empty();
+        self.waiters.extend(requested.map(|index| (index, sender)));
+        self.serve_waiters(router);
+        // Its own timeout has passed if it has pulled, and it now pulls for the waiters.
+        if !had_waiters && !self.waiters.is_empty() && self.source_index == 0 && !self.pull_peers.is_empty() {
+            self.pull.reschedule(0);
         }
     }
 
     /// Sends one stripe, after which `recipient` pulls the others.
     pub fn announce(&mut self, recipient: ValidatorIndex, router: &mut Router) {
         if let Some(index) = self.stripes.iter().position(Option::is_some) {
-            self.send(vec![recipient], index as u8, Hop::Direct, router);
+            self.send(vec![recipient], index, Hop::Direct, router);
         }
     }
 
-    /// Joins the stripes, and makes them slices of the body so that the data is held once.
+    /// Restores the body. A proposer whose stripes yield no block is blamed, and gets no vote from this validator.
     pub fn build_block(&mut self, router: &mut Router) {
-        let body =
-            Bytes::from(self.stripes.iter().flatten().map(|stripe| &stripe[..]).collect::<Vec<_>>().concat());
-        let mut remaining = body.clone();
-        self.stripes.iter_mut().flatten().for_each(|stripe| *stripe = remaining.split_to(stripe.len()));
-        match Block::from_parts(self.proposal.header.clone(), self.proposal.metadata.clone(), body) {
-            Ok(block) => self.block = Some(Arc::new(block)),
-            Err(_) => router.health.blame_signer(self.proposal.header.get_proposer()),
+        let VerifiedProposal { header, metadata, layout, .. } = &*self.proposal;
+        let body = layout.decode(&mut self.stripes).ok();
+        let Some(block) =
+            body.and_then(|body| Block::from_parts(header.clone(), metadata.clone(), body).ok())
+        else {
+            return router.health.blame_signer(header.get_proposer());
+        };
+        let rank = router.get_roles(header.get_view()).get_repairer_rank(router.get_config().index);
+        self.repair_at_us =
+            rank.map(|rank| router.get_deadline_us(REPAIR_DELAY_US + rank as u64 * self.pull_timeout_us / 3));
+        self.block = Some(Arc::new(block));
+        self.serve_waiters(router);
+    }
+
+    /// As a repairer, takes the place of the relays whose stripes are overdue.
+    pub fn repair(&mut self, router: &mut Router, timers: &mut Timers) {
+        let states = &self.states[..self.proposal.layout.get_spread_count()];
+        let overdue = (0..states.len()).filter(|&index| !states[index].is_relayed);
+        let mut overdue = overdue.filter(|&index| states[index].forwarded < Hop::Region).peekable();
+        if self.repair_at_us.is_some_and(|repair_at_us| overdue.peek().is_some() && timers.poll(repair_at_us))
+        {
+            overdue
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|index| self.forward(index, Hop::Region, router));
         }
     }
 
-    /// Requests the overdue stripes, first from the peer that delivered the header.
+    /// Requests as many data stripes as are still needed, once they are overdue.
     pub fn pull_missing(&mut self, router: &mut Router, timers: &mut Timers) {
-        if !self.is_complete()
-            && let Some(attempt) = router.poll_retry(&mut self.pull, RetryKind::Pull, timers)
-        {
-            let peer = if attempt == 0 { self.upstream } else { router.select_pull_peer(attempt) };
-            let (view, proposer) = (self.proposal.header.get_view(), self.proposal.header.get_proposer());
-            let indices = self.iter_indices().filter(|&index| self.get_stripe(index).is_none()).collect();
-            router.send([peer], Message::StripeRequest { view, proposer, indices });
+        if self.is_complete() {
+            return;
         }
+        let Some(attempt) = router.poll_retry(&mut self.pull, RetryKind::Pull, timers) else { return };
+        let (view, proposer) = (self.proposal.header.get_view(), self.proposal.header.get_proposer());
+        // The members of a cell all lack the same stripes. They ask one relay, and only that one asks further.
+        let roles = router.get_roles(view);
+        let is_repairer = roles.get_repairer_rank(router.get_config().index).is_some();
+        let source = match self.first_sender {
+            Some(relay) if self.waiters.is_empty() && !is_repairer => (attempt == 0).then_some(relay),
+            _ => {
+                self.source_index += 1;
+                tree::list_sources(&self.proposal, &roles, router).get(self.source_index - 1).copied()
+            }
+        };
+        let peer = source.unwrap_or_else(|| router.select_pull_peer(attempt));
+        // A peer of this region answers at once or not at all.
+        let config = router.get_config();
+        if config.topology.get_region(peer) == config.region && attempt < 4 {
+            self.pull
+                .reschedule(timers.start(self.pull_timeout_us * if self.waiters.is_empty() { 3 } else { 1 }));
+        }
+        let missing = (0..self.stripes.len()).filter(|&index| self.stripes[index].is_none());
+        let indices: Vec<_> = missing.take(self.count_missing()).map(|index| index as u8).collect();
+        indices.iter().for_each(|&index| self.states[usize::from(index)].is_pulled = true);
+        self.pull_peers.insert(peer);
+        router.send([peer], Message::StripeRequest { view, proposer, indices });
     }
 }

@@ -5,9 +5,10 @@ mod pool;
 mod proposals;
 mod sealing;
 mod transactions;
+mod tree;
 
 pub use self::{
-    proposals::{Arrival, Proposals},
+    proposals::{Arrival, Proposals, is_scheduled},
     sealing::{MAX_PENDING_DEPTH, seal_block},
     transactions::Transactions,
 };

@@ -1,24 +1,29 @@
 //! The proposals of the recent views. Each is spread as stripes, so that no validator sends many whole blocks.
 //!
-//! There are at least two stripes and each carries the signed header, so a validator that loses one relay still
-//! learns of the block. A block stays here, and has no effect, until it is valid or proven.
+//! A block stays here, and has no effect, until it is valid or proven.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use tiercert_consensus::ProposalPermit;
-use tiercert_types::{Block, Hash, Header, ValidatorIndex, View};
+use tiercert_types::{Block, Certificate, Header, ValidatorIndex, View};
 
-use super::assembly::Assembly;
+use super::{assembly::Assembly, tree::plan_transits};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
+    coding::StripeLayout,
     config::Config,
     keys::Signer,
     message::{Hop, Proposal, VerifiedProposal},
-    overlay::{roles::MAX_STRIPE_COUNT, router::Router},
+    overlay::router::Router,
     schedule::Parent,
     time::Timers,
 };
+
+/// The rate at which a body is expected to spread, before any backoff.
+const BODY_BYTES_PER_US: u64 = 20;
+/// The backoff of the pull timeout is in eighths.
+const MAX_PULL_BACKOFF: u64 = 56;
 
 /// How much of a view's proposal has arrived.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +45,7 @@ fn get_keys(view: View) -> RangeInclusive<Key> {
 
 /// Whether `header` is of a near view and names its proposer, by the schedule of a parent that is valid or proven
 /// and that no later prepared block has replaced.
-fn is_scheduled(header: &Header, chain: &Chain, config: &Config) -> bool {
+pub fn is_scheduled(header: &Header, chain: &Chain, config: &Config) -> bool {
     let (tree, latest, view) = (chain.get_tree(), chain.get_latest(), header.get_view());
     let is_current = |parent: &&Arc<Block>| {
         let mut later_views = (parent.header.get_view() + 1).iter_through(latest.block.header.get_view());
@@ -58,6 +63,8 @@ pub struct Proposals {
     assemblies: BTreeMap<Key, Assembly>,
     /// The complete proposals whose bodies are not yet hashed.
     completed: Vec<Key>,
+    /// Grows when stripes were pulled that were only slow, since each such pull adds to the load.
+    pull_backoff: u64,
     pub max_amplification: f64,
 }
 
@@ -68,6 +75,10 @@ impl Proposals {
 
     pub fn iter_blocks(&self, view: View) -> impl Iterator<Item = &Arc<Block>> {
         self.assemblies.range(get_keys(view)).filter_map(|(_, assembly)| assembly.block.as_ref())
+    }
+
+    pub fn get_evidence(&self, header: &Header) -> &[Certificate] {
+        self.get_assembly(header).map_or(&[], |assembly| &assembly.get_proposal().evidence)
     }
 
     pub fn get_arrival(&self, view: View) -> Arrival {
@@ -88,11 +99,14 @@ impl Proposals {
     ) {
         let key = get_key(&proposal.header);
         if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain, router.get_config()) {
-            let assembly = self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, sender));
-            if assembly.insert(index, bytes, router) && assembly.is_complete() {
+            let base_us =
+                router.get_timeouts().local_us + u64::from(proposal.layout.body_bytes) / BODY_BYTES_PER_US;
+            let pull_timeout_us = base_us * (8 + self.pull_backoff) / 8;
+            let assembly =
+                self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, pull_timeout_us));
+            if assembly.insert(sender, (index.into(), bytes, hop), router) {
                 self.completed.push(key);
             }
-            assembly.forward(index, hop, router);
         }
     }
 
@@ -111,34 +125,25 @@ impl Proposals {
     /// Signs this validator's `block`, and sends it to every region.
     pub fn publish(
         &mut self,
-        block: Block,
+        (block, evidence): (Block, Vec<Certificate>),
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
         router: &mut Router,
     ) {
-        let config = router.get_config().clone();
-        let min_count =
-            if config.parameters.stripe_bytes >= config.parameters.max_block_bytes { 1 } else { 2 };
-        let count =
-            block.body.len().div_ceil(config.parameters.stripe_bytes).clamp(min_count, MAX_STRIPE_COUNT);
-        let get_offset = |index: usize| index * block.body.len() / count;
-        let stripes: Vec<_> =
-            (0..count).map(|index| block.body.slice(get_offset(index)..get_offset(index + 1))).collect();
+        let (layout, stripes) = StripeLayout::encode(&block.body, &router.get_config().parameters);
         let mut proposal = Proposal {
             header: block.header.clone(),
             metadata: block.metadata.clone(),
-            stripe_hashes: stripes.iter().map(|stripe| Hash::compute(&[stripe])).collect(),
+            layout,
+            transits: plan_transits(router),
+            evidence,
             signature: Default::default(),
             proofs: chain.collect_proofs(permit.view - 1, VerifiedProposal::MAX_ATTACHED_VIEWS),
         };
         signer.sign_proposal(permit, &mut proposal);
-        let mut assembly = Assembly::new(Arc::new(proposal), config.index);
-        (0..).zip(stripes).for_each(|(index, stripe)| _ = assembly.insert(index, stripe, router));
-        assembly.publish(router);
         let key = get_key(&block.header);
-        assembly.block = Some(Arc::new(block));
-        self.assemblies.insert(key, assembly);
+        self.assemblies.insert(key, Assembly::publish(Arc::new(proposal), (block, stripes), router));
     }
 
     /// Hashes the bodies of complete proposals, once the relayed stripes have left, and gives `chain` the blocks
@@ -153,12 +158,25 @@ impl Proposals {
         let first_key = (chain.get_view() - 1, ValidatorIndex(0));
         for (_, assembly) in self.assemblies.extract_if(..first_key, |_, _| true) {
             self.max_amplification = self.max_amplification.max(assembly.get_amplification().unwrap_or(0.0));
+            self.pull_backoff = match assembly.has_spurious_pull {
+                true => (2 * self.pull_backoff + 8).min(MAX_PULL_BACKOFF),
+                false => self.pull_backoff * 15 / 16,
+            };
         }
     }
 
-    /// Pulls the overdue stripes from `view` on.
-    pub fn pull_missing(&mut self, view: View, router: &mut Router, timers: &mut Timers) {
-        let assemblies = self.assemblies.range_mut((view, ValidatorIndex(0))..);
-        assemblies.for_each(|(_, assembly)| assembly.pull_missing(router, timers));
+    /// Whether a block that `chain` lacks is partly here.
+    pub fn is_assembling(&self, chain: &Chain) -> bool {
+        self.assemblies.values().any(|assembly| assembly.is_missed_by(chain))
+    }
+
+    /// Repairs the overdue stripes, and pulls those of the current view on and of proven blocks.
+    pub fn poll(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+        for (key, assembly) in &mut self.assemblies {
+            assembly.repair(router, timers);
+            if key.0 >= chain.get_view() || assembly.is_missed_by(chain) {
+                assembly.pull_missing(router, timers);
+            }
+        }
     }
 }

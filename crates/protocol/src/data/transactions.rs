@@ -100,7 +100,8 @@ impl Transactions {
         if local_bytes >= max_bytes || chain.get_windows().is_backlog_full() {
             return Err(Refusal::Overloaded);
         }
-        let retry = Retry::repeating_at(now_us + RetryKind::Transaction.get_interval_us(0, &timeouts));
+        let retry =
+            Retry::repeating_at(now_us, now_us + RetryKind::Transaction.get_interval_us(0, &timeouts));
         let (entry_id, _) = self.pool.insert(Entry {
             id,
             transaction,

@@ -1,81 +1,170 @@
-//! Which validators voted recently, carried from combiners through aggregators to the next proposers.
+//! Which validators vote promptly, from their signatures.
 //!
-//! A certificate lists only the fastest t voters, so reports cannot be read from certificates.
+//! A certificate lists only the fastest t voters. So each aggregator adds up all commit votes that came in time, and
+//! sends that aggregate to the next proposers, which verify it. No aggregator can claim a vote that was not cast.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
-use tiercert_types::{Bitmap, ValidatorIndex, View};
+use tiercert_consensus::BlockId;
+use tiercert_types::{Aggregate, Bitmap, Certificate, Height, ValidatorIndex, View};
 
 use super::router::Router;
-use crate::{
-    config::Config,
-    message::{Hop, Message},
-};
+use crate::{chain::Chain, keys::Verifier, time::Timers, timeouts::BATCH_DELAY_US};
 
-/// The number of views for which a vote or a forwarded set counts.
-const MEMORY_VIEWS: u64 = 2;
+/// A validator counts as prompt for an aggregator if it was so at one of this many heights.
+const MEMORY_HEIGHTS: usize = 3;
+/// The number of views for which an aggregate is kept.
+const MEMORY_VIEWS: u64 = 5;
 
-/// The latest set of each sender, with the view in which it arrived.
-#[derive(Default)]
-struct RecentSets(BTreeMap<ValidatorIndex, (View, Bitmap)>);
-
-impl RecentSets {
-    fn compute_union(&mut self, view: View, validator_count: usize) -> Bitmap {
-        self.0.retain(|_, (arrival_view, _)| *arrival_view + MEMORY_VIEWS >= view);
-        let mut union = Bitmap::new(validator_count);
-        self.0.values().for_each(|(_, voters)| union.union_with(voters));
-        union
-    }
+struct Part {
+    arrival_us: u64,
+    shard: usize,
+    sender: ValidatorIndex,
+    votes: Aggregate,
 }
 
-#[derive(Default)]
+/// The shard aggregates for one block, in order of arrival.
+struct Collection {
+    close_at_us: u64,
+    parts: Vec<Part>,
+}
+
+/// Returns the largest of `parts` of each shard.
+fn select_largest<'a>(parts: impl Iterator<Item = &'a Part>) -> Vec<&'a Part> {
+    let mut largest = BTreeMap::<usize, &Part>::new();
+    for part in parts {
+        let held = largest.entry(part.shard).or_insert(part);
+        if part.votes.signers.count() > held.votes.signers.count() {
+            *held = part;
+        }
+    }
+    largest.into_values().collect()
+}
+
+/// Returns the prompt votes among the `parts` of one region. They came soon after half of all, and the limit widens
+/// when even that half was spread out, as on overloaded hosts.
+fn select_prompt<'a>(parts: &[&'a Part], min_margin_us: u64) -> Vec<&'a Part> {
+    let count_votes = |length: usize| {
+        select_largest(parts[..length].iter().copied())
+            .iter()
+            .map(|part| part.votes.signers.count())
+            .sum::<usize>()
+    };
+    let (lengths, total_count) = (Vec::from_iter(1..=parts.len()), count_votes(parts.len()));
+    let Some(median) = parts.get(lengths.partition_point(|&length| 2 * count_votes(length) < total_count))
+    else {
+        return Vec::new();
+    };
+    let limit_us = median.arrival_us + min_margin_us.max(2 * (median.arrival_us - parts[0].arrival_us));
+    select_largest(parts.iter().copied().filter(|part| part.arrival_us <= limit_us))
+}
+
 pub struct Activity {
-    last_vote_views: BTreeMap<ValidatorIndex, View>,
-    from_combiners: RecentSets,
-    from_aggregators: RecentSets,
+    verifier: Verifier,
+    collections: BTreeMap<BlockId, Collection>,
+    closed_height: Height,
+    /// The verified aggregates of each aggregator with their views of arrival, the latest first.
+    received: BTreeMap<ValidatorIndex, VecDeque<(View, Certificate)>>,
 }
 
 impl Activity {
-    pub fn record_vote(&mut self, voter: ValidatorIndex, view: View) {
-        self.last_vote_views.insert(voter, view);
+    pub fn new(verifier: Verifier) -> Self {
+        let (collections, closed_height, received) = Default::default();
+        Self { verifier, collections, closed_height, received }
     }
 
-    pub fn handle_voters(
+    /// Notes the aggregate of a shard that its member `sender` sent.
+    pub fn record_votes(
         &mut self,
         sender: ValidatorIndex,
-        voters: Bitmap,
-        hop: Hop,
-        view: View,
+        votes: &Certificate,
+        chain: &Chain,
         router: &Router,
     ) {
-        if hop == Hop::Region {
-            self.from_combiners.0.insert(sender, (view, voters));
-        } else if hop == Hop::Direct && router.get_current_roles().get_aggregator_rank(sender).is_some() {
-            self.from_aggregators.0.insert(sender, (view, voters));
+        let Some(id) = BlockId::from_statement(&votes.statement).filter(|id| id.height > self.closed_height)
+        else {
+            return;
+        };
+        let is_held = || chain.get_block(&id.block_hash).is_some_and(|block| BlockId::new(block) == id);
+        let collection = match self.collections.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) if is_held() => entry.insert(Collection {
+                close_at_us: router.get_deadline_us(2 * router.get_timeouts().delay_us + BATCH_DELAY_US),
+                parts: Vec::new(),
+            }),
+            Entry::Vacant(_) => return,
+        };
+        let previous = collection.parts.iter().rfind(|part| part.sender == sender);
+        if previous.is_none_or(|part| part.votes.signers.count() < votes.aggregate.signers.count()) {
+            let (arrival_us, shard) =
+                (router.get_time().monotonic_us, router.get_config().topology.get_shard(sender));
+            collection.parts.push(Part { arrival_us, shard, sender, votes: votes.aggregate.clone() });
         }
     }
 
-    /// Passes on what is known, once for each view that is entered.
-    pub fn forward(&mut self, view: View, next_proposers: &[ValidatorIndex], router: &mut Router) {
-        let validator_count = router.get_config().validator_count;
-        self.last_vote_views.retain(|_, vote_view| *vote_view + MEMORY_VIEWS >= view);
-        if !self.last_vote_views.is_empty() {
-            let voters = Bitmap::from_indices(validator_count, self.last_vote_views.keys().copied());
-            let aggregators = router.select_aggregators(&router.get_current_roles(), false);
-            router.send(aggregators, Message::Activity { voters, hop: Hop::Region });
-        }
-        let voters = self.from_combiners.compute_union(view, validator_count);
-        if !voters.is_empty() {
-            router.send(next_proposers.iter().copied(), Message::Activity { voters, hop: Hop::Direct });
-        }
+    /// Returns the prompt votes for a block, once those of the farthest region are due.
+    pub fn poll(&mut self, router: &mut Router, timers: &mut Timers) -> Option<Certificate> {
+        let (id, Collection { parts, .. }) =
+            self.collections.extract_if(.., |_, collection| timers.poll(collection.close_at_us)).next()?;
+        self.closed_height = self.closed_height.max(id.height);
+        timers.start(0);
+        let topology = router.get_config().topology.clone();
+        let prompt = (0..topology.region_count).flat_map(|region| {
+            let local = parts.iter().filter(|part| topology.shards[part.shard].region == region);
+            let trusted: Vec<_> = local.filter(|part| !router.health.is_suspected(part.sender)).collect();
+            select_prompt(&trusted, 2 * router.get_timeouts().local_us)
+        });
+        let (prompt, statement): (Vec<_>, _) = (prompt.collect(), id.to_statement());
+        let votes: Vec<_> = prompt.iter().map(|part| &part.votes).collect();
+        let sum = (!votes.is_empty()).then(|| self.verifier.aggregate(&statement, &votes))?;
+        sum.invalid_parts.iter().for_each(|&part| router.health.blame_relay(prompt[part].sender));
+        Some(Certificate { statement, aggregate: sum.aggregate? })
     }
 
-    /// Returns the report for a new block. With too little information, it adds the t or more of `fallback`.
-    pub fn build_report(&mut self, view: View, fallback: &Bitmap, config: &Config) -> Bitmap {
-        let mut report = self.from_aggregators.compute_union(view, config.validator_count);
-        if report.count() < config.threshold {
-            report.union_with(fallback);
+    /// Takes the prompt `votes` that the aggregator `sender` has added up, at most once for each height.
+    pub fn handle_votes(
+        &mut self,
+        sender: ValidatorIndex,
+        votes: Certificate,
+        chain: &Chain,
+        router: &mut Router,
+    ) {
+        let get_height = |votes: &Certificate| BlockId::from_statement(&votes.statement).map(|id| id.height);
+        self.prune(chain.get_view());
+        let previous = self.received.get(&sender).and_then(|received| get_height(&received.front()?.1));
+        let max_height = chain.get_latest().block.header.get_height() + 1;
+        if get_height(&votes).is_none_or(|height| Some(height) <= previous || height > max_height) {
+            return;
         }
-        report
+        if !self.iter_votes().any(|held| *held == votes) && !self.verifier.verify_votes(&votes) {
+            return router.health.blame_relay(sender);
+        }
+        let received = self.received.entry(sender).or_default();
+        received.truncate(MEMORY_HEIGHTS - 1);
+        received.push_front((chain.get_view(), votes));
+    }
+
+    pub fn prune(&mut self, view: View) {
+        self.received.retain(|_, received| {
+            received.retain(|(arrival_view, _)| *arrival_view + MEMORY_VIEWS >= view);
+            !received.is_empty()
+        });
+    }
+
+    /// Iterates over the verified aggregates.
+    pub fn iter_votes(&self) -> impl Iterator<Item = &Certificate> {
+        self.received.values().flatten().map(|(_, votes)| votes)
+    }
+
+    /// Returns the validators that at least half of the aggregators found prompt, unless no aggregator has reported.
+    pub fn find_prompt(&self, validator_count: usize) -> Option<Bitmap> {
+        let is_prompt = |validator: &ValidatorIndex| {
+            let witnesses = self.received.values().filter(|received| {
+                received.iter().any(|(_, votes)| votes.aggregate.signers.contains(*validator))
+            });
+            2 * witnesses.count() >= self.received.len()
+        };
+        let prompt = ValidatorIndex::iter_all(validator_count).filter(is_prompt);
+        (!self.received.is_empty()).then(|| Bitmap::from_indices(validator_count, prompt))
     }
 }

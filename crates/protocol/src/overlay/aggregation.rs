@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_consensus::Verified;
+use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{Certificate, Signature, Statement, ValidatorIndex};
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     router::Router,
     tally::{QuorumTally, ShardTally, Source, build_single_aggregate},
 };
-use crate::{chain::Chain, keys::Verifier, message::Message, time::Timers};
+use crate::{chain::Chain, keys::Verifier, message::Message, time::Timers, timeouts::BATCH_DELAY_US};
 
 struct Tally {
     opener: ValidatorIndex,
@@ -24,11 +24,25 @@ struct Tally {
     relayed_counts: BTreeMap<usize, usize>,
     /// Everyone who contributed, and gets the certificate.
     senders: BTreeSet<ValidatorIndex>,
+    /// When the aggregates of this region's shards are overdue, if this validator is an aggregator.
+    overdue_at_us: Option<u64>,
+}
+
+/// Whether a combiner takes votes on `statement`. Those for a block that has just become final still show activity.
+fn is_combined(statement: &Statement, chain: &Chain) -> bool {
+    chain.needs_votes(statement)
+        || BlockId::from_statement(statement).is_some_and(|id| {
+            id.height == chain.get_preliminary_height() && id.block_hash == chain.get_tree().get_root().hash
+        })
 }
 
 pub struct Aggregation {
     verifier: Verifier,
     tallies: BTreeMap<Statement, Tally>,
+    /// When each shard may get the next reminder.
+    remind_at_us: BTreeMap<usize, u64>,
+    /// The members of shards that sent nothing. Their combiners may not pass certificates down either.
+    pub cut_off: Vec<ValidatorIndex>,
     pub invalid_vote_count: u64,
 }
 
@@ -42,7 +56,13 @@ fn differ_at_most_in_block(first: &Statement, second: &Statement) -> bool {
 
 impl Aggregation {
     pub fn new(verifier: Verifier) -> Self {
-        Self { verifier, tallies: BTreeMap::new(), invalid_vote_count: 0 }
+        Self {
+            verifier,
+            tallies: BTreeMap::new(),
+            remind_at_us: BTreeMap::new(),
+            cut_off: Vec::new(),
+            invalid_vote_count: 0,
+        }
     }
 
     /// Each sender opens at most two tallies per view or height and kind, which bounds their number. The tally
@@ -54,7 +74,7 @@ impl Aggregation {
         chain: &Chain,
         router: &Router,
     ) -> Option<&mut Tally> {
-        if !chain.needs_votes(&statement) {
+        if !is_combined(&statement, chain) {
             return None;
         }
         if !self.tallies.contains_key(&statement) {
@@ -73,9 +93,45 @@ impl Aggregation {
             quorum: QuorumTally::default(),
             relayed_counts: BTreeMap::new(),
             senders: BTreeSet::new(),
+            overdue_at_us: None,
         });
         tally.senders.insert(sender);
         Some(tally)
+    }
+
+    /// An aggregator votes at about the same time as its region, so it knows when the aggregates are due.
+    pub fn observe_own_vote(&mut self, statement: Statement, chain: &Chain, router: &Router) {
+        let (index, timeouts) = (router.get_config().index, router.get_timeouts());
+        if router.get_current_roles().is_aggregator(index)
+            && !matches!(statement, Statement::Store { .. })
+            && !timeouts.is_stretched()
+            && let Some(tally) = self.open_tally(index, statement, chain, router)
+        {
+            tally.overdue_at_us = Some(router.get_deadline_us(BATCH_DELAY_US + 2 * timeouts.local_us));
+        }
+    }
+
+    /// Reminds the missing voters in each shard of this region that lacks more than a quarter. Either their combiners
+    /// or their relays have failed, which they would notice much later.
+    fn send_reminders(&mut self, statement: Statement, router: &mut Router) {
+        let (config, now_us) = (router.get_config().clone(), router.get_time().monotonic_us);
+        let Tally { quorum, roles, .. } = &self.tallies[&statement];
+        for (index, shard) in
+            config.topology.shards.iter().enumerate().filter(|(_, shard)| shard.region == config.region)
+        {
+            let expected = shard.members.iter().copied().filter(|&member| router.is_expected(member, roles));
+            let missing: Vec<_> =
+                expected.clone().filter(|&member| !quorum.has_vote(index, member)).collect();
+            let remind_at_us = self.remind_at_us.entry(index).or_default();
+            let expected_count = expected.count();
+            if 4 * missing.len() > expected_count && *remind_at_us <= now_us {
+                *remind_at_us = now_us + router.get_timeouts().fallback_term_us;
+                if missing.len() == expected_count {
+                    self.cut_off.extend(&missing);
+                }
+                router.send(missing, Message::VoteReminder);
+            }
+        }
     }
 
     pub fn handle_member_vote(
@@ -124,7 +180,7 @@ impl Aggregation {
         let is_authorized = || {
             router.get_roles(chain.get_statement_view(&votes.statement)).get_aggregator_rank(sender).is_some()
         };
-        if !chain.needs_votes(&votes.statement) || (is_relayed && !is_authorized()) {
+        if !is_combined(&votes.statement, chain) || (is_relayed && !is_authorized()) {
             return;
         }
         let Some(tally) = self.open_tally(sender, votes.statement, chain, router) else { return };
@@ -133,28 +189,44 @@ impl Aggregation {
             return;
         }
 
-        // Two links through this region may be faster than the direct link to a third region.
+        // Two links through this region may be faster than the direct link to a third region. And a standby combiner
+        // of this region has no open connection to the others.
         let origin = config.topology.shards[shard].region;
         let relayed_count = tally.relayed_counts.entry(shard).or_default();
-        let is_relay = !is_relayed && origin != config.region && !router.health.is_suspected(sender);
+        let is_local = origin == config.region;
+        let is_relay = !chain.is_certified(&votes.statement)
+            && config.topology.get_region(sender) == origin
+            && !(is_local && (is_relayed || tally.roles.is_combiner(sender)))
+            && !router.health.is_suspected(sender);
         if let Some(rank) = tally.roles.get_aggregator_rank(config.index)
             && is_relay
             && signers.count() > *relayed_count
         {
             *relayed_count = signers.count();
-            let third_regions =
-                (0..config.topology.region_count).filter(|&third| third != origin && third != config.region);
-            let recipients: Vec<_> = third_regions
-                .flat_map(|third| router.select(&tally.roles.regions[third].aggregators, rank, 1))
+            let regions =
+                (0..config.topology.region_count).filter(|&other| other != origin && other != config.region);
+            let count = if is_local { config.topology.redundancy } else { 1 };
+            let recipients: Vec<_> = regions
+                .flat_map(|other| {
+                    router.select_with_avoided(&tally.roles.regions[other].aggregators, rank, count)
+                })
                 .collect();
             router.send(recipients, Message::ShardVotes { votes, is_relayed: true });
         }
     }
 
     /// Does at most one verification. Returns a certificate if one was formed.
-    pub fn poll(&mut self, router: &mut Router, timers: &mut Timers) -> Option<Verified<Certificate>> {
+    pub fn poll(
+        &mut self,
+        chain: &Chain,
+        router: &mut Router,
+        timers: &mut Timers,
+    ) -> Option<Verified<Certificate>> {
+        self.tallies.retain(|statement, _| is_combined(statement, chain));
         for (&statement, tally) in &mut self.tallies {
-            if let Some(certificate) = tally.quorum.try_certify(statement, &self.verifier, router) {
+            if !chain.is_certified(&statement)
+                && let Some(certificate) = tally.quorum.try_certify(statement, &self.verifier, router)
+            {
                 timers.start(0);
                 return Some(certificate);
             }
@@ -164,17 +236,18 @@ impl Aggregation {
                 timers.start(0);
                 break;
             }
+            if tally.overdue_at_us.take_if(|overdue_at_us| timers.poll(*overdue_at_us)).is_some() {
+                self.send_reminders(statement, router);
+                timers.start(0);
+                break;
+            }
         }
         None
     }
 
-    /// Closes the tally of a certified statement, and returns the validators that wait for its certificate.
-    pub fn close_tally(&mut self, statement: &Statement) -> BTreeSet<ValidatorIndex> {
-        self.tallies.remove(statement).map(|tally| tally.senders).unwrap_or_default()
-    }
-
-    pub fn prune(&mut self, chain: &Chain) {
-        self.tallies.retain(|statement, _| chain.needs_votes(statement));
+    /// Returns the validators that wait for the certificate of `statement`.
+    pub fn take_senders(&mut self, statement: &Statement) -> BTreeSet<ValidatorIndex> {
+        self.tallies.get_mut(statement).map(|tally| std::mem::take(&mut tally.senders)).unwrap_or_default()
     }
 
     /// Returns the verified shard aggregates of prepare and skip votes.

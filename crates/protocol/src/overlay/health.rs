@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Bitmap, ValidatorIndex, development::Statistics};
 
-use super::retry::TokenBucket;
+use super::{detector::FailureDetector, retry::TokenBucket};
 
 /// How long a peer that sent invalid input in a role is used only as a last resort.
 const FAULT_SUSPICION_US: u64 = 120_000_000;
@@ -20,19 +20,27 @@ struct Peer {
     failures: TokenBucket,
     requests: TokenBucket,
     suspected_until_us: u64,
+    /// The length of the last suspicion of silence.
+    suspicion_us: u64,
     invalid_input_count: u64,
 }
 
 pub struct PeerHealth {
     now_us: u64,
     unreachable: Bitmap,
+    pub(super) detector: FailureDetector,
     /// Only the peers that have failed or made a request.
     peers: BTreeMap<ValidatorIndex, Peer>,
 }
 
 impl PeerHealth {
     pub fn new(validator_count: usize) -> Self {
-        Self { now_us: 0, unreachable: Bitmap::new(validator_count), peers: BTreeMap::new() }
+        Self {
+            now_us: 0,
+            unreachable: Bitmap::new(validator_count),
+            detector: FailureDetector::new(validator_count),
+            peers: BTreeMap::new(),
+        }
     }
 
     pub(super) fn set_time(&mut self, now_us: u64) {
@@ -64,26 +72,41 @@ impl PeerHealth {
             tracing::warn!(%peer, "a validator passed on invalid data: it is avoided for two minutes");
         }
         self.blame_signer(peer);
-        self.suspect_for(peer, FAULT_SUSPICION_US);
+        self.peers.entry(peer).or_default().suspected_until_us = self.now_us + FAULT_SUSPICION_US;
     }
 
-    /// Avoids `peer` for a moment, without blaming it.
+    /// Avoids `peer` for a moment, without blaming it. If it fails again soon after that, it is avoided for longer.
     pub fn suspect(&mut self, peer: ValidatorIndex) {
-        self.suspect_for(peer, SILENCE_SUSPICION_US);
-    }
-
-    fn suspect_for(&mut self, peer: ValidatorIndex, duration_us: u64) {
-        let until_us = &mut self.peers.entry(peer).or_default().suspected_until_us;
-        *until_us = (self.now_us + duration_us).max(*until_us);
+        let Peer { suspected_until_us, suspicion_us, .. } = self.peers.entry(peer).or_default();
+        if *suspected_until_us <= self.now_us {
+            let is_repeated = self.now_us < *suspected_until_us + *suspicion_us / 2;
+            *suspicion_us =
+                if is_repeated { (8 * *suspicion_us).min(FAULT_SUSPICION_US) } else { SILENCE_SUSPICION_US };
+            *suspected_until_us = self.now_us + *suspicion_us;
+        }
     }
 
     pub fn is_suspected(&self, peer: ValidatorIndex) -> bool {
         self.peers.get(&peer).is_some_and(|entry| entry.suspected_until_us > self.now_us)
     }
 
+    /// Whether `peer` has not voted since many validators fell silent.
+    pub fn is_silent(&self, peer: ValidatorIndex) -> bool {
+        self.detector.is_silent(peer, self.now_us)
+    }
+
+    pub fn is_confirmed_silent(&self, peer: ValidatorIndex) -> bool {
+        self.detector.is_confirmed_silent(peer, self.now_us)
+    }
+
+    /// Whether many validators have fallen silent, and may still hold roles.
+    pub fn has_mass_failure(&self) -> bool {
+        self.detector.has_mass_failure(self.now_us) || self.detector.prefers_signers(self.now_us)
+    }
+
     /// Whether `peer` is used only as a last resort.
     pub fn is_avoided(&self, peer: ValidatorIndex) -> bool {
-        self.is_unreachable(peer) || self.is_suspected(peer)
+        self.is_unreachable(peer) || self.is_silent(peer) || self.is_suspected(peer)
     }
 
     /// Whether `peer` has sent so much invalid input that its messages are dropped unread.

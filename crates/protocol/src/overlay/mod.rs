@@ -9,8 +9,11 @@
 
 mod activity;
 mod aggregation;
+mod delays;
+mod detector;
 mod health;
 mod own_votes;
+mod report;
 pub mod retry;
 pub mod roles;
 pub mod router;
@@ -23,21 +26,25 @@ use std::{
 
 use tiercert_consensus::{Verified, VotePermit};
 use tiercert_types::{
-    Bitmap, Certificate, Signature, Statement, ValidatorIndex, View,
+    Certificate, Header, Signature, Statement, ValidatorIndex, View,
     development::{RoleAssignment, Statistics},
 };
 
-use self::{activity::Activity, aggregation::Aggregation, own_votes::OwnVotes, roles::Roles, router::Router};
+use self::{
+    activity::Activity, aggregation::Aggregation, own_votes::OwnVotes, report::RoundHistory, roles::Roles,
+    router::Router,
+};
 use crate::{
     chain::Chain,
     config::Config,
     keys::{Signer, Verifier},
-    message::{FullProof, Hop, Message, Progress},
+    message::{FullProof, Message, Progress},
+    schedule::{CONNECT_AHEAD_VIEWS, Metadata, Parent, TERM_VIEWS},
     time::Timers,
 };
 
-/// How many views ahead connections are opened for a role.
-const CONNECT_AHEAD_VIEWS: u64 = 5;
+/// The number of next proposers to which an aggregator reports the prompt voters.
+const INFORMED_PROPOSER_COUNT: usize = 4;
 /// How long a peer gets certificates after its last vote or aggregate on a standby path, beyond one block interval.
 const SUBSCRIPTION_US: u64 = 3_500_000;
 
@@ -46,9 +53,10 @@ pub struct Overlay {
     own_votes: OwnVotes,
     aggregation: Aggregation,
     activity: Activity,
+    rounds: RoundHistory,
     /// The peers that get every certificate although the roles do not say so, each with its expiry time.
     subscribers: BTreeMap<ValidatorIndex, u64>,
-    /// The view for which activity was forwarded and `peers` was computed.
+    /// The view for which delays were probed and `peers` was computed.
     view: View,
     peers: BTreeSet<ValidatorIndex>,
 }
@@ -58,8 +66,9 @@ impl Overlay {
         Self {
             config,
             own_votes: OwnVotes::new(signer),
-            aggregation: Aggregation::new(verifier),
-            activity: Activity::default(),
+            aggregation: Aggregation::new(verifier.clone()),
+            activity: Activity::new(verifier),
+            rounds: RoundHistory::default(),
             subscribers: BTreeMap::new(),
             view: View::ZERO,
             peers: BTreeSet::new(),
@@ -68,11 +77,22 @@ impl Overlay {
 
     pub fn cast_vote(&mut self, permit: VotePermit, chain: &Chain, router: &Router) {
         self.own_votes.insert(permit, chain, router);
+        self.aggregation.observe_own_vote(permit.get_statement(), chain, router);
     }
 
     /// Sends new votes to the standby combiners too, until a regular one delivers a certificate.
     pub fn enable_standby(&mut self) {
         self.own_votes.uses_standby = true;
+    }
+
+    /// Returns whether `sender` may send a reminder.
+    pub fn handle_reminder(&mut self, sender: ValidatorIndex, router: &Router) -> bool {
+        let is_aggregator =
+            router.get_current_roles().regions[self.config.region].aggregators.contains(&sender);
+        if is_aggregator {
+            self.own_votes.hedge_now();
+        }
+        is_aggregator
     }
 
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, router: &mut Router) {
@@ -82,7 +102,7 @@ impl Overlay {
     /// The roles that carry `statement`, or the current ones if its view is distant.
     fn get_roles(statement: &Statement, chain: &Chain, router: &Router) -> Arc<Roles> {
         let view = chain.get_statement_view(statement);
-        let is_near = view.0.abs_diff(chain.get_view().0) < roles::TERM_VIEWS;
+        let is_near = view.0.abs_diff(chain.get_view().0) < TERM_VIEWS;
         router.get_roles(if is_near { view } else { chain.get_view() })
     }
 
@@ -107,9 +127,7 @@ impl Overlay {
         if !Self::get_roles(&statement, chain, router).is_combiner(self.config.index) {
             self.subscribe_peer(voter, chain, router);
         }
-        if !matches!(statement, Statement::Store { .. }) {
-            self.activity.record_vote(voter, chain.get_view());
-        }
+
         self.aggregation.handle_member_vote(voter, vote, attempt > 0, chain, router);
     }
 
@@ -122,9 +140,11 @@ impl Overlay {
         router: &mut Router,
     ) {
         let roles = Self::get_roles(&votes.statement, chain, router);
-        if !is_relayed && !roles.is_combiner(sender) && roles.get_aggregator_rank(self.config.index).is_some()
-        {
-            self.subscribe_peer(sender, chain, router);
+        if !is_relayed && roles.get_aggregator_rank(self.config.index).is_some() {
+            self.activity.record_votes(sender, &votes, chain, router);
+            if !roles.is_combiner(sender) {
+                self.subscribe_peer(sender, chain, router);
+            }
         }
         self.aggregation.handle_shard_votes(sender, votes, is_relayed, chain, router);
     }
@@ -132,17 +152,29 @@ impl Overlay {
     pub fn handle_activity(
         &mut self,
         sender: ValidatorIndex,
-        voters: Bitmap,
-        hop: Hop,
-        view: View,
-        router: &Router,
+        votes: Certificate,
+        chain: &Chain,
+        router: &mut Router,
     ) {
-        self.activity.handle_voters(sender, voters, hop, view, router);
+        if Self::get_roles(&votes.statement, chain, router).get_aggregator_rank(sender).is_some() {
+            self.activity.handle_votes(sender, votes, chain, router);
+        }
     }
 
-    /// Returns the validators that voted recently, for a block of `view`.
-    pub fn build_report(&mut self, view: View, fallback: &Bitmap) -> Bitmap {
-        self.activity.build_report(view, fallback, &self.config)
+    /// Notes that the block with `header` has its full certificate now.
+    pub fn record_full(&mut self, header: &Header, router: &Router) {
+        self.rounds.record_full(header, router);
+    }
+
+    /// Returns the metadata of a child of `parent` with `header`, and its evidence.
+    pub fn build_metadata(
+        &self,
+        parent: &Parent,
+        header: &Header,
+        chain: &Chain,
+        router: &Router,
+    ) -> (Metadata, Vec<Certificate>) {
+        report::build_metadata((parent, header), (&self.activity, &self.rounds), chain, router)
     }
 
     pub fn iter_verified_votes(&self) -> impl Iterator<Item = Certificate> {
@@ -209,7 +241,7 @@ impl Overlay {
         if roles.is_aggregator(self.config.index) && statement.get_view().is_some() {
             recipients.insert(0, chain.get_latest().get_proposer(&self.config, chain.get_view() + 1));
         }
-        recipients.extend(self.aggregation.close_tally(statement));
+        recipients.extend(self.aggregation.take_senders(statement));
         recipients.retain(|recipient| ![sender, self.config.index].contains(recipient));
         router.send(recipients, Message::Certificate(certificate.clone()));
 
@@ -246,8 +278,10 @@ impl Overlay {
         if router.has_output() {
             return None;
         }
-        self.aggregation.prune(chain);
-        self.aggregation.poll(router, timers)
+        for member in std::mem::take(&mut self.aggregation.cut_off) {
+            self.subscribe_peer(member, chain, router);
+        }
+        self.aggregation.poll(chain, router, timers)
     }
 
     fn list_proposers(&self, chain: &Chain) -> Vec<ValidatorIndex> {
@@ -255,14 +289,40 @@ impl Overlay {
         views.map(|view| chain.get_latest().get_proposer(&self.config, view)).collect()
     }
 
-    /// Forwards activity and opens connections, once in each view. Neither is on the critical path.
-    pub fn prepare_next_views(&mut self, chain: &Chain, router: &mut Router) {
+    /// Probes the delays that this validator needs: as a merger to its counterparts, and otherwise to aggregators.
+    fn probe_delays(&self, is_proposer: bool, router: &mut Router) {
+        let (roles, index) = (router.get_current_roles(), self.config.index);
+        let (now_us, timeout_us) = (router.get_time().monotonic_us, router.get_timeouts().connect_us);
+        for (_, region) in roles.regions.iter().enumerate().filter(|(other, _)| *other != self.config.region)
+        {
+            let mut peers = match roles.get_merger_rank(index) {
+                _ if is_proposer || roles.is_aggregator(index) => router.select(&region.aggregators, 0, 2),
+                Some(rank) => router.select(&region.mergers, rank, 1),
+                None => return,
+            };
+            peers.retain(|&peer| router.delays.start_probe(peer, now_us, timeout_us));
+            router.send(peers, Message::Probe { sent_at_us: now_us });
+        }
+    }
+
+    /// Reports activity, and once in each view probes delays and opens connections. None is on the critical path.
+    pub fn prepare_next_views(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+        if let Some(votes) = self.activity.poll(router, timers) {
+            router.send(
+                self.list_proposers(chain).into_iter().take(INFORMED_PROPOSER_COUNT),
+                Message::Activity(votes),
+            );
+        }
         let (view, index) = (chain.get_view(), self.config.index);
         if std::mem::replace(&mut self.view, view) == view {
             return;
         }
-        let proposers = self.list_proposers(chain);
-        self.activity.forward(view, &proposers[..2], router);
+        let is_proposer = self.list_proposers(chain).contains(&index);
+        self.activity.prune(view);
+        // With fewer regions there is no detour.
+        if self.config.topology.region_count >= 3 {
+            self.probe_delays(is_proposer, router);
+        }
 
         // Late votes and shares still follow the roles of the last views.
         let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
@@ -272,9 +332,10 @@ impl Overlay {
         let mut peers = BTreeSet::new();
         for roles in role_sets {
             peers.extend(roles.get_peers(index));
-            if proposers.contains(&index) {
-                peers.extend(roles.iter_all_aggregators());
-                peers.extend(roles.regions.iter().flat_map(|region| &region.relays));
+            if is_proposer {
+                peers.extend(
+                    roles.regions.iter().flat_map(|region| region.aggregators.iter().chain(&region.relays)),
+                );
             }
         }
         peers.remove(&index);
@@ -291,6 +352,7 @@ impl Overlay {
             proposers: self.list_proposers(chain).into_iter().map(|index| index.0).collect(),
             aggregators: roles.iter_all_aggregators().map(|index| index.0).collect(),
             combiners: roles.iter_all_combiners().map(|index| index.0).collect(),
+            relays: roles.regions.iter().flat_map(|region| &region.relays).map(|index| index.0).collect(),
             mergers: roles.regions.iter().flat_map(|region| &region.mergers).map(|index| index.0).collect(),
         }
     }

@@ -60,11 +60,21 @@ impl OwnVotes {
             self.votes.entry(statement).or_insert_with(|| OwnVote {
                 signature: self.signer.sign_vote(permit),
                 retry: Retry::default(),
-                is_widened: self.uses_standby
-                    && !router.get_current_roles().is_combiner(router.get_config().index),
+                // A timeout suggests that the combiners may have failed too.
+                is_widened: matches!(statement, Statement::Skip { .. })
+                    || (self.uses_standby
+                        && !router.get_current_roles().is_combiner(router.get_config().index)),
                 first_sent_at_us: router.get_time().monotonic_us,
             });
         }
+    }
+
+    /// Sends the votes that went only to the regular combiners to the standby ones now.
+    pub fn hedge_now(&mut self) {
+        self.uses_standby = true;
+        let unhedged =
+            self.votes.values_mut().filter(|vote| vote.retry.get_attempt_count() == 1 && !vote.is_widened);
+        unhedged.for_each(|vote| vote.retry.reschedule(0));
     }
 
     pub fn get_first_sent_at_us(&self, statement: &Statement) -> Option<u64> {
@@ -111,8 +121,8 @@ impl OwnVotes {
             if attempt > 0 {
                 combiners.extend(router.select_for_attempt(
                     candidates,
-                    attempt as usize * redundancy,
-                    redundancy,
+                    (2 * attempt as usize - 1) * redundancy,
+                    2 * redundancy,
                     attempt,
                 ));
             }

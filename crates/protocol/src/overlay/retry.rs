@@ -76,6 +76,7 @@ impl RetryKind {
 #[derive(Clone, Copy, Default)]
 pub struct Retry {
     attempt: u32,
+    sent_at_us: u64,
     due_at_us: u64,
     has_token: bool,
 }
@@ -86,9 +87,9 @@ impl Retry {
         Self { due_at_us, ..Self::default() }
     }
 
-    /// Schedules attempt 1, for a message that was sent without this schedule.
-    pub fn repeating_at(due_at_us: u64) -> Self {
-        Self { attempt: 1, due_at_us, has_token: false }
+    /// Schedules attempt 1, for a message that was sent at `sent_at_us` without this schedule.
+    pub fn repeating_at(sent_at_us: u64, due_at_us: u64) -> Self {
+        Self { attempt: 1, sent_at_us, due_at_us, has_token: false }
     }
 
     pub fn get_attempt_count(&self) -> u32 {
@@ -103,15 +104,25 @@ impl Retry {
 pub struct RetryPolicy {
     pub timeouts: Timeouts,
     budgets: [TokenBucket; RetryKind::BUDGETED_COUNT],
+    repeat_before_us: u64,
 }
 
 impl RetryPolicy {
     pub fn new(timeouts: Timeouts) -> Self {
-        Self { timeouts, budgets: Default::default() }
+        Self { timeouts, budgets: Default::default(), repeat_before_us: 0 }
+    }
+
+    /// Makes each last attempt due again, because its recipients may have been silent and are now avoided.
+    pub fn repeat_all(&mut self, now_us: u64) {
+        self.repeat_before_us = now_us;
     }
 
     /// Returns the number of the attempt to make now, and schedules the next one.
     pub fn poll(&mut self, retry: &mut Retry, kind: RetryKind, timers: &mut Timers) -> Option<u32> {
+        if retry.attempt > 0 && retry.sent_at_us < self.repeat_before_us {
+            *retry =
+                Retry { attempt: retry.attempt - 1, sent_at_us: self.repeat_before_us, ..Retry::default() };
+        }
         if !timers.poll(retry.due_at_us) {
             return None;
         }
@@ -123,7 +134,12 @@ impl RetryPolicy {
         }
         let attempt = retry.attempt;
         let due_at_us = timers.start(kind.get_interval_us(attempt, &self.timeouts));
-        *retry = Retry { attempt: attempt.saturating_add(1), due_at_us, has_token: false };
+        *retry = Retry {
+            attempt: attempt.saturating_add(1),
+            sent_at_us: timers.now.monotonic_us,
+            due_at_us,
+            has_token: false,
+        };
         Some(attempt)
     }
 }

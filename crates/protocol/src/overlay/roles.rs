@@ -11,13 +11,18 @@ use std::{
 
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
-use crate::topology::{Topology, interleave};
+use crate::{
+    coding::{MAX_DATA_STRIPE_COUNT, MAX_STRIPE_COUNT},
+    schedule::Redraws,
+    topology::Topology,
+};
 
-pub const TERM_VIEWS: u64 = 256;
-/// The most stripes of one proposal. Each has its own relays.
-pub const MAX_STRIPE_COUNT: usize = 8;
 pub const MERGER_COUNT: usize = 12;
 const STANDBY_AGGREGATOR_COUNT: usize = 2;
+/// This many of a region's aggregators also repair blocks.
+const REPAIRER_COUNT: usize = 3;
+/// A relay or merger is connected to this many of each other region: its counterpart, and the next ones.
+const COUNTERPART_COUNT: usize = 3;
 /// From this many validators on, no process merges more than a quarter of a certificate's shares.
 pub const LARGE_SET_SIZE: usize = 100;
 
@@ -32,7 +37,10 @@ pub struct RegionRoles {
 pub struct ShardRoles {
     /// All members, in the order in which they serve as combiners.
     pub combiners: Vec<ValidatorIndex>,
-    /// One for each stripe.
+}
+
+pub struct CellRoles {
+    /// One for each data stripe.
     pub relays: Vec<ValidatorIndex>,
 }
 
@@ -42,6 +50,7 @@ pub struct Roles {
     pub active: Bitmap,
     pub regions: Vec<RegionRoles>,
     pub shards: Vec<ShardRoles>,
+    cells: Vec<CellRoles>,
 }
 
 /// Fills `count` positions from the front of `order`, replacing inactive validators with later ones.
@@ -89,23 +98,39 @@ fn rotate<T: Clone>(items: &[T], distance: u64) -> Vec<T> {
     items
 }
 
+/// Returns `members` in an order that is unrelated to that of other terms.
+fn shuffle(members: &[ValidatorIndex], term: u64) -> Vec<ValidatorIndex> {
+    let mut members = members.to_vec();
+    members.sort_by_cached_key(|member| {
+        // The finalizer of SplitMix64.
+        let key = (term << 32 | u64::from(member.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let key = (key ^ key >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        (key ^ key >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
+    });
+    members
+}
+
 impl Roles {
     fn new(topology: Arc<Topology>, term: u64, active: Bitmap) -> Self {
-        let orders: Vec<_> = topology.shards.iter().map(|shard| rotate(&shard.members, term)).collect();
         let is_active = |validator: &ValidatorIndex| active.contains(*validator);
+        // Each level avoids the holders of the levels above, which bounds what one validator does for a block.
+        let mut holders = Bitmap::new(topology.validator_count);
+        let mut draw_order = |members: &[ValidatorIndex], holder_count: usize| {
+            let mut order = shuffle(members, term);
+            let free_count = order.iter().filter(|&&member| !holders.contains(member)).count();
+            order.sort_by_key(|&member| holders.contains(member));
+            let (free, taken) = order.split_at(free_count);
+            let order: Vec<_> =
+                topology.spread_over_hosts(free).into_iter().chain(taken.iter().rev().copied()).collect();
+            order.iter().take(holder_count).for_each(|&holder| holders.insert(holder));
+            order
+        };
 
         let aggregator_count = topology.redundancy + STANDBY_AGGREGATOR_COUNT;
         let min_merger_count = if topology.validator_count >= LARGE_SET_SIZE { 8 } else { 2 };
-        let mut region_holders = Bitmap::new(topology.validator_count);
-        let regions = (0..topology.region_count).map(|region| {
-            let local = orders.iter().zip(&topology.shards).filter(|(_, shard)| shard.region == region);
-            let local: Vec<_> = local.map(|(order, _)| order.clone()).collect();
-            let order = topology.spread_over_hosts(&interleave(&rotate(&local, term)));
-            order
-                .iter()
-                .take(aggregator_count + MAX_STRIPE_COUNT)
-                .for_each(|&holder| region_holders.insert(holder));
-            let mut aggregators = assign(&order, aggregator_count + MAX_STRIPE_COUNT + MERGER_COUNT, &active);
+        let regions = topology.regions.iter().map(|members| {
+            let holder_count = aggregator_count + MAX_STRIPE_COUNT + MERGER_COUNT;
+            let mut aggregators = assign(&draw_order(members, holder_count), holder_count, &active);
             let mergers = aggregators.split_off(aggregator_count + MAX_STRIPE_COUNT);
             let relays = aggregators.split_off(aggregator_count);
             // A region with too few validators borrows mergers, so that the merge is always split.
@@ -117,19 +142,36 @@ impl Roles {
             }
         });
         let regions = regions.collect();
-
-        // Shard roles avoid the holders of region roles, which bounds what one validator sends for a block.
-        let shards = orders.iter().map(|order| {
-            let mut order = topology.spread_over_hosts(&order.iter().rev().copied().collect::<Vec<_>>());
-            order.sort_by_key(|&member| region_holders.contains(member));
-            let mut combiners = assign(&order, topology.redundancy + MAX_STRIPE_COUNT, &active);
-            let relays = combiners.split_off(topology.redundancy);
+        let shards = topology.shards.iter().map(|shard| {
+            let order = draw_order(&shard.members, topology.redundancy);
+            let combiners = assign(&order, topology.redundancy, &active);
             let standby = order.iter().copied().filter(is_active).chain(order.iter().copied());
-            ShardRoles { combiners: extend_distinct(&combiners, standby, order.len()), relays }
+            ShardRoles { combiners: extend_distinct(&combiners, standby, order.len()) }
         });
-
         let shards = shards.collect();
-        Self { topology, term, active, regions, shards }
+        let cells = topology.cells.iter().map(|cell| CellRoles {
+            relays: assign(&draw_order(&cell.members, 0), MAX_DATA_STRIPE_COUNT, &active),
+        });
+        let cells = cells.collect();
+        Self { topology, term, active, regions, shards, cells }
+    }
+
+    pub fn iter_cells(&self, region: usize) -> impl Iterator<Item = &CellRoles> {
+        let cells = self.cells.iter().zip(&self.topology.cells);
+        cells.filter(move |(_, cell)| cell.region == region).map(|(roles, _)| roles)
+    }
+
+    pub fn iter_repairers(&self, region: usize) -> impl Iterator<Item = ValidatorIndex> + '_ {
+        self.regions[region].aggregators.iter().copied().take(REPAIRER_COUNT)
+    }
+
+    pub fn get_repairer_rank(&self, validator: ValidatorIndex) -> Option<usize> {
+        self.get_aggregator_rank(validator).filter(|&rank| rank < REPAIRER_COUNT)
+    }
+
+    /// The position of `validator` among the mergers of its own region.
+    pub fn get_merger_rank(&self, validator: ValidatorIndex) -> Option<usize> {
+        self.regions[self.topology.get_region(validator)].mergers.iter().position(|&other| other == validator)
     }
 
     pub fn iter_combiners(&self, shard: usize) -> impl Iterator<Item = ValidatorIndex> + '_ {
@@ -193,24 +235,37 @@ impl Roles {
 
     /// The peers to which `validator` sends in its roles, other than as a proposer.
     pub fn get_peers(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let region = &self.regions[self.topology.get_region(validator)];
-        let mut peers = self.topology.shards[self.topology.get_shard(validator)].members.clone();
-        if self.is_combiner(validator) || self.is_aggregator(validator) {
-            peers.extend(self.iter_all_aggregators());
+        let (topology, home) = (&self.topology, self.topology.get_region(validator));
+        let mut peers = topology.shards[topology.get_shard(validator)].members.clone();
+        if self.is_combiner(validator) || self.get_aggregator_rank(validator).is_some() {
+            peers.extend(self.regions.iter().flat_map(|region| &region.aggregators));
         }
-        for stripe in (0..MAX_STRIPE_COUNT).filter(|&stripe| region.relays[stripe] == validator) {
-            peers.extend(self.regions.iter().map(|region| region.relays[stripe]));
-            let shards = self.shards.iter().map(|shard| shard.relays[stripe]);
-            peers.extend(
-                shards
-                    .filter(|&relay| self.topology.get_region(relay) == self.topology.get_region(validator)),
-            );
+        let list_counterparts = |holders: &[ValidatorIndex], rank: usize| {
+            holders.iter().copied().cycle().skip(rank).take(COUNTERPART_COUNT).collect::<Vec<_>>()
+        };
+        let (cell, is_single_cell) = (topology.get_cell(validator), self.iter_cells(home).count() == 1);
+        for stripe in 0..MAX_STRIPE_COUNT {
+            let is_relay = self.regions[home].relays[stripe] == validator;
+            if is_relay {
+                peers
+                    .extend(self.regions.iter().flat_map(|region| list_counterparts(&region.relays, stripe)));
+                peers.extend(self.iter_repairers(home));
+            }
+            if is_relay || self.get_repairer_rank(validator) == Some(0) {
+                peers.extend(self.iter_cells(home).filter_map(|cell| cell.relays.get(stripe)));
+            }
+            if (is_relay && is_single_cell) || self.cells[cell].relays.get(stripe) == Some(&validator) {
+                peers.extend(&topology.cells[cell].members);
+            }
         }
         if self.get_checkers(validator)[0] == validator {
-            let group = self.topology.get_group(validator);
+            let group = topology.get_group(validator);
             peers.extend(self.iter_mergers(validator).map(|mergers| mergers[group % mergers.len()]));
         }
-        peers.extend(self.get_coordinators(validator));
+        if let Some(rank) = self.get_merger_rank(validator) {
+            peers.extend(self.regions.iter().flat_map(|region| list_counterparts(&region.mergers, rank)));
+        }
+        peers.extend(self.iter_served_regions(validator).flat_map(|region| &region.aggregators));
         peers
     }
 
@@ -223,13 +278,10 @@ impl Roles {
             .map(|(_, region)| &region.mergers[..])
     }
 
-    /// The aggregators of the regions for which `merger` merges.
-    pub fn get_coordinators(&self, merger: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let regions =
-            (0..self.regions.len()).filter(|&region| self.regions[region].mergers.contains(&merger));
-        regions
-            .flat_map(|region| self.iter_aggregators(if self.topology.is_merge_global { 0 } else { region }))
-            .collect()
+    /// The regions whose aggregators coordinate `merger`.
+    pub fn iter_served_regions(&self, merger: ValidatorIndex) -> impl Iterator<Item = &RegionRoles> {
+        let regions = self.regions.iter().filter(move |region| region.mergers.contains(&merger));
+        regions.map(|region| if self.topology.is_merge_global { &self.regions[0] } else { region })
     }
 }
 
@@ -237,6 +289,7 @@ impl Roles {
 pub struct RoleCache {
     topology: Arc<Topology>,
     view: View,
+    redraws: Redraws,
     /// The active set from each view on at which it changed.
     active_sets: BTreeMap<View, Bitmap>,
     computed: RefCell<VecDeque<Arc<Roles>>>,
@@ -247,12 +300,18 @@ impl RoleCache {
 
     pub fn new(topology: Arc<Topology>) -> Self {
         let active_sets = BTreeMap::from([(View::ZERO, Bitmap::full(topology.validator_count))]);
-        Self { topology, view: View::ZERO, active_sets, computed: RefCell::default() }
+        Self {
+            topology,
+            view: View::ZERO,
+            redraws: Redraws::default(),
+            active_sets,
+            computed: RefCell::default(),
+        }
     }
 
     /// Makes `view` the current view, with roles drawn from `active`.
-    pub fn update(&mut self, view: View, active: Bitmap) {
-        self.view = view;
+    pub fn update(&mut self, view: View, active: Bitmap, redraws: Redraws) {
+        (self.view, self.redraws) = (view, redraws);
         if self.active_sets.values().next_back() != Some(&active) {
             self.active_sets.insert(view, active);
         }
@@ -264,7 +323,7 @@ impl RoleCache {
     pub fn get(&self, view: View) -> Arc<Roles> {
         let entry = self.active_sets.range(..=view).next_back().or(self.active_sets.first_key_value());
         let (_, active) = entry.expect("active_sets is never empty");
-        let term = view.0 / TERM_VIEWS;
+        let term = self.redraws.get_term(view);
         let mut computed = self.computed.borrow_mut();
         if let Some(roles) = computed.iter().find(|roles| roles.term == term && roles.active == *active) {
             return roles.clone();

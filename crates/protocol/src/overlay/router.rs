@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
 
 use super::{
+    delays::RegionDelays,
     health::PeerHealth,
     retry::{Retry, RetryKind, RetryPolicy},
     roles::{RoleCache, Roles},
@@ -15,22 +16,13 @@ use crate::{
     config::Config,
     interface::Output,
     message::{Message, VerifiedMessage},
+    schedule::Metadata,
     time::{Time, Timers},
     timeouts::Timeouts,
 };
 
 /// The fallback collectors and coordinators that serve at one time.
 pub const COLLECTOR_COUNT: usize = 2;
-/// About how long the roles take to exclude validators that fell silent.
-const FAILURE_MEMORY_US: u64 = 6_000_000;
-
-/// Whether the signers of the latest certificate are preferred for every role. Skips together with hedges show
-/// that many validators have fallen silent, which the transport is slow to report and the roles to follow.
-struct RecentSigners {
-    signers: Bitmap,
-    skip_expiry_us: u64,
-    hedge_expiry_us: u64,
-}
 
 pub struct Router {
     config: Arc<Config>,
@@ -38,20 +30,19 @@ pub struct Router {
     pub health: PeerHealth,
     roles: RoleCache,
     retries: RetryPolicy,
-    recent: RecentSigners,
+    pub delays: RegionDelays,
     rng: ChaCha8Rng,
     outputs: VecDeque<Output>,
 }
 
 impl Router {
     pub fn new(config: Arc<Config>, seed: u64) -> Self {
-        let signers = Bitmap::new(config.validator_count);
         Self {
             now: Time::default(),
             health: PeerHealth::new(config.validator_count),
             roles: RoleCache::new(config.topology.clone()),
             retries: RetryPolicy::new(Timeouts::new(&config)),
-            recent: RecentSigners { signers, skip_expiry_us: 0, hedge_expiry_us: 0 },
+            delays: RegionDelays::new(config.region, config.topology.region_count),
             rng: ChaCha8Rng::seed_from_u64(seed),
             outputs: VecDeque::new(),
 
@@ -93,23 +84,29 @@ impl Router {
         self.roles.get_current()
     }
 
-    /// Makes `view` the current view, with roles drawn from `active`.
-    pub fn update_roles(&mut self, view: View, active: Bitmap) {
-        self.roles.update(view, active);
+    /// Makes `view` the current view, with the roles of the `latest` prepared block.
+    pub fn update_roles(&mut self, view: View, latest: &Metadata) {
+        self.roles.update(view, latest.get_active(), latest.redraws);
     }
 
     /// Notes a new certificate. `is_hedged` tells whether this validator had to repeat its vote.
     pub fn observe_certificate(&mut self, certificate: &Certificate, is_hedged: bool) {
-        let expiry_us = self.get_deadline_us(FAILURE_MEMORY_US);
-        match certificate.statement {
-            Statement::Store { .. } => return,
-            Statement::Skip { .. } => self.recent.skip_expiry_us = expiry_us,
-            Statement::Prepare { .. } | Statement::Commit { .. } => {}
+        if matches!(certificate.statement, Statement::Store { .. }) {
+            return;
         }
+        let (now_us, roles, detector) =
+            (self.now.monotonic_us, self.roles.get_current(), &mut self.health.detector);
         if is_hedged && !self.retries.timeouts.is_stretched() {
-            self.recent.hedge_expiry_us = expiry_us;
+            detector.observe_hedge(now_us);
         }
-        self.recent.signers.clone_from(&certificate.aggregate.signers);
+        if detector.observe_certificate(certificate, (&roles.active, &self.config.topology), now_us) {
+            self.retries.repeat_all(now_us);
+        }
+    }
+
+    /// Whether a vote or share of `validator` is worth a short wait.
+    pub fn is_expected(&self, validator: ValidatorIndex, roles: &Roles) -> bool {
+        roles.active.contains(validator) && !self.health.is_silent(validator)
     }
 
     /// Notes the time from a vote to its certificate on the primary path.
@@ -117,8 +114,8 @@ impl Router {
         self.retries.timeouts.observe_latency(latency_us);
     }
 
-    pub fn prefers_signers(&self) -> bool {
-        self.now.monotonic_us < self.recent.skip_expiry_us.min(self.recent.hedge_expiry_us)
+    fn prefers_signers(&self) -> bool {
+        self.health.detector.prefers_signers(self.now.monotonic_us)
     }
 
     pub fn send(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: VerifiedMessage) {
@@ -177,6 +174,26 @@ impl Router {
         self.select_for_attempt(candidates, start, count, 0)
     }
 
+    /// As [`Router::select`], and adds the avoided ones that it passes over, on which other validators may rely.
+    pub fn select_with_avoided(
+        &self,
+        candidates: &[ValidatorIndex],
+        start: usize,
+        count: usize,
+    ) -> Vec<ValidatorIndex> {
+        let regular = candidates.iter().copied().cycle().skip(start).take(count);
+        self.select(candidates, start, count).into_iter().chain(regular).collect()
+    }
+
+    /// Returns the relay of stripe `index`, or the next one that runs. Parity covers one that is only suspected, and
+    /// avoiding it would make two stripes depend on one relay.
+    pub fn select_relay(&self, relays: &[ValidatorIndex], index: usize) -> ValidatorIndex {
+        let candidates = relays.iter().copied().cycle().skip(index).take(relays.len());
+        let is_down =
+            |relay: &ValidatorIndex| self.health.is_unreachable(*relay) || self.health.is_silent(*relay);
+        candidates.min_by_key(is_down).expect("every region and cell has a relay")
+    }
+
     /// Odd hedges prefer recent signers. Even ones never do, since a signer may withhold.
     pub fn select_for_attempt(
         &self,
@@ -189,7 +206,7 @@ impl Router {
         let mut peers = candidates.to_vec();
         peers.rotate_left(start % candidates.len());
         peers.sort_by_key(|&peer| {
-            (self.health.is_avoided(peer), prefers_signers && !self.recent.signers.contains(peer))
+            (self.health.is_avoided(peer), prefers_signers && !self.health.detector.is_latest_signer(peer))
         });
         peers.truncate(count);
         peers
@@ -197,10 +214,18 @@ impl Router {
 
     /// The aggregators of all regions, remote ones first. A hedge includes the standby ones.
     pub fn select_aggregators(&self, roles: &Roles, is_hedge: bool) -> Vec<ValidatorIndex> {
-        let count = if is_hedge { usize::MAX } else { self.config.topology.redundancy };
         let regions =
             (1..=roles.regions.len()).map(|offset| (self.config.region + offset) % roles.regions.len());
-        regions.flat_map(|region| self.select(&roles.regions[region].aggregators, 0, count)).collect()
+        let aggregators = regions.map(|region| &roles.regions[region].aggregators);
+        aggregators
+            .flat_map(|all| {
+                if is_hedge {
+                    all.clone()
+                } else {
+                    self.select_with_avoided(all, 0, self.config.topology.redundancy)
+                }
+            })
+            .collect()
     }
 
     /// Returns `count` validators that rotate through the whole set with the wall clock.
@@ -241,7 +266,7 @@ impl Router {
             _ => Vec::new(),
         };
         candidates.retain(|peer| peer != index && !self.health.is_avoided(*peer));
-        let is_signer = |peer: &ValidatorIndex| self.recent.signers.contains(*peer);
+        let is_signer = |peer: &ValidatorIndex| self.health.detector.is_latest_signer(*peer);
         if self.prefers_signers() && candidates.iter().any(is_signer) {
             candidates.retain(is_signer);
         }

@@ -60,7 +60,7 @@ impl ShardTally {
             self.has_verified(*member)
                 || self.unverified.contains_key(member)
                 || self.rejected.contains(member)
-                || !roles.active.contains(*member)
+                || !router.is_expected(*member, roles)
         });
         // Each flush costs a pairing check, so late votes are batched over growing intervals.
         let delay_us = if is_complete && !self.unverified.is_empty() {
@@ -140,6 +140,12 @@ impl QuorumTally {
             self.is_changed = true;
         }
         is_new
+    }
+
+    /// Whether any part claims a vote of `voter`, which is a member of `shard`.
+    pub fn has_vote(&self, shard: usize, voter: ValidatorIndex) -> bool {
+        let parts = self.parts.range((shard, Source::Combiner, ValidatorIndex(0))..);
+        parts.take_while(|(key, _)| key.0 == shard).any(|(_, part)| part.signers.contains(voter))
     }
 
     /// Chooses disjoint parts greedily, large before small, and returns them with their number of signers.

@@ -1,7 +1,7 @@
 //! Fetches the certificates and the unstored blocks that the overlay did not deliver.
 
 use tiercert_consensus::Missing;
-use tiercert_types::{Hash, Height, ValidatorIndex, View};
+use tiercert_types::{Hash, Height, Statement, ValidatorIndex, View};
 
 use crate::{
     chain::Chain,
@@ -12,6 +12,8 @@ use crate::{
     },
     time::Timers,
 };
+
+const REPEATED_PULL_PEER_COUNT: u32 = 3;
 
 /// Paces the requests for one goal. The attempts start anew when the goal changes.
 #[derive(Default)]
@@ -41,6 +43,8 @@ impl<T: PartialEq> Pull<T> {
 #[derive(Clone, Copy)]
 pub struct ViewStatus {
     pub has_proposal: bool,
+    /// Whether the stripes of a proven block are being pulled.
+    pub is_assembling: bool,
     pub proposal_time_us: u64,
     /// What keeps a proposal from being judged.
     pub missing: Option<Missing>,
@@ -59,12 +63,16 @@ pub struct PendingFetcher {
 }
 
 impl PendingFetcher {
+    pub fn pull_view_from(&mut self, peer: ValidatorIndex) {
+        (self.source, self.view.retry) = (Some(peer), Retry::default());
+    }
+
     fn select_peer(&self, attempt: u32, router: &mut Router) -> ValidatorIndex {
         let source = self.source.filter(|&source| attempt == 0 && !router.health.is_avoided(source));
         source.unwrap_or_else(|| router.select_pull_peer(attempt))
     }
 
-    /// Returns whether a certificate is overdue although its block has arrived.
+    /// Returns whether a certificate or a proposal is overdue.
     pub fn pull_certificates(
         &mut self,
         status: ViewStatus,
@@ -103,10 +111,14 @@ impl PendingFetcher {
             let has_proposal = status.has_proposal;
             let progress =
                 Progress { view, has_proposal, missing_proof, preliminary_height, full_height, saved_height };
-            let peer = self.select_peer(attempt, router);
-            router.send([peer], Message::Progress(progress));
+            // With a third of the peers silent, single requests would often fail several times in a row.
+            let peer_count = if attempt == 0 { 1 } else { REPEATED_PULL_PEER_COUNT };
+            let peers: Vec<_> = (0..peer_count)
+                .map(|offset| self.select_peer(attempt.saturating_add(offset), router))
+                .collect();
+            router.send(peers, Message::Progress(progress));
         }
-        certificate_attempt.is_some() || (status.has_proposal && view_attempt.is_some())
+        certificate_attempt.is_some() || view_attempt.is_some()
     }
 
     /// Requests the highest final block that is not held, or else a block that the current view needs.
@@ -125,10 +137,18 @@ impl PendingFetcher {
         });
         let mut hashes = tree.iter_final().rev().map(|id| id.block_hash).chain(needed);
         let missing_hash = is_enabled.then(|| hashes.find(|hash| tree.get_block(hash).is_none())).flatten();
-        let attempt = self.block.poll(missing_hash, router.get_timeouts().pull_us / 2, router, timers);
+        // Pulled stripes cross a long link once for a region, and a pulled block once for each validator.
+        let first_delay_us = router.get_timeouts().pull_us * if status.is_assembling { 6 } else { 1 } / 2;
+        let attempt = self.block.poll(missing_hash, first_delay_us, router, timers);
         match missing_hash.zip(attempt) {
             Some((block_hash, attempt)) => {
-                let peer = self.select_peer(attempt, router);
+                let certificates =
+                    tree.iter_preliminary().map(|(_, certificate)| certificate).chain(tree.iter_proofs());
+                let proof = certificates.filter(|_| attempt % 2 == 1).find(|proof| {
+matches!(proof.statement, Statement::Prepare { block_hash: hash, .. } | Statement::Commit { block_hash: hash, .. } if hash == block_hash)
+});
+                let signer = proof.and_then(|proof| router.select_signer(&proof.aggregate.signers));
+                let peer = signer.unwrap_or_else(|| self.select_peer(attempt, router));
                 router
                     .send([peer], Message::BlockRequest { block_hash, ancestor_count: self.ancestor_count });
                 self.ancestor_count =

@@ -7,9 +7,8 @@ use tiercert_crypto::{CheckMethod, CheckedShare, Share};
 use tiercert_types::ValidatorIndex;
 
 use crate::{
-    config::Config,
     job::Task,
-    message::Message,
+    message::{Message, ShareRoute},
     overlay::{roles::Roles, router::Router},
     time::Timers,
     timeouts::BATCH_DELAY_US,
@@ -50,13 +49,14 @@ impl Checker {
         }
     }
 
-    pub fn take_task(&mut self, roles: &Roles, config: &Config, timers: &mut Timers) -> Option<Task> {
+    pub fn take_task(&mut self, roles: &Roles, router: &Router, timers: &mut Timers) -> Option<Task> {
+        let config = router.get_config();
         let (check_at_us, &first_owner) = self.check_at_us.zip(self.unchecked.keys().next())?;
         let is_group_complete =
             config.topology.groups[config.topology.get_group(first_owner)].iter().all(|member| {
                 self.unchecked.contains_key(member)
                     || self.seen.contains(member)
-                    || !roles.active.contains(*member)
+                    || !router.is_expected(*member, roles)
             });
         if self.method != CheckMethod::Individual && !is_group_complete && !timers.poll(check_at_us) {
             return None;
@@ -85,12 +85,13 @@ impl Checker {
             let (group, attempt) = key.unwrap_or_default();
             // A hedge goes to two mergers, because each attempt costs a whole hedge interval.
             let (start, count) = (group + attempt as usize, if attempt == 0 { 1 } else { 2 });
+            let route = if attempt == 0 { ShareRoute::Regular } else { ShareRoute::Hedged };
             let mergers = roles
                 .iter_mergers(router.get_config().index)
                 .flat_map(|mergers| router.select_for_attempt(mergers, start, count, attempt));
             router.send(
                 mergers.collect::<Vec<_>>(),
-                Message::CheckedShares { block_id: self.block_id, shares },
+                Message::CheckedShares { block_id: self.block_id, shares, route },
             );
         }
         held

@@ -29,6 +29,8 @@ struct Attempt {
     parts: BTreeMap<ValidatorIndex, (Bitmap, Option<Signature>)>,
     is_rechecked: bool,
     is_refused: bool,
+    started_at_us: u64,
+    is_local: bool,
     timeout_at_us: u64,
 }
 
@@ -47,13 +49,28 @@ pub struct Coordinator {
     is_auditing: bool,
 }
 
+/// The position of this validator among the aggregators of its region that run.
+fn get_rank(roles: &Roles, router: &Router) -> Option<usize> {
+    let config = router.get_config();
+    let aggregators = roles.regions[config.region].aggregators.iter();
+    aggregators
+        .filter(|&&peer| peer == config.index || !router.health.is_avoided(peer))
+        .position(|&peer| peer == config.index)
+}
+
 impl Coordinator {
     pub fn handle_held_shares(&mut self, merger: ValidatorIndex, owners: Bitmap) {
         self.held_shares.insert(merger, owners);
         self.is_changed = true;
     }
 
-    pub fn handle_sum(&mut self, merger: ValidatorIndex, attempt_number: u32, sum: Option<Signature>) {
+    pub fn handle_sum(
+        &mut self,
+        merger: ValidatorIndex,
+        attempt_number: u32,
+        sum: Option<Signature>,
+        router: &Router,
+    ) {
         let Some(attempt) = self.attempt.as_mut().filter(|_| attempt_number == self.attempt_count) else {
             return;
         };
@@ -63,6 +80,13 @@ impl Coordinator {
                 attempt.is_refused = true;
                 *self.failure_counts.entry(merger).or_default() += 1;
             }
+        }
+        // The sums that have arrived show how long a merge takes at present.
+        let sum_count = attempt.parts.values().filter(|(_, sum)| sum.is_some()).count();
+        if attempt.is_local && 3 * sum_count >= 2 * attempt.parts.len() {
+            let elapsed_us = router.get_time().monotonic_us - attempt.started_at_us;
+            let deadline_us = router.get_deadline_us(router.get_timeouts().local_us.max(3 * elapsed_us));
+            attempt.timeout_at_us = attempt.timeout_at_us.min(deadline_us);
         }
     }
 
@@ -148,11 +172,17 @@ impl Coordinator {
         };
         // Standby coordinators leave the first one time to finish. Shares of reliable mergers may yet arrive.
         let (config, timeouts) = (router.get_config().clone(), router.get_timeouts());
-        let rank = roles.get_aggregator_rank(config.index).unwrap_or(0) as u64;
+        let rank = get_rank(roles, router).unwrap_or(0) as u64;
         let delay_us = rank * timeouts.pull_us + if is_reliable { 0 } else { timeouts.delay_us / 4 };
         if delay_us > 0 && self.start_at_us.is_none() {
             self.start_at_us = Some(timers.start(delay_us));
             return;
+        }
+        // The coordinators before this one have had their time, so the next blocks need not wait for them.
+        if self.attempt_count == 0 && rank > 0 {
+            let earlier =
+                roles.regions[config.region].aggregators.iter().take_while(|&&peer| peer != config.index);
+            earlier.for_each(|&peer| router.health.suspect(peer));
         }
         self.attempt_count += 1;
         for (&merger, part) in &parts {
@@ -168,6 +198,8 @@ impl Coordinator {
             parts: parts.into_iter().map(|(merger, part)| (merger, (part, None))).collect(),
             is_rechecked: self.needs_recheck,
             is_refused: false,
+            started_at_us: timers.now.monotonic_us,
+            is_local,
             timeout_at_us: timers
                 .start(round_trip_us + timeouts.pull_us * u64::from(1 + self.attempt_count.min(8))),
         });
@@ -184,8 +216,7 @@ impl Coordinator {
     ) -> Option<Verified<FullProof>> {
         let preliminary = status.preliminary?;
         let Some(attempt) = self.attempt.take() else {
-            let is_first =
-                self.attempt_count == 0 && roles.get_aggregator_rank(router.get_config().index) == Some(0);
+            let is_first = self.attempt_count == 0 && get_rank(roles, router) == Some(0);
             if status.allows_retry || is_first {
                 self.try_start(preliminary, roles, router, timers);
             }

@@ -10,7 +10,7 @@ use tiercert_types::{Bitmap, Signature, ValidatorIndex};
 
 use crate::{
     job::Task,
-    message::{MergeRequest, Message},
+    message::{MergeRequest, Message, ShareRoute},
     overlay::{
         retry::{Retry, RetryKind},
         roles::Roles,
@@ -25,7 +25,9 @@ const SMALL_MERGER_COUNT: usize = 3;
 const FALLBACK_ATTEMPT: u32 = 4;
 
 struct MirroredShare {
-    checker: ValidatorIndex,
+    /// Its checker, or the merger that relayed it.
+    sender: ValidatorIndex,
+    is_relayed: bool,
     share: CheckedShare,
     is_verified: bool,
     /// Whether it is reported and merged before it is verified.
@@ -34,21 +36,34 @@ struct MirroredShare {
 
 pub struct Merger {
     block_id: BlockId,
-    /// For each owner, at most one entry per checker, so that a forged share never displaces the real one.
+    /// For each owner, at most one entry per sender, so that a forged share never displaces the real one.
     shares: BTreeMap<ValidatorIndex, Vec<MirroredShare>>,
+    /// The owners whose share was passed on, each before and after a failure.
+    relayed: BTreeSet<(ValidatorIndex, bool)>,
     is_changed: bool,
     /// The validators to which this merger has reported. No other may request a merge.
     coordinators: BTreeSet<ValidatorIndex>,
     /// The latest request of each coordinator, in order of arrival.
     requests: VecDeque<(ValidatorIndex, MergeRequest)>,
     served: BTreeSet<ValidatorIndex>,
+    reported_at_us: u64,
     report_retry: Option<Retry>,
 }
 
 impl Merger {
     pub fn new(block_id: BlockId) -> Self {
-        let (shares, coordinators, requests, served) = Default::default();
-        Self { block_id, shares, is_changed: false, coordinators, requests, served, report_retry: None }
+        let (shares, relayed, coordinators, requests, served) = Default::default();
+        Self {
+            block_id,
+            shares,
+            relayed,
+            reported_at_us: 0,
+            is_changed: false,
+            coordinators,
+            requests,
+            served,
+            report_retry: None,
+        }
     }
 
     fn get_usable(&self, owner: ValidatorIndex) -> Option<&MirroredShare> {
@@ -62,20 +77,66 @@ impl Merger {
     fn insert(&mut self, owner: ValidatorIndex, entry: MirroredShare) {
         self.is_changed |= entry.is_trusted && self.get_usable(owner).is_none();
         let entries = self.shares.entry(owner).or_default();
-        if entries.iter().all(|other| other.checker != entry.checker && !other.is_verified) {
+        if entries.iter().all(|other| other.sender != entry.sender && !other.is_verified) {
             entries.push(entry);
         }
     }
 
+    /// The owners of `shares` are of one shard.
     pub fn handle_shares(
         &mut self,
-        checker: ValidatorIndex,
+        (sender, route): (ValidatorIndex, ShareRoute),
         shares: Vec<(ValidatorIndex, CheckedShare)>,
-        router: &Router,
+        roles: &Roles,
+        router: &mut Router,
     ) {
-        let is_trusted = !router.health.is_suspected(checker);
+        let (is_trusted, is_relayed) = (!router.health.is_suspected(sender), route == ShareRoute::Relayed);
+        if is_relayed && roles.get_merger_rank(sender).is_none() {
+            return;
+        }
+        if is_trusted {
+            self.relay_shares((sender, route), &shares, roles, router);
+        }
         for (owner, share) in shares {
-            self.insert(owner, MirroredShare { checker, share, is_verified: false, is_trusted });
+            self.insert(owner, MirroredShare { sender, is_relayed, share, is_verified: false, is_trusted });
+        }
+    }
+
+    /// Passes shares on along a detour. After a failure it also passes on those of its own region, because their
+    /// checker has no open connection to the mergers that are left.
+    fn relay_shares(
+        &mut self,
+        (sender, route): (ValidatorIndex, ShareRoute),
+        shares: &[(ValidatorIndex, CheckedShare)],
+        roles: &Roles,
+        router: &mut Router,
+    ) {
+        let config = router.get_config().clone();
+        let Some(((first_owner, _), rank)) = shares.first().zip(roles.get_merger_rank(config.index)) else {
+            return;
+        };
+        let origin = config.topology.get_region(*first_owner);
+        let is_rerouted = route == ShareRoute::Hedged || router.health.has_mass_failure();
+        let is_destination = |region: &usize| match origin == config.region {
+            true => *region != origin && is_rerouted,
+            false => router.delays.find_transit(origin, *region) == Some(config.region),
+        };
+        let regions = (0..roles.regions.len()).filter(is_destination);
+        let mergers: Vec<_> =
+            regions.flat_map(|region| router.select(&roles.regions[region].mergers, rank, 1)).collect();
+        if config.topology.get_region(sender) != origin
+            || config.topology.is_merge_global
+            || mergers.is_empty()
+        {
+            return;
+        }
+        let new = shares.iter().filter(|(owner, _)| self.relayed.insert((*owner, is_rerouted)));
+        let shares: Vec<_> = new.cloned().collect();
+        if !shares.is_empty() {
+            router.send(
+                mergers,
+                Message::CheckedShares { block_id: self.block_id, shares, route: ShareRoute::Relayed },
+            );
         }
     }
 
@@ -83,7 +144,16 @@ impl Merger {
     pub fn insert_checked(&mut self, checker: ValidatorIndex, shares: Vec<(ValidatorIndex, CheckedShare)>) {
         for (owner, share) in shares {
             self.shares.remove(&owner);
-            self.insert(owner, MirroredShare { checker, share, is_verified: true, is_trusted: true });
+            self.insert(
+                owner,
+                MirroredShare {
+                    sender: checker,
+                    is_relayed: false,
+                    share,
+                    is_verified: true,
+                    is_trusted: true,
+                },
+            );
         }
     }
 
@@ -137,8 +207,10 @@ impl Merger {
             for entry in entries.iter_mut().filter(|entry| entry.share == share) {
                 self.is_changed |= !(is_valid && entry.is_trusted);
                 (entry.is_verified, entry.is_trusted) = (is_valid, is_valid);
-                if !is_valid {
-                    router.health.blame_relay(entry.checker);
+                match (is_valid, entry.is_relayed) {
+                    (true, _) => {}
+                    (false, true) => router.health.suspect(entry.sender),
+                    (false, false) => router.health.blame_relay(entry.sender),
                 }
             }
             entries.retain(|entry| is_valid || entry.share != share);
@@ -169,6 +241,7 @@ impl Merger {
         let owners = self.shares.keys().copied().filter(|&owner| self.get_usable(owner).is_some());
         let owners = Bitmap::from_indices(router.get_config().validator_count, owners);
         self.coordinators.extend(&coordinators);
+        self.reported_at_us = router.get_time().monotonic_us;
         router.send(coordinators, Message::HeldShares { block_id: self.block_id, owners });
     }
 
@@ -178,7 +251,10 @@ impl Merger {
             return;
         }
         if allows_retry {
-            let first_retry = Retry::repeating_at(router.get_deadline_us(router.get_timeouts().hedge_us));
+            let first_retry = Retry::repeating_at(
+                self.reported_at_us,
+                router.get_deadline_us(router.get_timeouts().hedge_us),
+            );
             let retry = self.report_retry.get_or_insert(first_retry);
             self.is_changed |= router.poll_retry(retry, RetryKind::Report, timers).is_some();
         }
@@ -187,11 +263,14 @@ impl Merger {
         }
         let attempt = self.report_retry.map_or(0, |retry| retry.get_attempt_count() - 1);
         let (config, health) = (router.get_config(), &router.health);
-        let mut coordinators = roles.get_coordinators(config.index);
+        let regions = roles.iter_served_regions(config.index);
+        let mut coordinators: Vec<_> = regions
+            .flat_map(|region| router.select_with_avoided(&region.aggregators, 0, config.topology.redundancy))
+            .collect();
         // A small region that has lost a merger may be unable to split the merge, so all mergers offer theirs.
         for region in roles.regions.iter().filter(|region| region.mergers.len() <= SMALL_MERGER_COUNT) {
             if attempt > 0
-                || router.prefers_signers()
+                || health.has_mass_failure()
                 || region.mergers.iter().any(|&merger| health.is_avoided(merger))
             {
                 coordinators.extend(&region.aggregators);

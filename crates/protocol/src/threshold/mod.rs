@@ -49,6 +49,7 @@ struct OwnShare {
     permit: SharePermit,
     /// Present once it has been sent.
     share: Option<Share>,
+    sent_at_us: u64,
     retry: Option<Retry>,
 }
 
@@ -107,7 +108,12 @@ impl Threshold {
     }
 
     pub fn cast_share(&mut self, permit: SharePermit) {
-        self.own_shares.entry(permit.get_block()).or_insert(OwnShare { permit, share: None, retry: None });
+        self.own_shares.entry(permit.get_block()).or_insert(OwnShare {
+            permit,
+            share: None,
+            sent_at_us: 0,
+            retry: None,
+        });
     }
 
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, router: &mut Router) {
@@ -172,9 +178,10 @@ impl Threshold {
 
     fn send_own_shares(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
         self.own_shares.retain(|&id, _| chain.needs_own_commit(id));
-        for (&id, OwnShare { permit, share, retry }) in &mut self.own_shares {
+        for (&id, OwnShare { permit, share, sent_at_us, retry }) in &mut self.own_shares {
             if share.is_none() {
                 let share = share.insert(self.signer.sign_share(*permit));
+                *sent_at_us = timers.now.monotonic_us;
                 let roles = router.get_roles(chain.get_statement_view(&id.to_statement()));
                 self.strategy.send_share(id, share, 0, &roles, router);
             }
@@ -183,6 +190,7 @@ impl Threshold {
                 .filter(|_| self.strategy.repeats_shares() && get_status(id, chain, router).allows_retry)
             {
                 let retry = retry.get_or_insert(Retry::repeating_at(
+                    *sent_at_us,
                     router.get_deadline_us(router.get_timeouts().hedge_us),
                 ));
                 if let Some(attempt) = router.poll_retry(retry, RetryKind::Share, timers) {

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! A share is checked once, near its owner, and mirrored. Each region merges on its own, which saves the
-//! two wide-area hops of agreeing on one signer set.
+//! two wide-area hops of agreeing on one signer set. A merger passes shares on to a region that its own lies on the
+//! shortest path to.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -83,7 +84,9 @@ impl Session for ShardedSession {
                 }
                 self.checker.handle_share(sender, share, (!is_direct).then_some(attempt), router);
             }
-            Message::CheckedShares { shares, .. } => self.merger.handle_shares(sender, shares, router),
+            Message::CheckedShares { shares, route, .. } => {
+                self.merger.handle_shares((sender, route), shares, &self.roles, router)
+            }
             Message::HeldShares { owners, .. } => {
                 if !self.roles.is_aggregator(router.get_config().index) {
                     self.waiters.insert(sender);
@@ -91,7 +94,9 @@ impl Session for ShardedSession {
                 self.coordinator.handle_held_shares(sender, owners);
             }
             Message::MergeRequest { request, .. } => self.merger.handle_request(sender, request, router),
-            Message::PartialSum { attempt, sum, .. } => self.coordinator.handle_sum(sender, attempt, sum),
+            Message::PartialSum { attempt, sum, .. } => {
+                self.coordinator.handle_sum(sender, attempt, sum, router)
+            }
             _ => {}
         }
     }
@@ -101,7 +106,7 @@ impl Session for ShardedSession {
         self.merger
             .take_task(router)
             .or_else(|| self.coordinator.take_task())
-            .or_else(|| self.checker.take_task(&self.roles, router.get_config(), timers))
+            .or_else(|| self.checker.take_task(&self.roles, router, timers))
     }
 
     fn handle_outcome(&mut self, outcome: Outcome, router: &mut Router) {

@@ -49,6 +49,8 @@ impl Adversary {
             report: all.clone(),
             parent_report: all.clone(),
             proposers: all,
+            redraw_count: 0,
+            redraw_view: 0,
         };
         if header.get_view() <= highest_view + CLAIMED_VIEW_COUNT {
             // A low hash precedes the real proposal in any map by hash.
@@ -67,8 +69,11 @@ impl Adversary {
             (Metadata::decode(&original.metadata), self.keys.compute_proposer_order());
         let following = order.iter().cycle().skip((metadata.position % order.len() as u64) as usize);
         let correct = following.filter(|index| !self.byzantine.contains(index));
-        metadata.proposers = Bitmap::full(order.len());
-        correct.take(self.keys.genesis.get_fault_bound()).for_each(|&index| metadata.proposers.remove(index));
+        metadata.proposers.union_with(&metadata.parent_report);
+        let spare_count = metadata.proposers.count() - self.keys.genesis.threshold;
+        let listed: Vec<_> =
+            correct.filter(|&&index| metadata.proposers.contains(index)).take(spare_count).collect();
+        listed.into_iter().for_each(|&index| metadata.proposers.remove(index));
         Block::seal(original.header.clone(), metadata.encode(), [])
     }
 }

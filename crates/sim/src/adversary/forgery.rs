@@ -42,7 +42,7 @@ impl Adversary {
 
     /// Overtakes a correct proposer's stripe with a copy that carries a forged proof.
     pub(super) fn attach_forged_proof(&mut self, stripe: &Message) {
-        let Message::Stripe { proposal, index, bytes, hop: Hop::Transit } = stripe else { return };
+        let Message::Stripe { proposal, index, bytes, hop: Hop::Region } = stripe else { return };
         let view = View(self.rng.random_range(0..=proposal.header.view));
         let aggregate =
             Aggregate { signers: Bitmap::full(self.keys.schemes.len()), signature: Default::default() };
@@ -50,7 +50,7 @@ impl Adversary {
         proposal.proofs.push(Certificate { statement: Statement::Skip { view }, aggregate });
         let sender = self.draw_sender();
         let (proposal, bytes) = (Arc::new(proposal), bytes.clone());
-        self.inject(sender, 0, Message::Stripe { proposal, index: *index, bytes, hop: Hop::Transit });
+        self.inject(sender, 0, Message::Stripe { proposal, index: *index, bytes, hop: Hop::Region });
     }
 
     /// Asks `merger` to merge the shares of `owners`, as soon as it holds them.

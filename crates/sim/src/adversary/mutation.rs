@@ -2,7 +2,7 @@
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{BlockId, Hop, MergeRequest, Message, Progress};
+use tiercert_protocol::{BlockId, Hop, MergeRequest, Message, Progress, ShareRoute};
 use tiercert_types::{
     Aggregate, Bitmap, ByteArray, Certificate, Genesis, Height, Statement, Transaction, ValidatorIndex, View,
 };
@@ -65,8 +65,8 @@ pub fn generate_message(
     let signers = Bitmap::from_indices(validator_count, signers);
     let votes = Certificate { statement, aggregate: Aggregate { signers: signers.clone(), signature } };
     let share = scheme.sign_share(&signed);
-    let hop = [Hop::Direct, Hop::Shard, Hop::Region, Hop::Transit][rng.random_range(0..4)];
-    match rng.random_range(0..17) {
+    let hop = [Hop::Direct, Hop::Shard, Hop::Region][rng.random_range(0..3)];
+    match rng.random_range(0..20) {
         0 | 1 => Message::Vote { statement, signature, attempt, is_direct: rng.random() },
         2 | 3 => Message::ShardVotes { votes, is_relayed: rng.random() },
         4 => Message::Certificate(votes),
@@ -74,7 +74,9 @@ pub fn generate_message(
         6 => {
             let shares =
                 signers.iter_validators().filter_map(|owner| Some((owner, scheme.decode_unchecked(&share)?)));
-            Message::CheckedShares { block_id, shares: shares.collect() }
+            let route =
+                [ShareRoute::Regular, ShareRoute::Hedged, ShareRoute::Relayed][rng.random_range(0..3)];
+            Message::CheckedShares { block_id, shares: shares.collect(), route }
         }
         7 => Message::HeldShares { block_id, owners: signers },
         8 => {
@@ -84,7 +86,7 @@ pub fn generate_message(
             Message::MergeRequest { preliminary: votes, request }
         }
         9 => Message::PartialSum { block_id, attempt, sum: rng.random::<bool>().then_some(signature) },
-        10 => Message::Activity { voters: signers, hop },
+        10 => Message::Activity(votes),
         11 => {
             let expires_at_ms = genesis.get_slot_time_ms(view);
             let transaction =
@@ -102,6 +104,9 @@ pub fn generate_message(
         13 => Message::FinalRequest { from_height: Height(height.saturating_sub(3)), block_count: attempt },
         14 => Message::ResendRequest { statement, is_share: rng.random() },
         15 => Message::AttestationRequest { challenge: block_hash },
+        16 => Message::VoteReminder,
+        17 => Message::Probe { sent_at_us: view },
+        18 => Message::ProbeReply { sent_at_us: view, delays_us: vec![attempt; rng.random_range(0..4)] },
         _ => Message::RecoveryRequest { nonce: view, is_delegated: rng.random() },
     }
 }

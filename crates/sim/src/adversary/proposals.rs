@@ -28,6 +28,8 @@ pub(super) struct Metadata {
     pub report: Bitmap,
     pub parent_report: Bitmap,
     pub proposers: Bitmap,
+    pub redraw_count: u64,
+    pub redraw_view: u64,
 }
 
 impl Metadata {
@@ -89,13 +91,7 @@ impl Adversary {
 
     /// Returns `block` as a proposal with one stripe.
     pub(super) fn sign_block(&self, block: &Block, proofs: Vec<Certificate>) -> Message {
-        let mut proposal = Proposal {
-            header: block.header.clone(),
-            metadata: block.metadata.clone(),
-            stripe_hashes: vec![Hash::compute(&[&block.body])],
-            signature: Default::default(),
-            proofs,
-        };
+        let mut proposal = Proposal::for_whole_block(block, proofs);
         let scheme = &self.keys.schemes[proposal.header.get_proposer()];
         proposal.signature = scheme.sign_digest(&proposal.compute_digest(&self.keys.genesis.chain_id));
         Message::Stripe {

@@ -1,7 +1,7 @@
 //! Collects every vote that was ever sent, and assembles all certificates that they allow together with
 //! the Byzantine keys. It also checks each first transmission against the sender's disk.
 
-use tiercert_protocol::Message;
+use tiercert_protocol::{Message, ShareRoute};
 use tiercert_types::{
     Aggregate, Bitmap, DurableState, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote,
     VoteKind,
@@ -112,8 +112,8 @@ impl Checker {
             Message::Share { block_id, .. } => {
                 self.record_vote(sender, disk, block_id.to_statement(), Level::Full)
             }
-            Message::CheckedShares { block_id, shares }
-                if shares.iter().any(|(owner, _)| *owner == sender) =>
+            Message::CheckedShares { block_id, shares, route }
+                if *route != ShareRoute::Relayed && shares.iter().any(|(owner, _)| *owner == sender) =>
             {
                 self.record_vote(sender, disk, block_id.to_statement(), Level::Full);
             }

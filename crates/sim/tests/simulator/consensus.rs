@@ -150,8 +150,12 @@ fn check_rounds_after_slow_period(level: Level, limit_ms: u64) -> TestResult {
     let proposer = get_diagnostics(&simulation, 0).roles.proposers[1] as usize;
     simulation.pause(proposer);
     let observers = list_others(&simulation, &[proposer]);
+    let count_timeouts =
+        |simulation: &Simulation| get_diagnostics(simulation, observers[0]).statistics.view_timeouts;
+    let previous_count = count_timeouts(&simulation);
     let rounds = measure_rounds_at_level(&mut simulation, &observers, level, 2 * SECOND)?;
-    assert!(rounds.missed_slot_count == 1 && rounds.max_latency_ms < limit_ms, "{rounds:?}");
+    assert!(count_timeouts(&simulation) > previous_count, "the paused validator had no turn");
+    assert!(rounds.missed_slot_count <= 1 && rounds.max_latency_ms < limit_ms, "{rounds:?}");
     Ok(())
 }
 

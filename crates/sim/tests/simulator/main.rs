@@ -12,6 +12,7 @@ mod parameters;
 mod pending_depth;
 mod readiness;
 mod restart;
+mod roles;
 mod seeds;
 mod slow_clock;
 mod support;

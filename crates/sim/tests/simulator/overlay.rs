@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiercert_protocol::{Hop, Message};
+use tiercert_protocol::{Hop, Message, ShareRoute};
 use tiercert_sim::{Config, SECOND, Traffic};
 use tiercert_types::{Level, State, development::Faults, get_threshold};
 
@@ -107,7 +107,7 @@ fn silent_aggregators_lose_their_roles() -> TestResult {
     Ok(())
 }
 
-/// With one region, a proposal depends on two relays. Exactly t validators run, so all must receive it.
+/// With one region, a proposal depends on three relays. Exactly t validators run, so all must receive it.
 #[test]
 fn silent_relays_do_not_block_every_proposal() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 100], ..Config::new(100) })?;
@@ -116,7 +116,7 @@ fn silent_relays_do_not_block_every_proposal() -> TestResult {
     });
     simulation.run_for(SECOND)?;
     let mut silent = BTreeSet::from_iter(relays.take());
-    assert_eq!(silent.len(), 2);
+    assert_eq!(silent.len(), 3);
     for process in (2..100).step_by(3) {
         if silent.len() < 33 {
             silent.insert(process);
@@ -163,7 +163,7 @@ fn checking_and_merging_are_split_at_every_size() -> TestResult {
         let mut simulation = start_cluster(Config::new(validator_count))?;
         let threshold = get_threshold(validator_count);
         let work = record_messages(&mut simulation, |sender, message| match message {
-            Message::CheckedShares { block_id, shares } => {
+            Message::CheckedShares { block_id, shares, route: ShareRoute::Regular | ShareRoute::Hedged } => {
                 Some((Some((block_id.height, sender)), shares.len()))
             }
             Message::MergeRequest { request, .. } => Some((None, request.part.count())),

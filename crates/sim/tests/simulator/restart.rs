@@ -183,8 +183,10 @@ fn final_header_in_an_answer_opens_no_view() -> TestResult {
 #[test]
 fn store_vote_is_cast_for_every_height() -> TestResult {
     let mut simulation = start_cluster(Config::new(10))?;
-    let heights = record_messages(&mut simulation, |sender, message| match message {
-        Message::Vote { statement: Statement::Store { height }, attempt: 0, .. } if sender == 1 => {
+    // A combiner passes its vote to itself.
+    let voter = list_others(&simulation, &to_processes(get_initial_roles(10).combiners))[0];
+    let heights = record_messages(&mut simulation, move |sender, message| match message {
+        Message::Vote { statement: Statement::Store { height }, attempt: 0, .. } if sender == voter => {
             Some(*height)
         }
         _ => None,
@@ -202,7 +204,14 @@ fn damaged_block_is_repaired_from_peers_before_the_next_store_vote() -> TestResu
     simulation.damage_block(0, Height(2));
     let height = simulation.get_height(0, Level::Full);
     let store_votes = record_messages(&mut simulation, move |sender, message| {
-        matches!(message, Message::Vote { statement: Statement::Store { height: voted }, .. } if sender == 0 && *voted > height).then_some(())
+        let statement = match message {
+            Message::Vote { statement, .. } if sender == 0 => statement,
+            Message::ShardVotes { votes, .. } if votes.aggregate.signers.contains(to_index(0)) => {
+                &votes.statement
+            }
+            _ => return None,
+        };
+        matches!(statement, Statement::Store { height: voted } if *voted > height).then_some(())
     });
     simulation.run_for(5 * SECOND)?;
     assert_eq!((simulation.get_stored_height(0), store_votes.borrow().len()), (Height(1), 0));

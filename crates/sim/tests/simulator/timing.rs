@@ -25,28 +25,23 @@ const CORRUPT: Fault = |simulation, process| {
 const WITHHOLD: Fault =
     |simulation, process| simulation.set_faults(process, Faults { withhold: true, ..Faults::default() });
 
-/// Defines the test `MODULE::NAME`, which runs the seeds below `seed_count`, for each scenario.
+/// Defines the test `on_40_seeds::NAME` for each scenario.
 macro_rules! define_tests {
-    ($module:ident, $seed_count:literal: $($(#[$attribute:meta])* $name:ident),* $(,)?) => {
-        mod $module {
+    ($($name:ident),* $(,)?) => {
+        mod on_40_seeds {
             $(#[test]
-            $(#[$attribute])*
             fn $name() {
-                super::run_trials($seed_count, super::$name);
+                super::run_trials(40, super::$name);
             })*
         }
     };
 }
 
 define_tests! {
-    on_40_seeds, 40:
     offline_validators_cost_no_slot_after_5_s,
-    #[ignore = "known miss: some seeds exceed the limit"]
-    f_validators_that_fall_silent_cost_at_most_6_s,
-    #[ignore = "known miss: some seeds exceed the limit"]
+    f_validators_that_fall_silent_cost_at_most_1500_ms,
     proposer_that_fails_at_its_turn_costs_at_most_1500_ms,
     few_failed_combiners_and_aggregators_cost_at_most_1500_ms,
-    #[ignore = "known miss: some seeds exceed the limit"]
     shard_without_a_working_combiner_costs_at_most_1500_ms,
     finality_continues_with_f_validators_corrupting_or_withholding,
     quarter_that_dies_and_returns_costs_at_most_3_s,
@@ -56,15 +51,6 @@ define_tests! {
     restored_validator_catches_up_at_50_times_the_block_rate_beside_byzantine_twins,
     clock_that_is_hours_ahead_affects_only_its_validator,
     timeouts_shrink_after_a_slow_period,
-}
-
-// The scenarios that are ignored above.
-define_tests! {
-    on_first_seed, 1:
-    f_validators_that_fall_silent_cost_at_most_6_s,
-    proposer_that_fails_at_its_turn_costs_at_most_1500_ms,
-    #[ignore = "known miss: the first seed takes 1,520 ms"]
-    shard_without_a_working_combiner_costs_at_most_1500_ms,
 }
 
 impl Trial {
@@ -120,10 +106,10 @@ fn offline_validators_cost_no_slot_after_5_s(trial: &mut Trial) -> TestResult {
 }
 
 /// No connection reports a paused validator, and every certificate needs all the others.
-fn f_validators_that_fall_silent_cost_at_most_6_s(trial: &mut Trial) -> TestResult {
+fn f_validators_that_fall_silent_cost_at_most_1500_ms(trial: &mut Trial) -> TestResult {
     (0..4).try_for_each(|_| {
         let (mut simulation, observers) = trial.start_with_random_targets(FAULT_BOUND, PAUSE)?;
-        trial.record_slowest_round(&mut simulation, &observers, 6, 6000)
+        trial.record_slowest_round(&mut simulation, &observers, 6, 1500)
     })
 }
 

@@ -1,0 +1,167 @@
+//! Cuts a block body into stripes with a systematic Reed-Solomon code over GF(2^8).
+//!
+//! The data stripes come first and hold the body itself. Any `data_count` of all stripes restore it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use reed_solomon_erasure::galois_8::ReedSolomon;
+use tiercert_types::{Hash, Parameters};
+
+pub const MAX_DATA_STRIPE_COUNT: usize = 8;
+/// A region has one relay for each.
+pub const MAX_STRIPE_COUNT: usize = MAX_DATA_STRIPE_COUNT + MAX_DATA_STRIPE_COUNT / 2;
+/// The least number of parity stripes. A validator also gets at least this many stripes, each with the header and
+/// from another relay, so that it learns of a block although relays fail.
+const MIN_STRIPE_COUNT: usize = 3;
+/// A body up to this size is copied, and not cut.
+const MAX_COPIED_BYTES: usize = 1024;
+
+/// How a body was cut. The proposer signs it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StripeLayout {
+    pub body_bytes: u32,
+    pub data_count: u8,
+    pub hashes: Vec<Hash>,
+}
+
+/// The stripes are authentic, but they are not the encoding of one body.
+#[derive(Debug, PartialEq, Eq)]
+pub struct InconsistentStripes;
+
+fn build_codec(data_count: usize, stripe_count: usize) -> ReedSolomon {
+    ReedSolomon::new(data_count, stripe_count - data_count).expect("there are 1 to 255 stripes of each kind")
+}
+
+impl StripeLayout {
+    pub fn new(body: &[u8], data_count: usize, stripes: &[Bytes]) -> Self {
+        let hashes = stripes.iter().map(|stripe| Hash::compute(&[stripe])).collect();
+        Self { body_bytes: body.len() as u32, data_count: data_count as u8, hashes }
+    }
+
+    pub fn encode(body: &Bytes, parameters: &Parameters) -> (Self, Vec<Bytes>) {
+        let is_whole = parameters.stripe_bytes >= parameters.max_block_bytes;
+        if is_whole || body.len() <= MAX_COPIED_BYTES.min(parameters.stripe_bytes) {
+            let is_small = body.len() <= MAX_COPIED_BYTES;
+            let stripes =
+                vec![body.clone(); if is_small { MAX_DATA_STRIPE_COUNT } else { 1 + MIN_STRIPE_COUNT }];
+            return (Self::new(body, 1, &stripes), stripes);
+        }
+        let data_count =
+            body.len().div_ceil(parameters.stripe_bytes).clamp(MIN_STRIPE_COUNT, MAX_DATA_STRIPE_COUNT);
+        let stripe_count = data_count + (data_count / 2).max(MIN_STRIPE_COUNT);
+        let stripe_bytes = body.len().div_ceil(data_count);
+        let mut buffer = vec![0; stripe_count * stripe_bytes];
+        buffer[..body.len()].copy_from_slice(body);
+        build_codec(data_count, stripe_count)
+            .encode(buffer.chunks_mut(stripe_bytes).collect::<Vec<_>>())
+            .expect("the stripes have one size");
+        let buffer = Bytes::from(buffer);
+        let stripes: Vec<_> = buffer.chunks(stripe_bytes).map(|stripe| buffer.slice_ref(stripe)).collect();
+        (Self::new(body, data_count, &stripes), stripes)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        (1..=self.hashes.len()).contains(&self.get_data_count())
+            && self.hashes.len() <= MAX_STRIPE_COUNT
+            && (self.data_count == 1 || self.body_bytes > 0)
+    }
+
+    pub fn get_data_count(&self) -> usize {
+        self.data_count.into()
+    }
+
+    pub fn get_stripe_bytes(&self) -> usize {
+        (self.body_bytes as usize).div_ceil(self.get_data_count())
+    }
+
+    /// The stripes below this index go to every validator, and the others only to those that repair.
+    pub fn get_spread_count(&self) -> usize {
+        let is_small = self.body_bytes as usize <= MAX_COPIED_BYTES;
+        self.get_data_count().max(if is_small { MIN_STRIPE_COUNT.min(self.hashes.len()) } else { 1 })
+    }
+
+    pub fn matches_stripe(&self, index: usize, stripe: &[u8]) -> bool {
+        stripe.len() == self.get_stripe_bytes() && Hash::compute(&[stripe]) == self.hashes[index]
+    }
+
+    /// Returns the body from at least `data_count` authentic `stripes`. It also fills in the stripes that are spread, as slices
+    /// of the body's buffer so that the data is held once.
+    pub fn decode(&self, stripes: &mut [Option<Bytes>]) -> Result<Bytes, InconsistentStripes> {
+        let (data_count, stripe_bytes) = (self.get_data_count(), self.get_stripe_bytes());
+        let missing: Vec<_> = (0..data_count).filter(|&index| stripes[index].is_none()).collect();
+        let mut restored = Vec::new();
+        if data_count == 1 {
+            restored.push(stripes.iter().flatten().next().map(|stripe| stripe.to_vec()));
+        } else if !missing.is_empty() {
+            restored.extend(stripes.iter().map(|stripe| stripe.as_deref().map(<[u8]>::to_vec)));
+            build_codec(data_count, stripes.len())
+                .reconstruct_data(&mut restored)
+                .expect("enough stripes of one size are held");
+        }
+        let get_stripe = |index: usize| {
+            stripes[index].as_deref().or_else(|| restored[index].as_deref()).expect("it is held or restored")
+        };
+        if !missing.iter().all(|&index| self.matches_stripe(index, get_stripe(index))) {
+            return Err(InconsistentStripes);
+        }
+        let buffer = Bytes::from((0..data_count).map(get_stripe).collect::<Vec<_>>().concat());
+        for (index, stripe) in stripes[..data_count].iter_mut().enumerate() {
+            *stripe = Some(buffer.slice(index * stripe_bytes..(index + 1) * stripe_bytes));
+        }
+        for index in
+            (data_count..self.get_spread_count()).filter(|&index| self.hashes[index] == self.hashes[0])
+        {
+            stripes[index] = stripes[0].clone();
+        }
+        Ok(buffer.slice(..self.body_bytes as usize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_body(length: usize) -> Bytes {
+        (0..length).map(|offset| (offset * 31 % 251) as u8).collect()
+    }
+
+    fn keep_stripes(stripes: &[Bytes], mask: u32) -> Vec<Option<Bytes>> {
+        stripes
+            .iter()
+            .enumerate()
+            .map(|(index, stripe)| (mask >> index & 1 == 1).then(|| stripe.clone()))
+            .collect()
+    }
+
+    #[test]
+    fn every_subset_of_data_count_stripes_restores_the_body() {
+        let parameters = Parameters { stripe_bytes: 1024, ..Parameters::default() };
+        for length in [0, 1, 1024, 1025, 5000, 9001] {
+            let body = build_body(length);
+            let (layout, stripes) = StripeLayout::encode(&body, &parameters);
+            assert!(layout.is_well_formed());
+            for mask in
+                (0..1u32 << stripes.len()).filter(|mask| mask.count_ones() == u32::from(layout.data_count))
+            {
+                let mut held = keep_stripes(&stripes, mask);
+                assert_eq!(layout.decode(&mut held).as_ref(), Ok(&body), "{length} bytes, stripes {mask:b}");
+                assert!(
+                    (0..layout.get_data_count()).all(|index| held[index].as_ref() == Some(&stripes[index]))
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn wrong_parity_never_yields_a_stripe() {
+        for length in [100, 5000] {
+            let body = build_body(length);
+            let (layout, mut stripes) = StripeLayout::encode(&body, &Parameters::default());
+            let data_count = layout.get_data_count();
+            stripes[data_count] = vec![1; layout.get_stripe_bytes()].into();
+            let layout = StripeLayout::new(&body, data_count, &stripes);
+            let mut held = keep_stripes(&stripes, ((1 << data_count) - 1) << 1);
+            assert_eq!((layout.decode(&mut held), &held[0]), (Err(InconsistentStripes), &None));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The tree of each stripe.
+//!
+//! ```text
+//! proposer -> the stripe's relay in each region -> its relay in each cell -> validator
+//!                           |-> the region's repairers
+//! ```
+//!
+//! A region whose shortest path from the proposer leads through another region is served by that region's relays.
+//! Parity stripes end at the repairers, which take the place of a relay whose data stripe did not come.
+
+use tiercert_types::{Certificate, Statement, ValidatorIndex};
+
+use crate::{
+    message::{Hop, Transit, VerifiedProposal},
+    overlay::{roles::Roles, router::Router},
+};
+
+/// From this many skipped views on, a proposal also goes to relays that change with every view.
+const ROTATION_SKIP_COUNT: usize = 3;
+
+/// Returns the regions that this validator reaches sooner through another one.
+pub fn plan_transits(router: &Router) -> Vec<Transit> {
+    let (config, delays) = (router.get_config(), &router.delays);
+    let find_transit = |destination| delays.find_transit(config.region, destination);
+    let transits = (0..config.topology.region_count).filter_map(|destination| {
+        let via = find_transit(destination).filter(|&via| find_transit(via).is_none())?;
+        Some(Transit { via: via as u32, destination: destination as u32 })
+    });
+    transits.collect()
+}
+
+/// Returns each stripe that the proposer sends with its recipients, the most urgent first.
+pub fn list_first_hops(proposal: &VerifiedProposal, router: &Router) -> Vec<(usize, Vec<ValidatorIndex>)> {
+    let (config, view) = (router.get_config(), proposal.header.get_view());
+    let (roles, layout) = (router.get_roles(view), &proposal.layout);
+    let get_delay_us = |region: usize| {
+        let served = proposal.iter_destinations(region).chain([region]);
+        served.map(|destination| router.delays.get_delay_us(config.region, destination)).max()
+    };
+    let mut regions: Vec<_> = (0..roles.regions.len()).collect();
+    regions.sort_by_key(|&region| (region == config.region, std::cmp::Reverse(get_delay_us(region))));
+    let (direct, indirect): (Vec<usize>, Vec<usize>) =
+        regions.iter().partition(|&&region| proposal.find_transit(region).is_none());
+    let (data, parity) = (0..layout.get_data_count(), layout.get_data_count()..layout.hashes.len());
+    // The direct parity shows a region the block even if its transit region fails.
+    let rounds = [(&direct, data.clone()), (&direct, parity.clone()), (&indirect, parity)];
+    let mut hops = Vec::new();
+    for (regions, indices) in rounds {
+        for &region in regions {
+            let relays = &roles.regions[region].relays;
+            hops.extend(indices.clone().map(|index| (index, vec![router.select_relay(relays, index)])));
+        }
+    }
+    // Roles change only with a prepared block, which failed relays would prevent.
+    let is_skip = |proof: &Certificate| matches!(proof.statement, Statement::Skip { .. });
+    let skip_count = proposal.proofs.iter().filter(|proof| is_skip(proof)).count();
+    for region in regions.into_iter().filter(|_| skip_count > 0) {
+        for index in data.clone() {
+            let mut relays = vec![router.select_relay(&roles.regions[region].aggregators, index)];
+            if skip_count >= ROTATION_SKIP_COUNT {
+                let members = &config.topology.regions[region];
+                relays.push(router.select_relay(members, (view.0 % members.len() as u64) as usize + index));
+            }
+            hops.push((index, relays));
+        }
+    }
+    hops
+}
+
+/// Returns where a stripe goes from a validator that acts at level `hop`, and has acted at `previous_hop` before.
+pub fn list_next_hops(
+    proposal: &VerifiedProposal,
+    index: usize,
+    (previous_hop, hop): (Hop, Hop),
+    router: &Router,
+) -> Vec<(Vec<ValidatorIndex>, Hop)> {
+    let (config, roles) = (router.get_config(), router.get_roles(proposal.header.get_view()));
+    let is_spread = index < proposal.layout.get_spread_count();
+    let select_relay = |relays: &[ValidatorIndex]| router.select_relay(relays, index);
+    let (mut hops, mut is_cell_relay) = (Vec::new(), hop == Hop::Shard);
+    if hop == Hop::Region {
+        let destinations = proposal.iter_destinations(config.region);
+        hops.push((
+            destinations.map(|region| select_relay(&roles.regions[region].relays)).collect(),
+            Hop::Region,
+        ));
+        let cells = roles.iter_cells(config.region).filter(|_| is_spread);
+        let mut relays: Vec<_> = cells.map(|cell| select_relay(&cell.relays)).collect();
+        // The only cell of a region needs no relay of its own.
+        is_cell_relay = relays.len() == 1 || relays.contains(&config.index);
+        relays.retain(|&relay| relay != config.index && roles.iter_cells(config.region).count() > 1);
+        hops.push((relays, Hop::Shard));
+        hops.push((roles.iter_repairers(config.region).collect(), Hop::Direct));
+    }
+    if is_cell_relay && previous_hop == Hop::Direct {
+        let members = &config.topology.cells[config.topology.get_cell(config.index)].members;
+        let is_served = |member| hop == Hop::Region && roles.get_repairer_rank(member).is_some();
+        hops.push((members.iter().copied().filter(|&member| !is_served(member)).collect(), Hop::Direct));
+    }
+    hops
+}
+
+/// Returns the peers that a relay or a repairer asks first for missing stripes, each nearer to the proposer.
+pub fn list_sources(proposal: &VerifiedProposal, roles: &Roles, router: &Router) -> Vec<ValidatorIndex> {
+    let config = router.get_config();
+    let select_repairers = |region, count| {
+        router.select(&roles.iter_repairers(region).collect::<Vec<_>>(), config.index.as_usize(), count)
+    };
+    if roles.get_repairer_rank(config.index).is_some() {
+        let transit = proposal.find_transit(config.region).map(|via| select_repairers(via, 1));
+        transit.into_iter().flatten().chain([proposal.header.get_proposer()]).collect()
+    } else {
+        select_repairers(config.region, usize::MAX)
+    }
+}

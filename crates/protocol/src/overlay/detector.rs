@@ -1,0 +1,162 @@
+//! Finds out from certificates that many validators have fallen silent, long before the transport or the reports do.
+//!
+//! A certificate lists the fastest voters, shard by shard. A shard that is absent may only be far away. But a
+//! validator that is absent from a shard that is present has not voted.
+
+use tiercert_types::{Bitmap, Certificate, Statement, ValidatorIndex};
+
+use crate::topology::Topology;
+
+/// About how long the roles take to exclude validators that fell silent.
+const MEMORY_US: u64 = 6_000_000;
+/// A mass failure is a jump of the absent fraction, which is in thousandths. On hosts that are overloaded many
+/// votes are always late, and avoiding their senders would add to the load.
+const MIN_FAILURE_FRACTION: usize = 125;
+const MAX_USUAL_FRACTION: usize = 60;
+const MIN_FAILURE_COUNT: usize = 3;
+
+pub struct FailureDetector {
+    latest_signers: Bitmap,
+    /// During a mass failure, those that were absent from the latest certificate with their shard.
+    silent: Bitmap,
+    /// Those of them that were absent twice in a row, or from a skip proof, whose votes take several paths.
+    confirmed: Bitmap,
+    /// The moving average of the absent fraction.
+    usual_fraction: usize,
+    failure_expiry_us: u64,
+    skip_expiry_us: u64,
+    hedge_expiry_us: u64,
+}
+
+impl FailureDetector {
+    pub fn new(validator_count: usize) -> Self {
+        let empty = Bitmap::new(validator_count);
+        Self {
+            latest_signers: empty.clone(),
+            silent: empty.clone(),
+            confirmed: empty,
+            usual_fraction: 0,
+            failure_expiry_us: 0,
+            skip_expiry_us: 0,
+            hedge_expiry_us: 0,
+        }
+    }
+
+    /// Notes that this validator had to repeat a vote.
+    pub fn observe_hedge(&mut self, now_us: u64) {
+        self.hedge_expiry_us = now_us + MEMORY_US;
+    }
+
+    /// Takes a new certificate of t signers, and returns whether it shows a new mass failure among `active`.
+    pub fn observe_certificate(
+        &mut self,
+        Certificate { statement, aggregate }: &Certificate,
+        (active, topology): (&Bitmap, &Topology),
+        now_us: u64,
+    ) -> bool {
+        let (signers, is_skip) = (&aggregate.signers, matches!(statement, Statement::Skip { .. }));
+        if is_skip {
+            self.skip_expiry_us = now_us + MEMORY_US;
+        }
+        self.latest_signers.clone_from(signers);
+        if !self.has_mass_failure(now_us) {
+            self.silent = Bitmap::new(topology.validator_count);
+        }
+        let (mut absent, mut expected_count) = (Bitmap::new(topology.validator_count), 0);
+        for shard in &topology.shards {
+            let expected = shard.members.iter().copied().filter(|&member| active.contains(member));
+            let signer_count = expected.clone().filter(|&member| signers.contains(member)).count();
+            if signer_count > 0 && 4 * signer_count >= expected.clone().count() {
+                expected_count += expected.clone().count();
+                expected.for_each(|member| absent.insert(member));
+            }
+        }
+        absent.subtract(signers);
+        let mut repeated = absent.clone();
+        repeated.intersect_with(&self.silent);
+        let new_count = absent.count() - repeated.count();
+        let fraction = 1000 * new_count / expected_count.max(1);
+        let is_new_failure = new_count >= MIN_FAILURE_COUNT
+            && fraction >= MIN_FAILURE_FRACTION
+            && self.usual_fraction <= MAX_USUAL_FRACTION;
+        self.usual_fraction = (7 * self.usual_fraction + fraction) / 8;
+        if is_new_failure {
+            self.failure_expiry_us = now_us + MEMORY_US;
+        }
+        if self.has_mass_failure(now_us) {
+            self.silent.union_with(&absent);
+            self.silent.subtract(signers);
+            self.confirmed.union_with(if is_skip { &absent } else { &repeated });
+        }
+        self.confirmed.intersect_with(&self.silent);
+        is_new_failure
+    }
+
+    pub fn has_mass_failure(&self, now_us: u64) -> bool {
+        now_us < self.failure_expiry_us
+    }
+
+    pub fn is_silent(&self, validator: ValidatorIndex, now_us: u64) -> bool {
+        self.has_mass_failure(now_us) && self.silent.contains(validator)
+    }
+
+    /// Stricter, for a decision whose error costs a view.
+    pub fn is_confirmed_silent(&self, validator: ValidatorIndex, now_us: u64) -> bool {
+        self.has_mass_failure(now_us) && self.confirmed.contains(validator)
+    }
+
+    /// Skips together with hedges also show the silence of whole shards. Then only recent signers are known to run.
+    pub fn prefers_signers(&self, now_us: u64) -> bool {
+        now_us < self.skip_expiry_us.min(self.hedge_expiry_us)
+    }
+
+    pub fn is_latest_signer(&self, validator: ValidatorIndex) -> bool {
+        self.latest_signers.contains(validator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiercert_types::{Aggregate, View};
+
+    use super::*;
+    use crate::config::Config;
+
+    /// Shows `detector` a certificate of the validators of 96, in three shards, for which `has_signed` holds.
+    fn observe_signers(detector: &mut FailureDetector, has_signed: impl Fn(u32) -> bool) -> bool {
+        let signers = Bitmap::from_indices(96, (0..96u32).filter(|&index| has_signed(index)));
+        let certificate = Certificate {
+            statement: Statement::Skip { view: View(1) },
+            aggregate: Aggregate { signers, signature: Default::default() },
+        };
+        detector.observe_certificate(&certificate, (&Bitmap::full(96), &Config::for_test(96).topology), 0)
+    }
+
+    fn list_silent(detector: &FailureDetector) -> Vec<u32> {
+        (0..96).filter(|&index| detector.is_silent(ValidatorIndex(index), 0)).collect()
+    }
+
+    #[test]
+    fn absent_shard_and_a_few_absent_voters_are_no_failure() {
+        let mut detector = FailureDetector::new(96);
+        assert!(!observe_signers(&mut detector, |index| (4..70).contains(&index)));
+        assert!(list_silent(&detector).is_empty());
+    }
+
+    #[test]
+    fn silent_validators_are_named_until_they_sign() {
+        let mut detector = FailureDetector::new(96);
+        assert!(observe_signers(&mut detector, |index| index % 4 != 0));
+        assert_eq!(list_silent(&detector), Vec::from_iter((0..96).step_by(4)));
+        assert!(!observe_signers(&mut detector, |index| index != 8));
+        assert_eq!(list_silent(&detector), [8]);
+    }
+
+    #[test]
+    fn votes_that_are_always_late_are_no_failure() {
+        let mut detector = FailureDetector::new(96);
+        let detections =
+            (0..100).map(|round| observe_signers(&mut detector, |index| (index + round) % 4 != 0));
+        assert!(detections.skip(8).all(|is_failure| !is_failure));
+    }
+}

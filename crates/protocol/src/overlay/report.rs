@@ -1,0 +1,92 @@
+//! What a proposer writes into its block about the next roles, and the evidence that voters demand for it.
+
+use std::collections::VecDeque;
+
+use tiercert_types::{Bitmap, Certificate, Header, Slot, ValidatorIndex};
+
+use super::{activity::Activity, router::Router};
+use crate::{
+    chain::Chain,
+    schedule::{MAX_EVIDENCE_COUNT, Metadata, Parent, is_recent_evidence},
+};
+
+/// The roles are drawn anew when the first number of rounds was slow, among the second number of latest ones.
+const SLOW_ROUND_LIMIT: (usize, usize) = (3, 4);
+
+/// Role holders that vote promptly and withhold their service stay in the reports. Only the outcome shows them.
+#[derive(Default)]
+pub struct RoundHistory {
+    last_slot: Option<Slot>,
+    /// Whether each round was slow, the latest first.
+    rounds: VecDeque<bool>,
+}
+
+impl RoundHistory {
+    /// Notes that the block with `header` has its full certificate now.
+    pub fn record_full(&mut self, header: &Header, router: &Router) {
+        let first_slot = self.last_slot.replace(header.slot).map_or(header.slot, |slot| slot + 1);
+        let age_us = router.get_time().get_age_us(router.get_config().slots.get_time_ms(first_slot));
+        self.rounds.truncate(SLOW_ROUND_LIMIT.1 - 1);
+        self.rounds.push_front(age_us > router.get_timeouts().slow_round_us as i64);
+    }
+
+    fn is_slow(&self) -> bool {
+        self.rounds.iter().filter(|is_slow| **is_slow).count() >= SLOW_ROUND_LIMIT.0
+    }
+}
+
+/// Returns the metadata of a child of `parent` with `header`, and the votes of the validators that it adds.
+pub fn build_metadata(
+    (parent, header): (&Parent, &Header),
+    (activity, rounds): (&Activity, &RoundHistory),
+    chain: &Chain,
+    router: &Router,
+) -> (Metadata, Vec<Certificate>) {
+    let (config, view, tree) = (router.get_config(), header.get_view(), chain.get_tree());
+    let skip_signers = tree.get_skip_proof(view - 1).map(|proof| &proof.aggregate.signers);
+    let proof = tree.get_skip_proof(view - 1).or(tree.get_prepare_proof(view - 1));
+    // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
+    let fallback = || skip_signers.unwrap_or(&parent.metadata.report).clone();
+    let mut report = activity.find_prompt(config.validator_count).unwrap_or_else(fallback);
+    let silent =
+        ValidatorIndex::iter_all(config.validator_count).filter(|&peer| router.health.is_silent(peer));
+    report.subtract(&Bitmap::from_indices(config.validator_count, silent));
+
+    let (mut evidence, mut proven) = (Vec::new(), parent.metadata.get_active());
+    for _ in 1..MAX_EVIDENCE_COUNT {
+        let count_additions = |votes: &Certificate| {
+            votes
+                .aggregate
+                .signers
+                .iter()
+                .filter(|&signer| report.contains(signer) && !proven.contains(signer))
+                .count()
+        };
+        let recent = activity.iter_votes().filter(|votes| is_recent_evidence(votes, header));
+        let best =
+            recent.max_by_key(|votes| count_additions(votes)).filter(|votes| count_additions(votes) > 0);
+        let Some(votes) = best else { break };
+        proven.union_with(&votes.aggregate.signers);
+        evidence.push(votes.clone());
+    }
+    report.intersect_with(&proven);
+    if report.count() < config.threshold {
+        report.union_with(proof.map_or(&parent.metadata.report, |proof| &proof.aggregate.signers));
+    }
+    let proposers = skip_signers.unwrap_or(&report).clone();
+    if !(report.is_subset(&proven) && proposers.is_subset(&proven)) {
+        evidence.extend(proof.map(|proof| Certificate::clone(proof)));
+    }
+
+    // While the whole network is slow, other roles would be no faster.
+    let needs_redraw = rounds.is_slow() && !router.get_timeouts().is_stretched();
+    let redraws = parent.metadata.redraws;
+    let metadata = Metadata {
+        cursor: parent.get_child_cursor(config, view),
+        report,
+        parent_report: parent.metadata.report.clone(),
+        proposers,
+        redraws: redraws.get_next(view).filter(|_| needs_redraw).unwrap_or(redraws),
+    };
+    (metadata, evidence)
+}
