@@ -89,22 +89,19 @@ impl StripeLayout {
     pub fn decode(&self, stripes: &mut [Option<Bytes>]) -> Result<Bytes, InconsistentStripes> {
         let (data_count, stripe_bytes) = (self.get_data_count(), self.get_stripe_bytes());
         let missing: Vec<_> = (0..data_count).filter(|&index| stripes[index].is_none()).collect();
-        let mut restored = Vec::new();
-        if data_count == 1 {
-            restored.push(stripes.iter().flatten().next().map(|stripe| stripe.to_vec()));
-        } else if !missing.is_empty() {
-            restored.extend(stripes.iter().map(|stripe| stripe.as_deref().map(<[u8]>::to_vec)));
+        let mut data: Vec<_> = stripes.iter().flatten().take(data_count).cloned().collect();
+        if data_count > 1 && !missing.is_empty() {
+            let mut restored: Vec<_> =
+                stripes.iter().map(|stripe| stripe.as_deref().map(<[u8]>::to_vec)).collect();
             build_codec(data_count, stripes.len())
                 .reconstruct_data(&mut restored)
                 .expect("enough stripes of one size are held");
+            data = restored.into_iter().take(data_count).flatten().map(Bytes::from).collect();
         }
-        let get_stripe = |index: usize| {
-            stripes[index].as_deref().or_else(|| restored[index].as_deref()).expect("it is held or restored")
-        };
-        if !missing.iter().all(|&index| self.matches_stripe(index, get_stripe(index))) {
+        if !missing.iter().all(|&index| self.matches_stripe(index, &data[index])) {
             return Err(InconsistentStripes);
         }
-        let buffer = Bytes::from((0..data_count).map(get_stripe).collect::<Vec<_>>().concat());
+        let buffer = if data_count == 1 { data.remove(0) } else { data.concat().into() };
         for (index, stripe) in stripes[..data_count].iter_mut().enumerate() {
             *stripe = Some(buffer.slice(index * stripe_bytes..(index + 1) * stripe_bytes));
         }

@@ -26,6 +26,7 @@ const MAX_EVIDENCE_AGE: u64 = 8;
 pub const TERM_VIEWS: u64 = 256;
 /// How many views ahead connections are opened for a role.
 pub const CONNECT_AHEAD_VIEWS: u64 = 5;
+const MAX_NEAR_POSITIONS: usize = (CONNECT_AHEAD_VIEWS + MAX_DEBT) as usize;
 /// The least life of roles that were drawn anew, which bounds what faulty proposers can cause.
 const MIN_TERM_VIEWS: u64 = 8;
 
@@ -176,6 +177,13 @@ impl Parent {
     /// The proposer of a child in `view`.
     pub fn get_proposer(&self, config: &Config, view: View) -> ValidatorIndex {
         self.get_child_cursor(config, view).get_proposer(&config.topology)
+    }
+
+    /// Whether the cursor reaches `validator` by `view`. It may then propose although this block does not list it.
+    pub fn is_turn_near(&self, config: &Config, validator: ValidatorIndex, view: View) -> bool {
+        let positions = self.metadata.cursor.position + 1..=self.get_child_cursor(config, view).position;
+        let is_turn = |position| Cursor { position, debt: 0 }.get_proposer(&config.topology) == validator;
+        positions.rev().take(MAX_NEAR_POSITIONS).any(is_turn)
     }
 
     /// Whether `child` comes from the scheduled proposer, continues the schedule, and makes only signers of

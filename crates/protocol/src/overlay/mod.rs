@@ -317,7 +317,7 @@ impl Overlay {
         if std::mem::replace(&mut self.view, view) == view {
             return;
         }
-        let is_proposer = self.list_proposers(chain).contains(&index);
+        let is_proposer = chain.get_latest().is_turn_near(&self.config, index, view + CONNECT_AHEAD_VIEWS);
         self.activity.prune(view);
         // With fewer regions there is no detour.
         if self.config.topology.region_count >= 3 {
