@@ -56,9 +56,7 @@ impl Pacemaker {
     /// it counts only for some views after a final block.
     fn is_proposer_silent(&self, chain: &Chain, router: &Router) -> bool {
         self.view <= chain.get_tree().get_root().header.get_view() + MAX_SUSPICION_VIEWS
-            && router
-                .health
-                .is_confirmed_silent(chain.get_latest().get_proposer(router.get_config(), self.view))
+            && router.health.is_silent(chain.get_latest().get_proposer(router.get_config(), self.view))
     }
 
     /// `may_get_vote` tells whether a complete proposal is neither invalid nor of a distant slot.
@@ -71,7 +69,12 @@ impl Pacemaker {
     ) -> u64 {
         let (timeouts, proposal_time_us) = (router.get_timeouts(), self.get_proposal_time_us(chain, router));
         let timeout_us = match arrival {
-            Arrival::Nothing if self.is_proposer_silent(chain, router) => 0,
+            // Skip votes take several paths, so a voter that a skip proof lacks is not merely late. After any other
+            // certificate, a proposer that is falsely suspected gets the time to be heard.
+            Arrival::Nothing if self.is_proposer_silent(chain, router) => {
+                let follows_skip = chain.get_tree().get_skip_proof(self.view - 1).is_some();
+                if follows_skip { 0 } else { timeouts.delay_us + timeouts.local_us }
+            }
             Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
                 timeouts.punctual_proposal_us
             }

@@ -79,7 +79,9 @@ pub fn list_next_hops(
     let select_relay = |relays: &[ValidatorIndex]| router.select_relay(relays, index);
     let (mut hops, mut is_cell_relay) = (Vec::new(), hop == Hop::Shard);
     if hop == Hop::Region {
-        let destinations = proposal.iter_destinations(config.region);
+        // A repairer has no connection to the relays there, and they have their own parity.
+        let is_relay = roles.regions[config.region].relays.contains(&config.index);
+        let destinations = proposal.iter_destinations(config.region).filter(|_| is_relay);
         hops.push((
             destinations.map(|region| select_relay(&roles.regions[region].relays)).collect(),
             Hop::Region,

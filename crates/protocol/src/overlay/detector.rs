@@ -19,8 +19,7 @@ pub struct FailureDetector {
     latest_signers: Bitmap,
     /// During a mass failure, those that were absent from the latest certificate with their shard.
     silent: Bitmap,
-    /// Those of them that were absent twice in a row, or from a skip proof, whose votes take several paths.
-    confirmed: Bitmap,
+
     /// The moving average of the absent fraction.
     usual_fraction: usize,
     failure_expiry_us: u64,
@@ -33,8 +32,7 @@ impl FailureDetector {
         let empty = Bitmap::new(validator_count);
         Self {
             latest_signers: empty.clone(),
-            silent: empty.clone(),
-            confirmed: empty,
+            silent: empty,
             usual_fraction: 0,
             failure_expiry_us: 0,
             skip_expiry_us: 0,
@@ -54,8 +52,8 @@ impl FailureDetector {
         (active, topology): (&Bitmap, &Topology),
         now_us: u64,
     ) -> bool {
-        let (signers, is_skip) = (&aggregate.signers, matches!(statement, Statement::Skip { .. }));
-        if is_skip {
+        let signers = &aggregate.signers;
+        if matches!(statement, Statement::Skip { .. }) {
             self.skip_expiry_us = now_us + MEMORY_US;
         }
         self.latest_signers.clone_from(signers);
@@ -72,9 +70,8 @@ impl FailureDetector {
             }
         }
         absent.subtract(signers);
-        let mut repeated = absent.clone();
-        repeated.intersect_with(&self.silent);
-        let new_count = absent.count() - repeated.count();
+        absent.subtract(&self.silent);
+        let new_count = absent.count();
         let fraction = 1000 * new_count / expected_count.max(1);
         let is_new_failure = new_count >= MIN_FAILURE_COUNT
             && fraction >= MIN_FAILURE_FRACTION
@@ -86,9 +83,8 @@ impl FailureDetector {
         if self.has_mass_failure(now_us) {
             self.silent.union_with(&absent);
             self.silent.subtract(signers);
-            self.confirmed.union_with(if is_skip { &absent } else { &repeated });
         }
-        self.confirmed.intersect_with(&self.silent);
+
         is_new_failure
     }
 
@@ -98,11 +94,6 @@ impl FailureDetector {
 
     pub fn is_silent(&self, validator: ValidatorIndex, now_us: u64) -> bool {
         self.has_mass_failure(now_us) && self.silent.contains(validator)
-    }
-
-    /// Stricter, for a decision whose error costs a view.
-    pub fn is_confirmed_silent(&self, validator: ValidatorIndex, now_us: u64) -> bool {
-        self.has_mass_failure(now_us) && self.confirmed.contains(validator)
     }
 
     /// Skips together with hedges also show the silence of whole shards. Then only recent signers are known to run.

@@ -95,10 +95,6 @@ impl PeerHealth {
         self.detector.is_silent(peer, self.now_us)
     }
 
-    pub fn is_confirmed_silent(&self, peer: ValidatorIndex) -> bool {
-        self.detector.is_confirmed_silent(peer, self.now_us)
-    }
-
     /// Whether many validators have fallen silent, and may still hold roles.
     pub fn has_mass_failure(&self) -> bool {
         self.detector.has_mass_failure(self.now_us) || self.detector.prefers_signers(self.now_us)
