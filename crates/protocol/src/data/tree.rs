@@ -74,20 +74,22 @@ pub fn list_next_hops(
     (previous_hop, hop): (Hop, Hop),
     router: &Router,
 ) -> Vec<(Vec<ValidatorIndex>, Hop)> {
-    let (config, roles) = (router.get_config(), router.get_roles(proposal.header.get_view()));
+    let view = proposal.header.get_view();
+    let (config, roles) = (router.get_config(), router.get_roles(view));
     let is_spread = index < proposal.layout.get_spread_count();
-    let select_relay = |relays: &[ValidatorIndex]| router.select_relay(relays, index);
+
     let (mut hops, mut is_cell_relay) = (Vec::new(), hop == Hop::Shard);
     if hop == Hop::Region {
         // A repairer has no connection to the relays there, and they have their own parity.
         let is_relay = roles.regions[config.region].relays.contains(&config.index);
         let destinations = proposal.iter_destinations(config.region).filter(|_| is_relay);
         hops.push((
-            destinations.map(|region| select_relay(&roles.regions[region].relays)).collect(),
+            destinations.map(|region| router.select_relay(&roles.regions[region].relays, index)).collect(),
             Hop::Region,
         ));
         let cells = roles.iter_cells(config.region).filter(|_| is_spread);
-        let mut relays: Vec<_> = cells.map(|cell| select_relay(&cell.relays)).collect();
+        let mut relays: Vec<_> =
+            cells.map(|cell| router.select_relay(&cell.relays, cell.get_relay_index(index, view))).collect();
         // The only cell of a region needs no relay of its own.
         is_cell_relay = relays.len() == 1 || relays.contains(&config.index);
         relays.retain(|&relay| relay != config.index && roles.iter_cells(config.region).count() > 1);

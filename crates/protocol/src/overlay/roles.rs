@@ -40,8 +40,17 @@ pub struct ShardRoles {
 }
 
 pub struct CellRoles {
-    /// One for each data stripe.
+    /// One for each data stripe, or all members if none is active.
     pub relays: Vec<ValidatorIndex>,
+    is_active: bool,
+}
+
+impl CellRoles {
+    /// Returns the index of the relay of `stripe`. A cell may be inactive only because its relays are dead, so its
+    /// relays then change with each view.
+    pub fn get_relay_index(&self, stripe: usize, view: View) -> usize {
+        stripe + if self.is_active { 0 } else { (view.0 % self.relays.len() as u64) as usize }
+    }
 }
 
 pub struct Roles {
@@ -149,8 +158,12 @@ impl Roles {
             ShardRoles { combiners: extend_distinct(&combiners, standby, order.len()) }
         });
         let shards = shards.collect();
-        let cells = topology.cells.iter().map(|cell| CellRoles {
-            relays: assign(&draw_order(&cell.members, 0), MAX_DATA_STRIPE_COUNT, &active),
+        let cells = topology.cells.iter().map(|cell| {
+            let (order, is_active) = (draw_order(&cell.members, 0), cell.members.iter().any(is_active));
+            CellRoles {
+                relays: if is_active { assign(&order, MAX_DATA_STRIPE_COUNT, &active) } else { order },
+                is_active,
+            }
         });
         let cells = cells.collect();
         Self { topology, term, active, regions, shards, cells }
