@@ -109,6 +109,8 @@ pub struct Pacer {
     decrease: Option<(Instant, f64)>,
     /// The latest report of each of the peers that reported last, oldest first.
     reports: VecDeque<(ValidatorIndex, Instant, f64)>,
+    /// The time of the last decrease or report.
+    confirmed_at: Instant,
     capacity: f64,
     sample: Sample,
     /// The packets of `sample` that timed out, for each peer, most first.
@@ -122,6 +124,7 @@ impl Pacer {
             idle_at: now,
             decrease: None,
             reports: VecDeque::new(),
+            confirmed_at: now,
             capacity: MAX_RATE,
             sample: Sample::new(now),
             timeout_counts: Vec::new(),
@@ -131,7 +134,8 @@ impl Pacer {
     }
 
     pub fn get_rate(&self, now: Instant) -> f64 {
-        let Some((decreased_at, fraction)) = self.decrease else { return MAX_RATE };
+        let is_confirmed = now < self.confirmed_at + REPORT_LIFETIME;
+        let Some((decreased_at, fraction)) = self.decrease.filter(|_| is_confirmed) else { return MAX_RATE };
         let compute_growth = |doubling_time| (now - decreased_at).div_duration_f64(doubling_time).exp2();
         let fraction =
             (fraction * compute_growth(RATE_DOUBLING_TIME)).min(compute_growth(CEILING_DOUBLING_TIME));
@@ -183,7 +187,9 @@ impl Pacer {
         }
         let excused_count = self.timeout_counts.iter().take(EXCUSED_PEER_COUNT).map(|(_, count)| count).sum();
         if self.sample.shows_congestion(excused_count) {
+            self.expire_estimate(now);
             let fraction = DECREASE_FACTOR * self.get_rate(now) / self.capacity;
+            self.confirmed_at = now;
             self.decrease = Some((now, fraction.max(MIN_CAPACITY_FRACTION)));
             tracing::debug!(
                 rate = self.get_rate(now),
@@ -194,7 +200,17 @@ impl Pacer {
         }
     }
 
+    /// A sender that has been idle is like a new one. Otherwise one bad moment, such as a start on overloaded hosts,
+    /// would slow its next proposal minutes later.
+    fn expire_estimate(&mut self, now: Instant) {
+        if now >= self.confirmed_at + REPORT_LIFETIME {
+            (self.decrease, self.capacity) = (None, MAX_RATE);
+        }
+    }
+
     pub fn record_report(&mut self, peer: ValidatorIndex, bytes_per_second: u32, now: Instant) {
+        self.expire_estimate(now);
+        self.confirmed_at = now;
         self.reports.retain(|&(other, time, _)| other != peer && now - time < REPORT_LIFETIME);
         if self.reports.len() == MAX_REPORT_COUNT {
             self.reports.pop_front();
@@ -396,6 +412,17 @@ mod tests {
         model.send_burst(1_000_000);
         let (utilization, _) = model.saturate_link();
         assert!(utilization > 0.75 && model.idle_at - model.now < SAMPLE_TIME, "{utilization}");
+    }
+
+    #[test]
+    fn an_idle_sender_forgets_congestion() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
+        model.send_burst(250_000);
+        assert!(model.pacer.get_rate(model.now) < 2.0 * SLOW_RATE);
+        let later = model.now + REPORT_LIFETIME;
+        assert_eq!(model.pacer.get_rate(later), MAX_RATE);
+        model.pacer.record_report(ValidatorIndex(0), 1, later);
+        assert_eq!(model.pacer.get_rate(later), MAX_RATE);
     }
 
     #[test]
