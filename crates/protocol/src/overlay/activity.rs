@@ -111,8 +111,13 @@ impl Activity {
         let topology = router.get_config().topology.clone();
         let prompt = (0..topology.region_count).flat_map(|region| {
             let local = parts.iter().filter(|part| topology.shards[part.shard].region == region);
-            let trusted: Vec<_> = local.filter(|part| !router.health.is_suspected(part.sender)).collect();
-            select_prompt(&trusted, 2 * router.get_timeouts().local_us)
+            // A forged part would hide the real one of its shard.
+            let is_suspected = |part: &Part| router.health.is_suspected(part.sender);
+            let has_alternative =
+                |part: &Part| parts.iter().any(|other| other.shard == part.shard && !is_suspected(other));
+            let usable: Vec<_> =
+                local.filter(|part| !(is_suspected(part) && has_alternative(part))).collect();
+            select_prompt(&usable, 2 * router.get_timeouts().local_us)
         });
         let (prompt, statement): (Vec<_>, _) = (prompt.collect(), id.to_statement());
         let votes: Vec<_> = prompt.iter().map(|part| &part.votes).collect();
