@@ -29,6 +29,11 @@ struct Collection {
     parts: Vec<Part>,
 }
 
+/// A standby aggregator hears only the shards that hedge, and must not count as a witness against the others.
+fn is_representative(signer_count: usize, router: &Router) -> bool {
+    2 * signer_count > router.get_config().validator_count
+}
+
 /// Returns the largest of `parts` of each shard.
 fn select_largest<'a>(parts: impl Iterator<Item = &'a Part>) -> Vec<&'a Part> {
     let mut largest = BTreeMap::<usize, &Part>::new();
@@ -121,7 +126,9 @@ impl Activity {
         });
         let (prompt, statement): (Vec<_>, _) = (prompt.collect(), id.to_statement());
         let votes: Vec<_> = prompt.iter().map(|part| &part.votes).collect();
-        let sum = (!votes.is_empty()).then(|| self.verifier.aggregate(&statement, &votes))?;
+        let signer_count = votes.iter().map(|votes| votes.signers.count()).sum();
+        let sum =
+            is_representative(signer_count, router).then(|| self.verifier.aggregate(&statement, &votes))?;
         sum.invalid_parts.iter().for_each(|&part| router.health.blame_relay(prompt[part].sender));
         Some(Certificate { statement, aggregate: sum.aggregate? })
     }
@@ -138,7 +145,9 @@ impl Activity {
         self.prune(chain.get_view());
         let previous = self.received.get(&sender).and_then(|received| get_height(&received.front()?.1));
         let max_height = chain.get_latest().block.header.get_height() + 1;
-        if get_height(&votes).is_none_or(|height| Some(height) <= previous || height > max_height) {
+        if get_height(&votes).is_none_or(|height| Some(height) <= previous || height > max_height)
+            || !is_representative(votes.aggregate.signers.count(), router)
+        {
             return;
         }
         if !self.iter_votes().any(|held| *held == votes) && !self.verifier.verify_votes(&votes) {
