@@ -181,6 +181,13 @@ impl Element {
         self.shift_left::<1>().add(self)
     }
 
+    /// Lane k of the result is lane `indices[k]`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn permute(&self, indices: __m512i) -> Self {
+        Self(map_limbs!(|index| _mm512_permutexvar_epi64(indices, self.0[index])))
+    }
+
     /// Replaces the lanes in `mask` by those of `other`.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
@@ -251,7 +258,7 @@ impl Operand {
                 product.accumulate_limbs(row + column, self.0[row], self.0[column]);
             }
         });
-        product = Product(map_limbs!(|index| _mm512_slli_epi64::<1>(product.0[index])));
+        product = product.double();
         for_each_limb!(|row| { product.accumulate_limbs(2 * row, self.0[row], self.0[row]) });
         product.reduce()
     }
@@ -292,6 +299,27 @@ impl Product {
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn subtract(&self, other: &Self) -> Self {
         Self(map_limbs!(|index| _mm512_sub_epi64(self.0[index], other.0[index])))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn double(&self) -> Self {
+        Self(map_limbs!(|index| _mm512_slli_epi64::<1>(self.0[index])))
+    }
+
+    /// Applies `combine`, which must be linear, to each column of `products`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn combine_columns(
+        products: &[Self; 3],
+        combine: impl Fn([__m512i; 3]) -> [__m512i; 2],
+    ) -> [Self; 2] {
+        let ([first, second, third], mut results) = (products, [Self::ZERO; 2]);
+        for column in 0..2 * LIMB_COUNT {
+            [results[0].0[column], results[1].0[column]] =
+                combine([first.0[column], second.0[column], third.0[column]]);
+        }
+        results
     }
 
     /// The Montgomery reduction: adds the multiple of p that clears the low eight limbs, and drops them.

@@ -3,6 +3,8 @@
 //! Fp12 is Fp2[w] / (w^6 - xi), with xi = 1 + i. Lane k holds the coefficient of w^k, and lanes 6 and 7 are unused.
 //! A product is a sum of lane-wise Fp2 products of permuted factors, with a single reduction at the end.
 
+use std::arch::x86_64::*;
+
 use blst::{blst_fp, blst_fp6, blst_fp12};
 use blstrs::G1Affine;
 
@@ -60,10 +62,10 @@ impl Complex {
     }
 
     /// Adds the lane-wise products of `terms`. Each is a left factor with the indices that permute it, and the
-    /// indices that select the right factor from `self` and `self` times xi.
+    /// indices that select the right factor from `self` and `self` times xi. The first `doubled_count` terms count twice.
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn add_products(&self, terms: &[(Option<&Factor>, Indices, Indices)]) -> Self {
+    fn add_products(&self, terms: &[(Option<&Factor>, Indices, Indices)], doubled_count: usize) -> Self {
         let factor = self.to_factor();
         let (difference, doubled) =
             (self.real.subtract(&self.imaginary).carry(), self.real.shift_left::<1>().carry());
@@ -71,10 +73,13 @@ impl Complex {
         let mut products = [Product::ZERO; 3];
         for (part, output) in products.iter_mut().enumerate() {
             let mut product = Product::ZERO;
-            for (left, left_indices, right_indices) in terms {
+            for (index, (left, left_indices, right_indices)) in terms.iter().enumerate() {
                 let left = &left.unwrap_or(&factor)[part];
                 let right = factor[part].permute(factor_times_xi[part], create_vector(*right_indices));
                 product.accumulate(&left.permute(left, create_vector(*left_indices)), &right);
+                if index + 1 == doubled_count {
+                    product = product.double();
+                }
             }
             *output = product;
         }
@@ -85,11 +90,26 @@ impl Complex {
         }
     }
 
-    /// Multiplies by `other`, or by `self` if there is none.
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn multiply(&self, other: Option<&Factor>) -> Self {
-        let terms: [_; DEGREE] = std::array::from_fn(|power| (other, [power as u64; _], get_rotation(power)));
-        self.add_products(&terms)
+    fn multiply(&self, other: &Factor) -> Self {
+        let terms: [_; DEGREE] =
+            std::array::from_fn(|power| (Some(other), [power as u64; _], get_rotation(power)));
+        self.add_products(&terms, 0)
+    }
+
+    /// Needs four terms instead of six, as the product of two different coefficients occurs twice.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn square(&self) -> Self {
+        const XI: u64 = LANE_COUNT as u64;
+        self.add_products(
+            &[
+                (None, [1, 0, 0, 1, 0, 0, 0, 0], [XI + 5, 1, 2, 2, 4, 5, 0, 0]),
+                (None, [2, 3, 3, 4, 1, 2, 0, 0], [XI + 4, XI + 4, XI + 5, XI + 5, 3, 3, 0, 0]),
+                (None, [0, 2, 1, 0, 2, 1, 0, 0], [0, XI + 5, 1, 3, 2, 4, 0, 0]),
+                (None, [3, 2, 4, 0, 5, 1, 0, 0], [XI + 3, XI + 5, XI + 4, 3, XI + 5, 4, 0, 0]),
+            ],
+            2,
+        )
     }
 
     /// Multiplies by the line in `lane` of `coefficients`, which are those of 1, w^2 and w^3.
@@ -97,11 +117,14 @@ impl Complex {
     fn multiply_by_line(&self, coefficients: &[Factor; 3], lane: usize) -> Self {
         let [constant, quadratic, cubic] = coefficients.each_ref().map(Some);
         let lane = [lane as u64; _];
-        self.add_products(&[
-            (constant, lane, get_rotation(0)),
-            (quadratic, lane, get_rotation(2)),
-            (cubic, lane, get_rotation(3)),
-        ])
+        self.add_products(
+            &[
+                (constant, lane, get_rotation(0)),
+                (quadratic, lane, get_rotation(2)),
+                (cubic, lane, get_rotation(3)),
+            ],
+            0,
+        )
     }
 
     /// The squaring of Granger and Scott, for values in the cyclotomic subgroup:
@@ -110,13 +133,52 @@ impl Complex {
     /// c0 = 3 (a0 a0 + xi a3 a3) - 2 a0    c1 = 3 (2 xi a2 a5) + 2 a1    c2 = 3 (a1 a1 + xi a4 a4) - 2 a2
     /// c3 = 3 (2 a0 a3) + 2 a3             c4 = 3 (a2 a2 + xi a5 a5) - 2 a4    c5 = 3 (2 a1 a4) + 2 a5
     /// ```
+    ///
+    /// With `2 a b = (a + b)^2 - a^2 - b^2`, these are nine Fp2 squarings, which fit in three lane-wise Fp products.
     #[target_feature(enable = "avx512f,avx512ifma")]
     fn square_cyclotomic(&self) -> Self {
-        const XI: u64 = LANE_COUNT as u64;
-        let quadratic = self.add_products(&[
-            (None, [0, 2, 1, 0, 2, 1, 0, 0], [0, XI + 5, 1, 3, 2, 4, 0, 0]),
-            (None, [3, 2, 4, 0, 5, 1, 0, 0], [XI + 3, XI + 5, XI + 4, 3, XI + 5, 4, 0, 0]),
-        ]);
+        const UPPER_HALF: u8 = 0b0011_1000;
+        const LANE_OF_C1: u8 = 0b10;
+        let Self { real, imaginary } = self;
+        let opposite = create_vector([3, 4, 5, 0, 1, 2, 0, 0]);
+        let (real_sum, imaginary_sum) =
+            (real.add(&real.permute(opposite)), imaginary.add(&imaginary.permute(opposite)));
+        // The real parts of the squares, their imaginary parts, and both parts of the squares of the three sums.
+        let factors = [
+            (real.add(imaginary).carry(), real.subtract(imaginary).carry()),
+            (real.shift_left::<1>().carry(), imaginary.carry()),
+            (
+                real_sum.add(&imaginary_sum.blend(UPPER_HALF, &real_sum)).carry(),
+                real_sum.subtract(&imaginary_sum).blend(UPPER_HALF, &imaginary_sum).carry(),
+            ),
+        ];
+        let mut products = [Product::ZERO; 3];
+        for (output, (left, right)) in products.iter_mut().zip(&factors) {
+            let mut product = Product::ZERO;
+            product.accumulate(left, right);
+            *output = product;
+        }
+        let [real, imaginary] = Product::combine_columns(&products, |[reals, imaginaries, sums]| {
+            let select_pair = |column| {
+                let select = |indices| _mm512_permutexvar_epi64(create_vector(indices), column);
+                (select([0, 2, 1, 0, 2, 1, 0, 0]), select([3, 5, 4, 3, 5, 4, 3, 3]))
+            };
+            let ((low_real, high_real), (low_imaginary, high_imaginary)) =
+                (select_pair(reals), select_pair(imaginaries));
+            let (sum_real, sum_imaginary) = select_pair(sums);
+            let (reals, imaginaries) =
+                (_mm512_add_epi64(low_real, high_real), _mm512_add_epi64(low_imaginary, high_imaginary));
+            let (cross_real, cross_imaginary) =
+                (_mm512_sub_epi64(sum_real, reals), _mm512_sub_epi64(sum_imaginary, imaginaries));
+            let odd_real = _mm512_mask_sub_epi64(cross_real, LANE_OF_C1, cross_real, cross_imaginary);
+            let odd_imaginary =
+                _mm512_mask_add_epi64(cross_imaginary, LANE_OF_C1, cross_real, cross_imaginary);
+            [
+                _mm512_mask_sub_epi64(odd_real, EVEN_LANES, reals, high_imaginary),
+                _mm512_mask_add_epi64(odd_imaginary, EVEN_LANES, imaginaries, high_real),
+            ]
+        });
+        let quadratic = Self { real: real.reduce(), imaginary: imaginary.reduce() };
         let combine = |quadratic: &Element, linear: &Element| {
             quadratic.triple().add(&linear.shift_left::<1>().negate(EVEN_LANES))
         };
@@ -151,7 +213,7 @@ pub fn run_miller_loop(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
     let mut evaluated = vec![[[Operand::ZERO; 3]; 3]; pairs.len()];
     let (mut product, mut line_index) = (Complex::load(&blst_fp12::default()), 0);
     for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
-        product = product.multiply(None);
+        product = product.square();
         for _ in 0..=CURVE_PARAMETER >> bit & 1 {
             for (((_, lines), (x, y)), evaluated) in pairs.iter().zip(&points).zip(&mut evaluated) {
                 if line_index % LANE_COUNT == 0 {
@@ -173,7 +235,7 @@ fn raise_to_curve_parameter(value: &blst_fp12) -> blst_fp12 {
     for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
         (power, unreduced_count) = (power.square_cyclotomic(), unreduced_count + 1);
         if CURVE_PARAMETER >> bit & 1 == 1 {
-            (power, unreduced_count) = (power.multiply(Some(&base)), 0);
+            (power, unreduced_count) = (power.multiply(&base), 0);
         } else if unreduced_count == MAX_UNREDUCED_SQUARINGS {
             (power, unreduced_count) =
                 (Complex { real: power.real.reduce(), imaginary: power.imaginary.reduce() }, 0);
