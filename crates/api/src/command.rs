@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tiercert_types::{
-    Hash, Refusal, Transaction,
+    ClientId, Hash, Refusal, Transaction,
     development::{Diagnostics, Faults},
 };
 use tokio::{
@@ -27,6 +27,7 @@ pub enum Command {
     Submit {
         id: Hash,
         transaction: Transaction,
+        client: ClientId,
         reply: oneshot::Sender<std::result::Result<(), Refusal>>,
     },
     SetFaults(Faults),

@@ -9,6 +9,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use socket2::SockRef;
+use tiercert_types::ClientId;
 use tiercert_types::{Level, Limits};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -155,6 +156,9 @@ impl Server {
                 if let Some(local_client) = local_client {
                     request.extensions_mut().insert(local_client);
                 }
+                let forwarded = local_client.and_then(|_| find_forwarded_address(request.headers()));
+                let address = forwarded.or(addresses.map(|(peer, _)| peer.ip()));
+                request.extensions_mut().insert(address.map(ClientId::from).unwrap_or_default());
                 Box::pin(handle_request(shared.clone(), router.clone(), request))
             });
             if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
@@ -198,4 +202,19 @@ impl Server {
         let matching = self.connections.iter().filter(|(_, (connection, _))| predicate(connection, now));
         self.evict_connections(matching.map(|(id, _)| *id).collect::<Vec<_>>());
     }
+}
+
+/// The client for which a reverse proxy speaks. The proxy appends it, so only the last entry is not the client's own.
+fn find_forwarded_address(headers: &hyper::HeaderMap) -> Option<std::net::IpAddr> {
+    headers
+        .get_all("x-forwarded-for")
+        .iter()
+        .next_back()?
+        .to_str()
+        .ok()?
+        .rsplit(',')
+        .next()?
+        .trim()
+        .parse()
+        .ok()
 }

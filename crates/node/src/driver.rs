@@ -107,8 +107,8 @@ impl Driver {
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Submit { id, transaction, reply } => {
-                let _ = reply.send(self.validator.submit(id, transaction));
+            Command::Submit { id, transaction, client, reply } => {
+                let _ = reply.send(self.validator.submit(id, transaction, client));
             }
             Command::SetFaults(faults) => self.set_faults(faults),
             Command::ResetMaxima => self.handle_input(Input::ResetMaxima),

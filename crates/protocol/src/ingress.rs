@@ -203,8 +203,8 @@ impl Ingress<'_> {
             }
             Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
-            Message::Transactions { transactions, attempt, hop } => {
-                Message::Transactions { transactions, attempt, hop }
+            Message::Transactions { transactions, origin, attempt, hop } => {
+                Message::Transactions { transactions, origin, attempt, hop }
             }
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce, is_delegated } => {

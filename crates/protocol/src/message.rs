@@ -293,6 +293,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     Full(F),
     Transactions {
         transactions: Vec<Transaction>,
+        /// The entry validator. It only divides the sender's own share, so it needs no proof.
+        origin: ValidatorIndex,
         attempt: u32,
         hop: Hop,
     },

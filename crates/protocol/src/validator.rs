@@ -6,7 +6,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{
-    Certificate, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction, ValidatorIndex,
+    Certificate, ClientId, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
+    ValidatorIndex,
     development::{Diagnostics, Statistics},
 };
 
@@ -144,9 +145,9 @@ impl Validator {
     }
 
     /// Accepts a client's transaction, whose size and expiry the caller has checked.
-    pub fn submit(&mut self, id: Hash, transaction: Transaction) -> Result<(), Refusal> {
+    pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
         match self.get_state() {
-            State::Ready => self.transactions.submit(id, transaction, &self.chain, &self.router),
+            State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.router),
             State::Syncing => Err(Refusal::Syncing),
             State::NoQuorum => Err(Refusal::NoQuorum),
         }
@@ -279,9 +280,9 @@ impl Validator {
                 }
             }
             Message::Full(proof) => self.accept_full(proof, sender),
-            Message::Transactions { transactions, attempt, hop } => {
-                self.transactions.handle_transactions(sender, transactions, (attempt, hop), chain, router)
-            }
+            Message::Transactions { transactions, origin, attempt, hop } => self
+                .transactions
+                .handle_transactions(sender, transactions, (origin, attempt, hop), chain, router),
             Message::Progress(progress) => {
                 chain
                     .collect_certificates(&progress)
@@ -457,6 +458,8 @@ impl Validator {
 
     fn advance_data(&mut self, timers: &mut Timers) {
         let Self { chain, router, .. } = self;
+        let proposal_time_us = self.agreement.get_proposal_time_us(chain, router);
+        self.transactions.capacity.observe_view(proposal_time_us, &self.proposals, chain, router);
         self.transactions.poll(self.agreement.get_valid_block(chain), chain, router, timers);
         self.proposals.poll(chain, router, timers);
         self.overlay.prepare_next_views(chain, router, timers);

@@ -7,7 +7,7 @@ use rand::RngExt;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::{
-    Block, Genesis, Hash, Height, Level, Parameters, Refusal, State, Transaction, ValidatorIndex,
+    Block, ClientId, Genesis, Hash, Height, Level, Parameters, Refusal, State, Transaction, ValidatorIndex,
     development::Faults,
 };
 
@@ -217,11 +217,20 @@ impl Simulation {
 
     /// Returns `None` if `process` is down or paused.
     pub fn submit(&mut self, process: ProcessId, transaction: &Transaction) -> Option<Result<(), Refusal>> {
+        self.submit_as(ClientId::default(), process, transaction)
+    }
+
+    pub fn submit_as(
+        &mut self,
+        client: ClientId,
+        process: ProcessId,
+        transaction: &Transaction,
+    ) -> Option<Result<(), Refusal>> {
         let instance =
             self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
         let result = instance.call(|validator| {
             let copy = Transaction { payload: transaction.payload.to_vec().into(), ..*transaction };
-            validator.submit(transaction.compute_id(), copy)
+            validator.submit(transaction.compute_id(), copy, client)
         });
         self.schedule_wake(self.now_us, process);
         Some(result)

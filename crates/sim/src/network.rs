@@ -115,8 +115,33 @@ pub struct Network {
     pub filter: Option<Box<dyn Fn(&Message) -> bool>>,
     /// Limits the blocks and transactions on each link. Other messages overtake them.
     pub bulk_bytes_per_second: Option<u64>,
+    /// By sender.
+    pub uplinks: Vec<Uplink>,
     /// By sender and recipient.
     links: Vec<Vec<Link>>,
+}
+
+/// What one process sends to all others. Blocks and transactions wait for all earlier messages, and the others only
+/// for each other.
+#[derive(Clone, Default)]
+pub struct Uplink {
+    pub bytes_per_second: Option<u64>,
+    control_sent_at_us: u64,
+    all_sent_at_us: u64,
+}
+
+impl Uplink {
+    /// Returns the time at which the last byte of `packet` has left.
+    fn reserve(&mut self, Packet { bytes, message }: &Packet, now_us: u64) -> u64 {
+        let Some(rate) = self.bytes_per_second else { return now_us };
+        let transfer_us = bytes.len() as u64 * SECOND / rate;
+        self.all_sent_at_us = self.all_sent_at_us.max(now_us) + transfer_us;
+        if message.is_bulk() {
+            return self.all_sent_at_us;
+        }
+        self.control_sent_at_us = self.control_sent_at_us.max(now_us) + transfer_us;
+        self.control_sent_at_us
+    }
 }
 
 #[derive(Default)]
@@ -143,6 +168,7 @@ impl Network {
             drop_rules: Vec::new(),
             filter: None,
             bulk_bytes_per_second: None,
+            uplinks: vec![Uplink::default(); regions.len()],
             links: regions.iter().map(build_links).collect(),
         }
     }
@@ -161,8 +187,9 @@ impl Network {
         rng: &mut impl Rng,
         now_us: u64,
         (sender, recipient): (ProcessId, ProcessId),
-        Packet { bytes, message }: &Packet,
+        packet: &Packet,
     ) -> [Option<u64>; 2] {
+        let (Packet { bytes, message }, sent_at_us) = (packet, self.uplinks[sender].reserve(packet, now_us));
         let Conditions { loss_probability, duplicate_probability, hold_probability, max_hold_us } =
             self.conditions;
         self.drop_rules.retain(|rule| rule.until_us > now_us);
@@ -177,10 +204,11 @@ impl Network {
             return [None; 2];
         }
         let earliest_us =
-            now_us + self.get_delay_us(sender, recipient) + rng.random_range(0..Self::MAX_JITTER_US);
+            sent_at_us + self.get_delay_us(sender, recipient) + rng.random_range(0..Self::MAX_JITTER_US);
         let link = &mut self.links[sender][recipient];
         let (arrival_us, transfer_us) = match self.bulk_bytes_per_second.filter(|_| message.is_bulk()) {
             Some(rate) => (&mut link.last_bulk_arrival_us, bytes.len() as u64 * SECOND / rate),
+            None if message.is_bulk() && sent_at_us > now_us => (&mut link.last_bulk_arrival_us, 0),
             None => (&mut link.last_arrival_us, 0),
         };
         *arrival_us = earliest_us.max(*arrival_us) + transfer_us;

@@ -33,6 +33,7 @@ pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use status::{Health, NotReadyReason, Refusal, State, Status};
 pub use transaction::{
-    MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction, compute_transaction_id,
+    ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
+    compute_transaction_id,
 };
 pub use transaction_index::TransactionIndex;

@@ -1,5 +1,7 @@
 //! Transactions: opaque bytes with an expiry time.
 
+use std::net::IpAddr;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -21,6 +23,20 @@ pub struct Transaction {
     #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^(0x)?([0-9a-fA-F]{2})*$"))]
     pub payload: Bytes,
     pub expires_at_ms: u64,
+}
+
+/// Identifies the sender of a submission, among which a validator's share of the blocks is divided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub u64);
+
+impl From<IpAddr> for ClientId {
+    /// An IPv6 host controls a whole /64. No routed prefix starts with 32 zero bits, so none equals an IPv4 address.
+    fn from(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+        })
+    }
 }
 
 fn decode_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiercert_types::{Hash, Height, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
+use tiercert_types::{ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -128,7 +128,7 @@ impl<'a> Wait<'a> {
         })
     }
 
-    async fn submit_transaction(&self, transaction: Transaction) -> Result<Admission> {
+    async fn submit_transaction(&self, transaction: Transaction, client: ClientId) -> Result<Admission> {
         let (ledger, id, progress) = (&self.api.ledger, self.id, self.api.ledger.get_progress());
         match ledger.find_transaction(&progress, &id, self.expires_at_ms)? {
             Lookup::Found(_) => return Ok(Admission::Accepted),
@@ -137,7 +137,10 @@ impl<'a> Wait<'a> {
         }
         // The local clock may be ahead, so a transaction that has expired on it still goes to the pool.
         let is_late = ledger.clock.check_expiry(transaction.expires_at_ms, progress.chain_time)?;
-        self.api.commands.call(self.deadline, |reply| Command::Submit { id, transaction, reply }).await??;
+        self.api
+            .commands
+            .call(self.deadline, |reply| Command::Submit { id, transaction, client, reply })
+            .await??;
         Ok(if is_late { Admission::Late } else { Admission::Accepted })
     }
 
@@ -193,6 +196,7 @@ fn parse_submission(api: &ApiState, query: &SubmitQuery, body: &[u8]) -> Result<
         (status = 202, description = "Without `wait`: accepted", body = Accepted)))]
 pub(super) async fn submit_transaction(
     State(api): Api,
+    Extension(client): Extension<ClientId>,
     query: QueryResult<SubmitQuery>,
     body: Bytes,
 ) -> Result<Response> {
@@ -204,7 +208,7 @@ pub(super) async fn submit_transaction(
         // A request that is refused for too many waits must not add its transaction to the load.
         wait.reserve_slot()?;
     }
-    let admission = wait.submit_transaction(transaction).await?;
+    let admission = wait.submit_transaction(transaction, client).await?;
     // Until here, the body's part of `max_request_bytes` also accounts for the payload.
     drop(body);
     Ok(match query.wait {

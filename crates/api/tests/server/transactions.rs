@@ -264,3 +264,26 @@ async fn a_wait_times_out_at_the_capped_timeout() {
     let reply = validator.send(build_submission(&query, &build_transactions(1, 8)[0])).await;
     assert!(reply.assert_error(504, "timeout").contains("50 ms"));
 }
+
+#[tokio::test]
+async fn a_submission_is_charged_to_the_address_that_a_local_proxy_appended() {
+    let validator = Validator::start();
+    let cases = [
+        (None, "127.0.0.1"),
+        (Some("unknown"), "127.0.0.1"),
+        (Some("192.0.2.1, 192.0.2.2"), "192.0.2.2"),
+        (Some("::ffff:192.0.2.3"), "192.0.2.3"),
+        (Some("2001:db8:0:1::5"), "2001:db8:0:1::"),
+    ];
+    for ((header, _), transaction) in cases.iter().zip(build_transactions(cases.len(), 16)) {
+        let mut request = build_submission("", &transaction);
+        request.headers_mut().extend(header.map(|value| {
+            (hyper::header::HeaderName::from_static("x-forwarded-for"), value.parse().unwrap())
+        }));
+        assert_eq!(validator.send(request).await.status, 202);
+    }
+    let expected = cases
+        .map(|(_, address)| tiercert_types::ClientId::from(address.parse::<std::net::IpAddr>().unwrap()));
+    assert_eq!(validator.protocol.lock().clients, expected);
+    assert_eq!(std::collections::BTreeSet::from(expected).len(), 4);
+}

@@ -26,6 +26,7 @@ pub const READY_DURATION: Duration = Duration::from_secs(3600);
 /// What the stand-in for the protocol thread has received, and how it answers.
 #[derive(Default)]
 pub struct Protocol {
+    pub clients: Vec<tiercert_types::ClientId>,
     pub submitted_ids: Vec<Hash>,
     pub faults: Option<Faults>,
     pub refusal: Option<Refusal>,
@@ -37,9 +38,10 @@ impl Protocol {
     fn handle_command(&mut self, command: Command) {
         self.on_command.take().into_iter().for_each(|callback| callback());
         match command {
-            Command::Submit { id, transaction, reply } => {
+            Command::Submit { id, transaction, client, reply } => {
                 assert_eq!(id, transaction.compute_id());
                 self.submitted_ids.push(id);
+                self.clients.push(client);
                 let _ = reply.send(self.refusal.map_or(Ok(()), Err));
             }
             Command::SetFaults(faults) => self.faults = Some(faults),

@@ -6,6 +6,7 @@
 
 use std::{
     collections::HashSet,
+    net::Ipv4Addr,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -37,6 +38,7 @@ const TRANSACTIONS_PER_THREAD_SECOND: f64 = 400.0;
 /// A larger payload costs a thread in proportion to its size.
 const MAX_LIGHT_BYTES: f64 = 4000.0;
 const MAX_THREAD_COUNT: usize = 12;
+const FIRST_SENDER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 
 /// The transactions that one generator sends.
 enum Part {
@@ -91,7 +93,7 @@ impl Load {
             (0..modulus).map(move |remainder| Part::Named { sender: index, remainder, modulus })
         });
         let generators = base_parts.chain(named_parts).map(|part| {
-            let (generator, runtime) = (Arc::new(Generator::new(context)?), start_runtime("load")?);
+            let (generator, runtime) = (Arc::new(Generator::new(context, &part)?), start_runtime("load")?);
             runtime.spawn(generator.clone().dispatch_transactions(part, first_time_us));
             Ok((generator, runtime))
         });
@@ -105,10 +107,19 @@ impl Load {
 }
 
 impl Generator {
-    fn new(context: &Arc<Context>) -> anyhow::Result<Self> {
+    fn new(context: &Arc<Context>, part: &Part) -> anyhow::Result<Self> {
         let plan = &context.plan;
         let request_timeout = Duration::from_millis(plan.scenario.deadline_ms);
-        let options = Options { request_timeout, http2_prior_knowledge: true, ..Options::default() };
+        // Validators tell senders apart by their addresses, of which only the loopback network has spare ones.
+        let is_loopback = context.api_addresses.iter().all(|address| address.contains("127.0.0.1:"));
+        let local_address = match *part {
+            Part::Named { sender, .. } if is_loopback => {
+                Some(Ipv4Addr::from_bits(FIRST_SENDER_ADDRESS.to_bits() + u32::from(sender)).into())
+            }
+            _ => None,
+        };
+        let options =
+            Options { request_timeout, local_address, http2_prior_knowledge: true, ..Options::default() };
         let client = context.create_client(options)?;
         let clients = plan.iter_validators().map(|entry| {
             let region_size = plan.regions[plan.get_placement(entry).region].len();

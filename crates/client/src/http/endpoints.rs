@@ -33,6 +33,8 @@ pub struct Options {
     /// one descriptor each. It is off because proxies and HTTP/1.1 servers reject it. Turn it on for direct
     /// connections to validators under load. See `journal/client.md`.
     pub http2_prior_knowledge: bool,
+    /// The source address of the connections. An overloaded validator shares its capacity among addresses.
+    pub local_address: Option<std::net::IpAddr>,
 }
 
 impl Default for Options {
@@ -43,6 +45,7 @@ impl Default for Options {
             heartbeat_timeout: Duration::from_secs(2),
             max_stream_lag: Duration::from_secs(1),
             http2_prior_knowledge: false,
+            local_address: None,
         }
     }
 }
@@ -79,7 +82,7 @@ impl Endpoints {
     ) -> Result<Self, Error> {
         let list: Arc<[Endpoint]> = urls
             .into_iter()
-            .map(|url| Endpoint::new(url.as_ref(), &pools, options.http2_prior_knowledge))
+            .map(|url| Endpoint::new(url.as_ref(), &pools, &options))
             .collect::<Result<_, _>>()?;
         if list.is_empty() {
             return Err(Error::NoEndpoint);

@@ -7,7 +7,7 @@ use reqwest::{RequestBuilder, Response, Url, redirect};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Notify, time::sleep};
 
-use super::{Error, Failure};
+use super::{Error, Failure, Options};
 
 /// The limit for every response and event but a block. A proof takes under 8 KiB with 4,000 validators.
 pub(super) const MAX_RESPONSE_BYTES: usize = 64 * 1024;
@@ -23,7 +23,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct Pools(Mutex<HashMap<(bool, bool), reqwest::Client>>);
 
 impl Pools {
-    fn get_pool(&self, url: &Url, http2_prior_knowledge: bool) -> reqwest::Result<reqwest::Client> {
+    fn get_pool(&self, url: &Url, options: &Options) -> reqwest::Result<reqwest::Client> {
         let key @ (is_loopback, is_https) = (is_loopback(url), url.scheme() == "https");
         let mut pools = self.0.lock();
         if let Some(pool) = pools.get(&key) {
@@ -33,6 +33,7 @@ impl Pools {
         #[allow(deprecated, reason = "the validators use ring too, and aws-lc would be a second C library")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let mut builder = reqwest::Client::builder()
+            .local_address(options.local_address)
             .redirect(redirect::Policy::none())
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL);
@@ -41,7 +42,7 @@ impl Pools {
         }
         if !is_https {
             builder = builder.tls_certs_only([]);
-            if http2_prior_knowledge {
+            if options.http2_prior_knowledge {
                 builder = builder.http2_prior_knowledge();
             }
         }
@@ -76,7 +77,7 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
-    pub(super) fn new(text: &str, pools: &Pools, http2_prior_knowledge: bool) -> Result<Self, Error> {
+    pub(super) fn new(text: &str, pools: &Pools, options: &Options) -> Result<Self, Error> {
         let create_error = |reason: String| Error::InvalidEndpoint { url: redact_invalid_url(text), reason };
         let prefix = if text.contains("://") { "" } else { "http://" };
         let mut url = Url::parse(&format!("{prefix}{}", text.trim()))
@@ -87,9 +88,8 @@ impl Endpoint {
         if url.path().contains('@') {
             return Err(create_error("a \"/\" in a password must be written as %2F".into()));
         }
-        let pool = pools
-            .get_pool(&url, http2_prior_knowledge)
-            .map_err(|error| create_error(Failure::from(error).to_string()))?;
+        let pool =
+            pools.get_pool(&url, options).map_err(|error| create_error(Failure::from(error).to_string()))?;
         let base_url = url.as_str().trim_end_matches('/').to_owned();
         // Both calls succeed for every http or https URL.
         let _ = (url.set_username(""), url.set_password(None));

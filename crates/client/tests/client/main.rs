@@ -28,6 +28,7 @@ fn get_options() -> Options {
         heartbeat_timeout: LONG_TIMEOUT,
         max_stream_lag: LONG_TIMEOUT,
         http2_prior_knowledge: false,
+        local_address: None,
     }
 }
 

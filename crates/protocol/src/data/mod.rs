@@ -1,6 +1,11 @@
 //! The path of the payload: transactions on their way to a proposer, and blocks on their way from it.
 
+mod admission;
 mod assembly;
+mod baseline;
+mod capacity;
+mod forwarding;
+mod offers;
 mod pool;
 mod proposals;
 mod sealing;

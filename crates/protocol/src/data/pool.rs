@@ -1,18 +1,37 @@
 //! Holds transactions until they are final, and shares memory and block space fairly among their senders.
 //!
-//! A peer that floods a pool displaces only its own transactions, and gets no more of a full block than any other.
+//! A peer that floods a pool displaces only its own transactions, and cannot keep those of others out of a block.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tiercert_types::{Hash, Transaction, ValidatorIndex};
+use tiercert_types::{ClientId, Hash, Transaction, ValidatorIndex, View};
 
+use super::admission::Backlog;
 use crate::overlay::retry::Retry;
 
 /// The memory of an entry beyond its payload.
-const ENTRY_OVERHEAD_BYTES: usize = 256;
+const ENTRY_OVERHEAD_BYTES: usize = 320;
 
 /// Numbers the entries in order of arrival.
 pub type EntryId = u64;
+
+/// The duty to pass a transaction towards an aggregator.
+#[derive(Clone, Copy)]
+pub struct Forward {
+    /// The entry validator.
+    pub origin: ValidatorIndex,
+    /// Chooses the combiner and the aggregator.
+    pub path: u32,
+    /// `None` until it is sent.
+    pub recipient: Option<ValidatorIndex>,
+}
+
+/// The duty to offer a transaction to proposers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Offer {
+    Due,
+    Sent(View, ValidatorIndex),
+}
 
 pub struct Entry {
     pub id: Hash,
@@ -20,12 +39,24 @@ pub struct Entry {
     pub received_at_us: u64,
     /// The peer to which it is charged, or this validator if a client submitted it here.
     pub sender: ValidatorIndex,
-    /// Whether this validator offers it to each next proposer.
-    pub is_offered: bool,
+    /// Divides the sender's share: the client here, and otherwise the entry validator that the sender names.
+    pub flow: u64,
+    pub forward: Option<Forward>,
+    pub offer: Option<Offer>,
     pub retry: Retry,
 }
 
 impl Entry {
+    pub fn new(
+        id: Hash,
+        transaction: Transaction,
+        (sender, flow): (ValidatorIndex, u64),
+        now_us: u64,
+    ) -> Self {
+        let retry = Retry::default();
+        Self { id, transaction, received_at_us: now_us, sender, flow, forward: None, offer: None, retry }
+    }
+
     fn get_size(&self) -> usize {
         self.transaction.payload.len() + ENTRY_OVERHEAD_BYTES
     }
@@ -38,6 +69,28 @@ struct Account {
     bytes: usize,
 }
 
+/// An entry during a selection. The fields are in the order of priority.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    /// The bytes that precede it in its group.
+    offset: usize,
+    size: usize,
+    entry_id: EntryId,
+    expires_at_ms: u64,
+    sender: ValidatorIndex,
+    flow: u64,
+}
+
+/// Interleaves the groups of `candidates` byte for byte, and keeps the order within each.
+fn interleave_groups<Key: Ord>(candidates: &mut [Candidate], get_group: impl Fn(&Candidate) -> Key) {
+    let mut group_bytes = BTreeMap::<Key, usize>::new();
+    for candidate in candidates.iter_mut() {
+        let offset = group_bytes.entry(get_group(candidate)).or_default();
+        candidate.offset = std::mem::replace(offset, *offset + candidate.size);
+    }
+    candidates.sort_unstable();
+}
+
 pub struct Pool {
     own_index: ValidatorIndex,
     /// The limit on the entries of all peers together.
@@ -45,14 +98,39 @@ pub struct Pool {
     entries: BTreeMap<EntryId, Entry>,
     entry_ids: HashMap<Hash, EntryId>,
     accounts: BTreeMap<ValidatorIndex, Account>,
+    /// The encoded bytes of the local entries, by client and in all.
+    client_bytes: BTreeMap<u64, usize>,
+    local_bytes: usize,
+    /// The client with the most bytes, among those that submitted since it became that.
+    heaviest_client: u64,
     next_entry_id: EntryId,
     total_bytes: usize,
 }
 
 impl Pool {
     pub fn new(own_index: ValidatorIndex, max_remote_bytes: usize) -> Self {
-        let (entries, entry_ids, accounts) = Default::default();
-        Self { own_index, max_remote_bytes, entries, entry_ids, accounts, next_entry_id: 0, total_bytes: 0 }
+        let (
+            entries,
+            entry_ids,
+            accounts,
+            client_bytes,
+            local_bytes,
+            heaviest_client,
+            next_entry_id,
+            total_bytes,
+        ) = Default::default();
+        Self {
+            own_index,
+            max_remote_bytes,
+            entries,
+            entry_ids,
+            accounts,
+            client_bytes,
+            local_bytes,
+            heaviest_client,
+            next_entry_id,
+            total_bytes,
+        }
     }
 
     pub fn get_length(&self) -> usize {
@@ -67,13 +145,39 @@ impl Pool {
         self.accounts.get(&sender).map_or(0, |account| account.bytes)
     }
 
+    pub fn get_entry_mut(&mut self, entry_id: EntryId) -> Option<&mut Entry> {
+        self.entries.get_mut(&entry_id)
+    }
+
     pub fn get_oldest_local(&self) -> Option<&Entry> {
         self.entries.get(self.accounts.get(&self.own_index)?.entry_ids.first()?)
     }
 
-    pub fn iter_local_mut(&mut self) -> impl Iterator<Item = (EntryId, &mut Entry)> {
-        let entries = self.entries.iter_mut().filter(|(_, entry)| entry.sender == self.own_index);
-        entries.map(|(&entry_id, entry)| (entry_id, entry))
+    pub fn is_local(&self, id: &Hash) -> bool {
+        self.entry_ids.get(id).is_some_and(|entry_id| self.entries[entry_id].sender == self.own_index)
+    }
+
+    pub fn get_backlog(&self, client: ClientId) -> Backlog {
+        let get_bytes = |flow| self.client_bytes.get(&flow).copied().unwrap_or(0);
+        Backlog {
+            total_bytes: self.local_bytes,
+            client_bytes: get_bytes(client.0),
+            client_count: self.client_bytes.len(),
+            heaviest_bytes: get_bytes(self.heaviest_client),
+        }
+    }
+
+    /// In order of arrival.
+    pub fn iter(&self) -> impl Iterator<Item = (EntryId, &Entry)> {
+        self.entries.iter().map(|(&entry_id, entry)| (entry_id, entry))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (EntryId, &mut Entry)> {
+        self.entries.iter_mut().map(|(&entry_id, entry)| (entry_id, entry))
+    }
+
+    pub fn iter_transactions<'a>(&'a self, entry_ids: &[EntryId]) -> impl Iterator<Item = &'a Transaction> {
+        entry_ids.iter().filter_map(|entry_id| Some(&self.entries.get(entry_id)?.transaction))
     }
 
     fn is_full(&self) -> bool {
@@ -96,6 +200,13 @@ impl Pool {
         account.entry_ids.insert(entry_id);
         account.bytes += entry.get_size();
         self.total_bytes += entry.get_size();
+        if entry.sender == self.own_index {
+            self.local_bytes += entry.transaction.get_encoded_size();
+            *self.client_bytes.entry(entry.flow).or_default() += entry.transaction.get_encoded_size();
+            if self.client_bytes.get(&entry.flow) > self.client_bytes.get(&self.heaviest_client) {
+                self.heaviest_client = entry.flow;
+            }
+        }
         self.entry_ids.insert(entry.id, entry_id);
         self.entries.entry(entry_id).insert_entry(entry).into_mut()
     }
@@ -109,6 +220,14 @@ impl Pool {
             self.accounts.remove(&entry.sender);
         }
         self.total_bytes -= entry.get_size();
+        if entry.sender == self.own_index {
+            self.local_bytes -= entry.transaction.get_encoded_size();
+            let client_bytes = self.client_bytes.get_mut(&entry.flow)?;
+            *client_bytes -= entry.transaction.get_encoded_size();
+            if *client_bytes == 0 {
+                self.client_bytes.remove(&entry.flow);
+            }
+        }
         self.entry_ids.remove(&entry.id);
         Some(entry)
     }
@@ -125,7 +244,8 @@ impl Pool {
             let is_passed = held.sender != self.own_index
                 && (new.sender == self.own_index
                     || self.get_bytes(new.sender) <= self.get_bytes(held.sender));
-            let entry = if is_passed { Entry { is_offered: held.is_offered, ..new } } else { held };
+            let entry =
+                if is_passed { Entry { forward: held.forward, offer: held.offer, ..new } } else { held };
             return (entry_id, self.charge(entry_id, entry));
         }
         while new.sender != self.own_index
@@ -138,10 +258,8 @@ impl Pool {
         (self.next_entry_id, self.charge(self.next_entry_id, new))
     }
 
-    pub fn remove(&mut self, id: &Hash) {
-        if let Some(&entry_id) = self.entry_ids.get(id) {
-            self.remove_entry(entry_id);
-        }
+    pub fn remove(&mut self, id: &Hash) -> Option<Entry> {
+        self.remove_entry(*self.entry_ids.get(id)?)
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&Entry) -> bool) {
@@ -152,27 +270,48 @@ impl Pool {
         }
     }
 
-    /// Chooses eligible entries whose encodings fit into `max_bytes`, in order of arrival. If not all fit, each
-    /// sender's oldest ones get an equal share.
-    pub fn select(&self, max_bytes: usize, is_eligible: impl Fn(&Entry) -> bool) -> Vec<EntryId> {
-        let mut sender_bytes = BTreeMap::<ValidatorIndex, usize>::new();
-        let eligible =
-            self.entries.iter().filter(|(_, entry)| is_eligible(entry)).map(|(&entry_id, entry)| {
-                let (size, offset) =
-                    (entry.transaction.get_encoded_size(), sender_bytes.entry(entry.sender).or_default());
-                (std::mem::replace(offset, *offset + size), entry_id, size)
-            });
-        let mut selected: Vec<_> = eligible.collect();
-        if sender_bytes.values().sum::<usize>() > max_bytes {
-            selected.sort_unstable();
-            let mut used_bytes = 0;
-            selected.retain(|(_, _, size)| {
-                used_bytes += size;
-                used_bytes <= max_bytes
-            });
-            selected.sort_unstable_by_key(|(_, entry_id, _)| *entry_id);
+    /// Chooses among `entry_ids`, which are in order of arrival, as close to `limit` encoded bytes as it can: at least
+    /// one entry, and at most `max_bytes`. The result is in order of priority.
+    ///
+    /// If not all fit, half of `limit` is shared equally among the senders, and each sender's part among its flows.
+    /// The entries that expire first get the rest, so that a backlog is served in time.
+    pub fn select(
+        &self,
+        entry_ids: impl IntoIterator<Item = EntryId>,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Vec<EntryId> {
+        let candidates = entry_ids.into_iter().filter_map(|entry_id| {
+            let Entry { transaction, sender, flow, .. } = self.entries.get(&entry_id)?;
+            Some(Candidate {
+                offset: 0,
+                size: transaction.get_encoded_size(),
+                entry_id,
+                expires_at_ms: transaction.expires_at_ms,
+                sender: *sender,
+                flow: *flow,
+            })
+        });
+        let (mut candidates, mut used_bytes): (Vec<_>, _) = (candidates.collect(), 0);
+        if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
+            interleave_groups(&mut candidates, |candidate| (candidate.sender, candidate.flow));
+            interleave_groups(&mut candidates, |candidate| candidate.sender);
+            let mut shared_bytes = 0;
+            let is_shared = |candidate: &&Candidate| {
+                let offset = shared_bytes;
+                shared_bytes += candidate.size;
+                offset < limit / 2
+            };
+            let shared_count = candidates.iter().take_while(is_shared).count();
+            candidates[shared_count..]
+                .sort_unstable_by_key(|candidate| (candidate.expires_at_ms, candidate.entry_id));
         }
-        selected.into_iter().map(|(_, entry_id, _)| entry_id).collect()
+        let selected = candidates.into_iter().take_while(|candidate| {
+            let offset = used_bytes;
+            used_bytes += candidate.size;
+            used_bytes <= max_bytes && (offset <= limit / 2 || offset + candidate.size / 2 <= limit)
+        });
+        selected.map(|candidate| candidate.entry_id).collect()
     }
 }
 
@@ -184,8 +323,7 @@ mod tests {
 
     fn build_entry(sender: u32, number: u64) -> Entry {
         let transaction = Transaction { payload: vec![0; 100].into(), expires_at_ms: number };
-        let (id, sender) = (transaction.compute_id(), ValidatorIndex(sender));
-        Entry { id, transaction, received_at_us: 0, sender, is_offered: false, retry: Retry::default() }
+        Entry::new(transaction.compute_id(), transaction, (ValidatorIndex(sender), number / 5000), 0)
     }
 
     fn build_flooded_pool() -> Pool {
@@ -203,13 +341,29 @@ mod tests {
         assert_eq!((pool.get_length(), pool.get_bytes(ValidatorIndex(2))), (100, 10 * ENTRY_BYTES));
     }
 
+    fn select_numbers(pool: &Pool, limit: usize, max_bytes: usize) -> Vec<u64> {
+        let selected = pool.select(pool.iter().map(|(entry_id, _)| entry_id), limit, max_bytes);
+        pool.iter_transactions(&selected).map(|transaction| transaction.expires_at_ms).collect()
+    }
+
     #[test]
-    fn full_block_is_shared_equally_and_keeps_the_order_of_arrival() {
+    fn half_of_a_full_block_is_shared_equally_and_the_rest_goes_by_expiry() {
         let mut pool = build_flooded_pool();
         (2000..2010).for_each(|number| _ = pool.insert(build_entry(2, number)));
-        let selected = pool.select(6 * 112, |_| true).into_iter();
-        let numbers = selected.map(|entry_id| pool.get_entry(entry_id).unwrap().transaction.expires_at_ms);
-        assert_eq!(numbers.collect::<Vec<_>>(), [0, 1, 2, 2000, 2001, 2002]);
+        assert_eq!(select_numbers(&pool, 8 * 112, 8 * 112), [0, 2000, 1, 2001, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn flows_divide_the_share_of_their_sender_without_enlarging_it() {
+        let mut pool = Pool::new(ValidatorIndex(0), usize::MAX);
+        (0..20).chain([5000, 10_000, 15_000]).for_each(|number| _ = pool.insert(build_entry(1, number)));
+        (2000..2010).for_each(|number| _ = pool.insert(build_entry(2, number)));
+        assert_eq!(select_numbers(&pool, 12 * 112, 6 * 112), [0, 2000, 5000, 2001, 10_000, 2002]);
+    }
+
+    #[test]
+    fn transaction_above_the_limit_is_selected_alone() {
+        assert_eq!(select_numbers(&build_flooded_pool(), 10, 1000), [0]);
     }
 
     #[test]

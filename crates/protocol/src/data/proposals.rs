@@ -77,6 +77,10 @@ impl Proposals {
         self.assemblies.range(get_keys(view)).filter_map(|(_, assembly)| assembly.block.as_ref())
     }
 
+    pub fn iter_proposals(&self, view: View) -> impl Iterator<Item = &Arc<VerifiedProposal>> {
+        self.assemblies.range(get_keys(view)).map(|(_, assembly)| assembly.get_proposal())
+    }
+
     pub fn get_evidence(&self, header: &Header) -> &[Certificate] {
         self.get_assembly(header).map_or(&[], |assembly| &assembly.get_proposal().evidence)
     }

@@ -1,76 +1,50 @@
-//! Admits transactions, and forwards them towards the next proposer.
+//! Admits transactions, and moves them towards a proposer until they are final.
 //!
 //! ```text
 //! entry validator -> shard combiner -> aggregator of its region -> next proposer
 //! ```
-//!
-//! The aggregator offers a transaction to each proposer in turn until a block holds it. The entry validator
-//! retries along other paths, and in the end sends directly.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use tiercert_consensus::is_includable;
-use tiercert_types::{Block, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex, View};
+use tiercert_types::{Block, ClientId, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex};
 
-use super::pool::{Entry, EntryId, Pool};
+use super::{
+    admission::Admission,
+    capacity::Capacity,
+    forwarding::Forwarder,
+    offers::{Offers, collect_pending_ids},
+    pool::{Entry, Offer, Pool},
+};
 use crate::{
-    chain::Chain,
-    config::Config,
-    message::{Hop, Message},
-    overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
-    },
-    schedule::Parent,
-    time::Timers,
+    chain::Chain, config::Config, message::Hop, overlay::router::Router, schedule::Parent, time::Timers,
 };
 
-/// The least time between two messages that forward transactions.
-const FORWARD_INTERVAL_US: u64 = 5_000;
-/// Likewise towards a proposer in another region. Its connection is new, and TCP allows it only ten packets
-/// in the first round trip.
-const REMOTE_OFFER_INTERVAL_US: u64 = 50_000;
-/// How often the local transactions are scanned for due repetitions.
-const SCAN_INTERVAL_US: u64 = 200_000;
-/// From this attempt on, a transaction also goes straight to a proposer, where no peer shares its quota.
-const DIRECT_ATTEMPT: u32 = 2;
-/// What a validator accepts from clients while its oldest transaction is overdue.
-const OVERLOAD_BYTES: usize = 16 << 10;
-const MAX_BATCH_BYTES: usize = 128 << 10;
-/// Charged for what this validator forwards to itself as a combiner. Its own index is charged for its clients.
-const LOOPBACK_ACCOUNT: ValidatorIndex = ValidatorIndex(u32::MAX);
+/// The memory for the transactions of clients, and for those of peers, in multiples of `max_block_bytes`.
+const LOCAL_BLOCK_COUNT: usize = 6;
+const REMOTE_BLOCK_COUNT: usize = 8;
+/// A peer's transaction is held for this many times `inclusion_us`, which outlasts its first repetition.
+const RETENTION_FACTOR: u64 = 6;
 
 pub struct Transactions {
     config: Arc<Config>,
     pool: Pool,
-    /// The local entries to forward, by attempt.
-    unsent_local: BTreeMap<u32, Vec<EntryId>>,
-    unsent_offers: Vec<EntryId>,
-    /// The view and proposer to which all offers were last sent.
-    target: Option<(View, ValidatorIndex)>,
-    forward_at_us: u64,
-    offer_at_us: u64,
-    scan_at_us: u64,
-}
-
-fn collect_pending_ids(chain: &Chain, block_hash: Hash) -> HashSet<&Hash> {
-    chain.get_tree().iter_branch(block_hash).flat_map(|block| &block.transaction_ids).collect()
+    pub capacity: Capacity,
+    admission: Admission,
+    forwarder: Forwarder,
+    offers: Offers,
 }
 
 impl Transactions {
     pub fn new(config: Arc<Config>) -> Self {
+        let (max_block_bytes, capacity) = (config.parameters.max_block_bytes, Capacity::new(&config));
         Self {
-            pool: Pool::new(config.index, 4 * config.parameters.max_block_bytes),
+            pool: Pool::new(config.index, REMOTE_BLOCK_COUNT * max_block_bytes),
+            admission: Admission::new(&config, capacity.get_initial_limit()),
+            forwarder: Forwarder::default(),
+            offers: Offers::default(),
+            capacity,
             config,
-            unsent_local: BTreeMap::new(),
-            unsent_offers: Vec::new(),
-            target: None,
-            forward_at_us: 0,
-            offer_at_us: 0,
-            scan_at_us: 0,
         }
     }
 
@@ -81,38 +55,36 @@ impl Transactions {
     /// Accepts a client's transaction, at a validator that is ready.
     pub fn submit(
         &mut self,
-        id: Hash,
-        transaction: Transaction,
+        (id, transaction): (Hash, Transaction),
+        client: ClientId,
         chain: &Chain,
         router: &Router,
     ) -> Result<(), Refusal> {
-        if chain.read_transaction_index().get_height(&id, transaction.expires_at_ms).is_some() {
+        if chain.read_transaction_index().get_height(&id, transaction.expires_at_ms).is_some()
+            || self.pool.is_local(&id)
+        {
             return Ok(());
         }
-        let (now_us, timeouts, sender) =
-            (router.get_time().monotonic_us, router.get_timeouts(), self.config.index);
-        let is_slow = self
-            .pool
-            .get_oldest_local()
-            .is_some_and(|oldest| oldest.received_at_us + 2 * timeouts.inclusion_us < now_us);
-        let max_bytes = if is_slow { OVERLOAD_BYTES } else { 2 * self.config.parameters.max_block_bytes };
-        let local_bytes = self.pool.get_bytes(sender);
-        if local_bytes >= max_bytes || chain.get_windows().is_backlog_full() {
+        let (now, own_index, backlog) = (router.get_time(), self.config.index, self.pool.get_backlog(client));
+        let lifetime_us = (-now.get_age_us(transaction.expires_at_ms)).max(0) as u64;
+        let lifetime_block_count = lifetime_us / self.capacity.get_period_us(&router.get_timeouts());
+        let (used_bytes, max_bytes) =
+            (self.pool.get_bytes(own_index), LOCAL_BLOCK_COUNT * self.config.parameters.max_block_bytes);
+        // The last sixth of the memory is for clients with less than an equal part of the backlog.
+        let is_light = backlog.client_bytes * backlog.client_count < backlog.total_bytes;
+        if used_bytes >= (if is_light { max_bytes } else { max_bytes * 5 / 6 })
+            || chain.get_windows().is_backlog_full()
+            || !self.admission.is_admitted(
+                transaction.get_encoded_size(),
+                backlog,
+                self.capacity.get_limit(),
+                lifetime_block_count,
+            )
+        {
             return Err(Refusal::Overloaded);
         }
-        let retry =
-            Retry::repeating_at(now_us, now_us + RetryKind::Transaction.get_interval_us(0, &timeouts));
-        let (entry_id, _) = self.pool.insert(Entry {
-            id,
-            transaction,
-            received_at_us: now_us,
-            sender,
-            is_offered: false,
-            retry,
-        });
-        if self.pool.get_bytes(sender) > local_bytes {
-            self.unsent_local.entry(0).or_default().push(entry_id);
-        }
+        let entry = Entry::new(id, transaction, (own_index, client.0), now.monotonic_us);
+        self.forwarder.add_local(self.pool.insert(entry), router);
         Ok(())
     }
 
@@ -120,9 +92,9 @@ impl Transactions {
         &mut self,
         sender: ValidatorIndex,
         mut transactions: Vec<Transaction>,
-        (attempt, hop): (u32, Hop),
+        (origin, path, hop): (ValidatorIndex, u32, Hop),
         chain: &Chain,
-        router: &mut Router,
+        router: &Router,
     ) {
         let (config, now) = (&self.config, router.get_time());
         let first_ms = config.slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
@@ -131,32 +103,26 @@ impl Transactions {
         transactions.retain(|transaction| {
             (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&transaction.expires_at_ms)
         });
-        if hop == Hop::Shard && !transactions.is_empty() {
-            let rank = config.shard % config.topology.redundancy + attempt as usize;
-            let aggregator =
-                router.select(&router.get_current_roles().regions[config.region].aggregators, rank, 1);
-            return router
-                .send(aggregator, Message::Transactions { transactions, attempt, hop: Hop::Region });
-        }
-        let account = if sender == config.index { LOOPBACK_ACCOUNT } else { sender };
         let index = chain.read_transaction_index();
         for transaction in transactions {
-            if !self.pool.has_room_for(account) {
+            if !self.pool.has_room_for(sender) {
                 break;
             }
-            let (id, received_at_us) = (transaction.compute_id(), now.monotonic_us);
+            let id = transaction.compute_id();
             if index.get_height(&id, transaction.expires_at_ms).is_none() {
-                let new = Entry {
+                let held = self.pool.insert(Entry::new(
                     id,
                     transaction,
-                    received_at_us,
-                    sender: account,
-                    is_offered: false,
-                    retry: Retry::default(),
-                };
-                let (entry_id, entry) = self.pool.insert(new);
-                if hop != Hop::Direct && !std::mem::replace(&mut entry.is_offered, true) {
-                    self.unsent_offers.push(entry_id);
+                    (sender, origin.0.into()),
+                    now.monotonic_us,
+                ));
+                match hop {
+                    // A peer must not redirect a local transaction, which is forwarded anyway.
+                    Hop::Shard if held.1.sender != config.index => {
+                        self.forwarder.add_relayed(held, sender, path)
+                    }
+                    Hop::Region => self.offers.add(held),
+                    Hop::Shard | Hop::Direct => {}
                 }
             }
         }
@@ -164,50 +130,40 @@ impl Transactions {
 
     /// Removes the transactions of the final `block`, the expired ones, and old ones of other validators.
     pub fn remove_final(&mut self, block: &Block, router: &Router) {
+        let (now_us, own_index) = (router.get_time().monotonic_us, self.config.index);
+        let (mut local_bytes, mut offered_bytes) = (0, 0);
         if self.pool.get_length() > 0 {
-            block.transaction_ids.iter().for_each(|id| self.pool.remove(id));
+            for entry in block.transaction_ids.iter().filter_map(|id| self.pool.remove(id)) {
+                let size = entry.transaction.get_encoded_size();
+                local_bytes += if entry.sender == own_index { size } else { 0 };
+                offered_bytes += if matches!(entry.offer, Some(Offer::Sent(..))) { size } else { 0 };
+            }
             let slot_time_ms = self.config.slots.get_time_ms(block.header.slot);
-            let oldest_us =
-                router.get_time().monotonic_us.saturating_sub(3 * router.get_timeouts().inclusion_us);
+            let oldest_us = now_us.saturating_sub(RETENTION_FACTOR * router.get_timeouts().inclusion_us);
             self.pool.retain(|entry| {
                 entry.transaction.expires_at_ms > slot_time_ms
-                    && (entry.sender == self.config.index || entry.received_at_us >= oldest_us)
+                    && (entry.sender == own_index || entry.received_at_us >= oldest_us)
             });
         }
+        let is_overdue = self.pool.get_oldest_local().is_some_and(|oldest| {
+            oldest.received_at_us + router.get_timeouts().inclusion_us * 3 / 4 < now_us
+        });
+        self.admission.record_block(block, local_bytes, is_overdue);
+        self.offers.record_block(block, offered_bytes);
     }
 
     /// Chooses the transactions of a child of `parent` at `slot_time_ms`, such that the block is valid.
     pub fn select(&self, parent: &Block, slot_time_ms: u64, chain: &Chain) -> Vec<&Transaction> {
         let (pending_ids, index) = (collect_pending_ids(chain, parent.hash), chain.read_transaction_index());
-        let entry_ids =
-            self.pool.select(self.config.parameters.max_block_bytes, |Entry { id, transaction, .. }| {
-                is_includable(transaction.expires_at_ms, slot_time_ms)
-                    && !pending_ids.contains(id)
-                    && index.get_height(id, transaction.expires_at_ms).is_none()
-            });
-        self.iter_transactions(&entry_ids).collect()
-    }
-
-    fn iter_transactions<'a>(&'a self, entry_ids: &[EntryId]) -> impl Iterator<Item = &'a Transaction> {
-        entry_ids.iter().filter_map(|&entry_id| Some(&self.pool.get_entry(entry_id)?.transaction))
-    }
-
-    fn send_in_batches(
-        &self,
-        recipients: &[ValidatorIndex],
-        entry_ids: &[EntryId],
-        (attempt, hop): (u32, Hop),
-        router: &mut Router,
-    ) {
-        let mut remaining = self.iter_transactions(entry_ids).peekable();
-        while remaining.peek().is_some() {
-            let (mut transactions, mut batch_bytes) = (Vec::new(), 0);
-            while let Some(transaction) = remaining.next_if(|_| batch_bytes < MAX_BATCH_BYTES) {
-                batch_bytes += transaction.get_encoded_size();
-                transactions.push(transaction.clone());
-            }
-            router.send(recipients.iter().copied(), Message::Transactions { transactions, attempt, hop });
-        }
+        let eligible = self.pool.iter().filter(|(_, Entry { id, transaction, .. })| {
+            is_includable(transaction.expires_at_ms, slot_time_ms)
+                && !pending_ids.contains(id)
+                && index.get_height(id, transaction.expires_at_ms).is_none()
+        });
+        let (limit, max_bytes) = (self.capacity.get_own_limit(), self.config.parameters.max_block_bytes);
+        let mut entry_ids = self.pool.select(eligible.map(|(entry_id, _)| entry_id), limit, max_bytes);
+        entry_ids.sort_unstable();
+        self.pool.iter_transactions(&entry_ids).collect()
     }
 
     /// `valid_block` is the current view's block, if this validator has found it valid.
@@ -218,68 +174,22 @@ impl Transactions {
         router: &mut Router,
         timers: &mut Timers,
     ) {
-        if self.pool.get_length() == 0 {
-            (self.unsent_local, self.unsent_offers) = Default::default();
+        let Self { config, pool, capacity, admission, forwarder, offers } = self;
+        if pool.get_length() == 0 {
             return;
         }
-        let valid_parent = valid_block.map(|block| Parent::new(block, &self.config));
+        let valid_parent = valid_block.map(|block| Parent::new(block, config));
         let parent = valid_parent.as_ref().unwrap_or(chain.get_latest());
-        let view = chain.get_view() + u64::from(valid_block.is_some());
-        self.send_offers(parent, view, chain, router, timers);
-        self.send_local(parent.get_proposer(&self.config, view + 1), router, timers);
-    }
-
-    /// Offers transactions to the proposer of `view`, the first view whose block has not been seen.
-    fn send_offers(
-        &mut self,
-        parent: &Parent,
-        view: View,
-        chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
-    ) {
-        let proposer = parent.get_proposer(&self.config, view);
-        if self.target.replace((view, proposer)) != Some((view, proposer)) {
-            let pending_ids = std::cell::LazyCell::new(|| collect_pending_ids(chain, parent.block.hash));
-            let is_eligible = |entry: &Entry| entry.is_offered && !pending_ids.contains(&entry.id);
-            self.unsent_offers = self
-                .pool
-                .select((self.config.parameters.max_block_bytes / 2).max(MAX_BATCH_BYTES), is_eligible);
+        let (open_view, limit) = (chain.get_view() + u64::from(valid_block.is_some()), capacity.get_limit());
+        forwarder.queue_repetitions(admission.is_congested(limit), pool, router, timers);
+        // The network has just delivered that block, even if it reached this validator late.
+        let limit = limit.max(chain.get_latest().block.body.len());
+        let (later_proposer, period_us) =
+            (parent.get_proposer(config, open_view + 1), capacity.get_period_us(&router.get_timeouts()));
+        for entry_id in forwarder.send_due((limit, period_us), later_proposer, pool, router, timers) {
+            pool.get_entry_mut(entry_id).into_iter().for_each(|entry| offers.add((entry_id, entry)));
         }
-        if !self.unsent_offers.is_empty() && timers.poll(self.offer_at_us) {
-            let is_local = self.config.topology.get_region(proposer) == self.config.region;
-            self.offer_at_us =
-                router.get_deadline_us(if is_local { FORWARD_INTERVAL_US } else { REMOTE_OFFER_INTERVAL_US });
-            let entry_ids = std::mem::take(&mut self.unsent_offers);
-            let recipient = Some(proposer).filter(|&proposer| proposer != self.config.index);
-            self.send_in_batches(recipient.as_slice(), &entry_ids, (0, Hop::Direct), router);
-        }
-    }
-
-    fn send_local(&mut self, later_proposer: ValidatorIndex, router: &mut Router, timers: &mut Timers) {
-        if self.pool.get_bytes(self.config.index) > 0 && timers.poll(self.scan_at_us) {
-            self.scan_at_us = timers.start(SCAN_INTERVAL_US);
-            // The scans batch the repetitions, so an entry's own deadline requests no pass.
-            let mut entry_timers = Timers::new(timers.now);
-            for (entry_id, entry) in self.pool.iter_local_mut() {
-                if let Some(attempt) =
-                    router.poll_retry(&mut entry.retry, RetryKind::Transaction, &mut entry_timers)
-                {
-                    self.unsent_local.entry(attempt).or_default().push(entry_id);
-                }
-            }
-        }
-        if self.unsent_local.is_empty() || !timers.poll(self.forward_at_us) {
-            return;
-        }
-        self.forward_at_us = router.get_deadline_us(FORWARD_INTERVAL_US);
-        let roles = router.get_current_roles();
-        for (attempt, entry_ids) in std::mem::take(&mut self.unsent_local) {
-            let combiner = router.select(&roles.shards[self.config.shard].combiners, attempt as usize, 1);
-            self.send_in_batches(&combiner, &entry_ids, (attempt, Hop::Shard), router);
-            if attempt >= DIRECT_ATTEMPT {
-                self.send_in_batches(&[later_proposer], &entry_ids, (attempt, Hop::Direct), router);
-            }
-        }
+        offers.scan_entries((parent, open_view), pool, chain, router);
+        offers.send_due((parent, open_view), limit, pool, router, timers);
     }
 }

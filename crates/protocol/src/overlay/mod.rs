@@ -319,10 +319,7 @@ impl Overlay {
         }
         let is_proposer = chain.get_latest().is_turn_near(&self.config, index, view + CONNECT_AHEAD_VIEWS);
         self.activity.prune(view);
-        // With fewer regions there is no detour.
-        if self.config.topology.region_count >= 3 {
-            self.probe_delays(is_proposer, router);
-        }
+        self.probe_delays(is_proposer, router);
 
         // Late votes and shares still follow the roles of the last views.
         let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]

@@ -33,7 +33,7 @@ impl Adversary {
         let transactions = (0..transaction_count).map(build_transaction).collect();
         let (sender, hop) =
             (self.draw_sender(), [Hop::Direct, Hop::Shard, Hop::Region][self.rng.random_range(0..3)]);
-        self.broadcast(sender, Message::Transactions { transactions, attempt: 0, hop });
+        self.broadcast(sender, Message::Transactions { transactions, origin: sender, attempt: 0, hop });
     }
 
     /// Proposes in one more view, up to a few after `highest_view`. Each block has a distant slot, so it is never

@@ -8,6 +8,7 @@ mod history_peers;
 mod hostile_input;
 mod outages;
 mod overlay;
+mod overload;
 mod parameters;
 mod pending_depth;
 mod readiness;

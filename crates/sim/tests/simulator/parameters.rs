@@ -10,9 +10,13 @@ const LOWERED_BLOCK_BYTES: usize = 128 << 10;
 
 /// Submits 1.2 MB to the next proposer.
 fn submit_large_block(simulation: &mut Simulation) -> TestResult {
+    submit_to_proposer(simulation, 20)
+}
+
+fn submit_to_proposer(simulation: &mut Simulation, transaction_count: usize) -> TestResult {
     simulation.run_for(400 * MILLISECOND)?;
     let proposer = to_processes(get_diagnostics(simulation, 1).roles.proposers)[0];
-    for _ in 0..20 {
+    for _ in 0..transaction_count {
         let transaction = simulation.create_transaction(60_000, 60_000);
         assert_eq!(simulation.submit(proposer, &transaction), Some(Ok(())));
     }
@@ -45,6 +49,8 @@ fn catch_up_passes_blocks_above_a_lowered_max_block_bytes() -> TestResult {
 fn prepared_block_above_a_lowered_max_block_bytes_becomes_final() -> TestResult {
     for running in [&ALL[..], &[0, 1, 2]] {
         let mut simulation = start_cluster(Config::new(4))?;
+        // Smaller blocks first show that the network carries a large one.
+        submit_to_proposer(&mut simulation, 8)?;
         drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::CommitVotes, Traffic::Shares]);
         if running.len() < 4 {
             drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::Proposals, Traffic::Blocks]);

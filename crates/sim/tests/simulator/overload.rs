@@ -1,0 +1,398 @@
+//! Overload costs throughput, never finality, and an ordinary load is served promptly.
+
+use std::{collections::HashMap, ops::RangeInclusive};
+
+use rand::RngExt;
+use tiercert_protocol::{Hop, Message};
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Violation};
+use tiercert_types::{ClientId, Hash, Level, Refusal, Transaction, development::Faults};
+
+use crate::{
+    support::*,
+    trials::{Trial, run_trials},
+};
+
+const VALIDATOR_COUNT: usize = 13;
+const LIFETIME_MS: u64 = 15_000;
+const SMALL_BYTES: RangeInclusive<usize> = 150..=350;
+const MEDIUM_BYTES: RangeInclusive<usize> = 8000..=12_800;
+const LARGE_BYTES: RangeInclusive<usize> = 40_000..=65_536;
+const STEP_US: u64 = 2 * MILLISECOND;
+
+/// `OVERLOAD_SEEDS` raises it.
+fn get_seed_count() -> u64 {
+    std::env::var("OVERLOAD_SEEDS").map_or(2, |count| count.parse().expect("OVERLOAD_SEEDS is a number"))
+}
+
+/// One client, whose transactions each go to a random one of `entries`.
+struct Sender {
+    entries: Vec<ProcessId>,
+    bytes_per_second: u64,
+    payload_bytes: RangeInclusive<usize>,
+}
+
+impl Sender {
+    fn new(
+        entries: impl IntoIterator<Item = ProcessId>,
+        bytes_per_second: u64,
+        payload_bytes: RangeInclusive<usize>,
+    ) -> Self {
+        Self { entries: entries.into_iter().collect(), bytes_per_second, payload_bytes }
+    }
+}
+
+struct Submission {
+    id: Hash,
+    client: usize,
+    entry: ProcessId,
+    time_us: u64,
+    refusal: Option<Refusal>,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    refused_count: u64,
+    /// Refused by a validator that was not ready.
+    unready_count: u64,
+    failed_count: u64,
+    /// Until the full certificate at the entry validator, sorted.
+    latencies_ms: Vec<u64>,
+}
+
+impl Outcome {
+    fn get_p99_ms(&self) -> u64 {
+        self.latencies_ms[self.latencies_ms.len() * 99 / 100]
+    }
+}
+
+struct Run<'a> {
+    trial: &'a mut Trial,
+    simulation: Simulation,
+    submissions: Vec<Submission>,
+    start_us: u64,
+}
+
+impl<'a> Run<'a> {
+    fn start(trial: &'a mut Trial, config: Config, mbit_s: Option<u64>) -> Result<Self, Violation> {
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..config })?;
+        for uplink in &mut simulation.network.uplinks {
+            uplink.bytes_per_second = mbit_s.map(|mbit_s| mbit_s * 125_000);
+        }
+        simulation.run_for(trial.rng.random_range(0..4 * SECOND))?;
+        Ok(Self { trial, start_us: simulation.get_time_us(), simulation, submissions: Vec::new() })
+    }
+
+    /// Returns the bytes per second that became final meanwhile.
+    fn apply_load(&mut self, senders: &[Sender], duration_s: u64) -> Result<u64, Violation> {
+        let (Self { trial, simulation, submissions, .. }, mut credits) = (self, vec![0; senders.len()]);
+        let first_index = simulation.get_chain().len();
+        for _ in 0..duration_s * SECOND / STEP_US {
+            for (client, sender) in senders.iter().enumerate() {
+                credits[client] += (sender.bytes_per_second * STEP_US / SECOND) as i64;
+                while credits[client] > 0 {
+                    let payload_bytes = trial.rng.random_range(sender.payload_bytes.clone());
+                    credits[client] -= payload_bytes as i64;
+                    let entry = sender.entries[trial.rng.random_range(0..sender.entries.len())];
+                    let mut payload = vec![0; payload_bytes];
+                    payload[..8].copy_from_slice(&trial.rng.random::<u64>().to_be_bytes());
+                    let transaction = Transaction {
+                        payload: payload.into(),
+                        ..simulation.create_transaction(0, LIFETIME_MS)
+                    };
+                    let refusal = simulation
+                        .submit_as(ClientId(client as u64), entry, &transaction)
+                        .expect("entries run")
+                        .err();
+                    let (id, time_us) = (transaction.compute_id(), simulation.get_time_us());
+                    submissions.push(Submission { id, client, entry, time_us, refusal });
+                }
+            }
+            simulation.run_for(STEP_US)?;
+        }
+        let body_bytes = simulation.get_chain()[first_index..].iter().map(|block| block.body.len() as u64);
+        Ok(body_bytes.sum::<u64>() / duration_s)
+    }
+
+    fn check_finality(&mut self, observers: &[ProcessId]) -> Result<(), Violation> {
+        let slot_count = (self.simulation.get_time_us() - self.start_us) / (500 * MILLISECOND);
+        let rounds = measure_past_rounds(&mut self.simulation, observers, Level::Full, self.start_us)?;
+        self.trial.record_figure("slowest round in ms", rounds.max_latency_ms, 1500);
+        self.trial.record_figure(
+            "missed slots per 1,000",
+            rounds.missed_slot_count as u64 * 1000 / slot_count,
+            30,
+        );
+        Ok(())
+    }
+
+    /// Waits until every transaction is final or expired, and returns the outcome of each client.
+    fn finish(&mut self) -> Result<Vec<Outcome>, Violation> {
+        self.simulation.run_for((LIFETIME_MS + 1000) * MILLISECOND)?;
+        let blocks = self.simulation.get_chain().iter();
+        let heights: HashMap<_, _> = blocks
+            .flat_map(|block| block.transaction_ids.iter().map(|id| (id, block.header.get_height())))
+            .collect();
+        let deliveries = self.simulation.deliveries.iter().filter(|delivery| delivery.level == Level::Full);
+        let times_us: HashMap<_, _> =
+            deliveries.map(|delivery| ((delivery.process, delivery.height), delivery.time_us)).collect();
+        let mut outcomes = Vec::new();
+        for Submission { id, client, entry, time_us, refusal } in &self.submissions {
+            outcomes.resize_with(outcomes.len().max(client + 1), Outcome::default);
+            match heights.get(id).and_then(|&height| times_us.get(&(*entry, height))) {
+                _ if *refusal == Some(Refusal::Overloaded) => outcomes[*client].refused_count += 1,
+                _ if refusal.is_some() => outcomes[*client].unready_count += 1,
+                Some(full_us) => outcomes[*client].latencies_ms.push((full_us - time_us) / MILLISECOND),
+                None => outcomes[*client].failed_count += 1,
+            }
+        }
+        for outcome in &mut outcomes {
+            outcome.latencies_ms.sort_unstable();
+            self.trial.record_figure("accepted transactions that expired", outcome.failed_count, 0);
+            self.trial.record_figure(
+                "slowest transaction in ms",
+                outcome.latencies_ms.last().copied().unwrap_or(0),
+                12_000,
+            );
+        }
+        self.simulation.finish()?;
+        Ok(outcomes)
+    }
+
+    /// Requires that the last client is never refused.
+    fn finish_without_refusal(&mut self, max_p99_ms: u64) -> TestResult {
+        let outcome = self.finish()?.pop().expect("a client has submitted");
+        self.trial.record_figure("refused transactions", outcome.refused_count, 0);
+        if self.simulation.config.byzantine.is_empty() {
+            self.trial.record_figure("refusals by validators that are not ready", outcome.unready_count, 0);
+        }
+        self.trial.record_figure("transaction p99 in ms", outcome.get_p99_ms(), max_p99_ms);
+        Ok(())
+    }
+}
+
+fn list_all() -> Vec<ProcessId> {
+    (0..VALIDATOR_COUNT).collect()
+}
+
+fn build_limited_config(max_block_bytes: usize) -> Config {
+    let mut config = Config::new(VALIDATOR_COUNT);
+    config.parameters.max_block_bytes = max_block_bytes;
+    config
+}
+
+/// Offers three times `best_bytes_per_second`, which `measure_best_throughput` found, from idle.
+fn check_triple_load(
+    config: Config,
+    mbit_s: Option<u64>,
+    best_bytes_per_second: u64,
+    payload_bytes: RangeInclusive<usize>,
+) {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, config.clone(), mbit_s)?;
+        let senders = [Sender::new(list_all(), 3 * best_bytes_per_second, payload_bytes.clone())];
+        run.apply_load(&senders, 3)?;
+        let bytes_per_second = run.apply_load(&senders, 17)?;
+        let shortfall = 100u64.saturating_sub(bytes_per_second * 100 / best_bytes_per_second);
+        run.trial.record_figure("percent below the best throughput", shortfall, 10);
+        run.check_finality(&list_all())?;
+        run.finish().map(drop)
+    });
+}
+
+#[test]
+fn triple_load_at_10_mbit_s_costs_only_throughput() {
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(10), 145_000, SMALL_BYTES);
+}
+
+#[test]
+fn triple_load_at_40_mbit_s_costs_only_throughput() {
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(40), 620_000, MEDIUM_BYTES);
+}
+
+#[test]
+fn triple_load_at_400_mbit_s_costs_only_throughput() {
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(400), 4_190_000, MEDIUM_BYTES);
+}
+
+#[test]
+fn triple_load_of_max_block_bytes_costs_only_throughput() {
+    check_triple_load(build_limited_config(128 << 10), None, 262_000, SMALL_BYTES);
+}
+
+#[test]
+fn burst_of_large_transactions_from_idle_costs_no_finality() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(40))?;
+        run.apply_load(&[Sender::new(list_all(), 11_250_000, LARGE_BYTES)], 4)?;
+        run.apply_load(&[Sender::new(list_all(), 25_000, SMALL_BYTES)], 16)?;
+        run.check_finality(&list_all())?;
+        run.finish().map(drop)
+    });
+}
+
+#[test]
+fn largest_transaction_is_included_on_links_too_slow_for_it() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(5))?;
+        run.apply_load(&[Sender::new(list_all(), 20_000, 65_536..=65_536)], 15)?;
+        run.finish_without_refusal(5000)
+    });
+}
+
+fn check_light_sender(uses_same_entry: bool) {
+    run_trials(get_seed_count(), |trial| {
+        let entries = trial.select(list_all(), 2);
+        let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(40))?;
+        let light_entry = entries[usize::from(!uses_same_entry)];
+        let senders = [
+            Sender::new([entries[0]], 11_250_000, MEDIUM_BYTES),
+            Sender::new([light_entry], 5000, SMALL_BYTES),
+        ];
+        let bytes_per_second = run.apply_load(&senders, 20)?;
+        // All of this load passes one entry validator and one combiner, on links that also carry the blocks.
+        run.trial.record_figure(
+            "percent below the best throughput",
+            100u64.saturating_sub(bytes_per_second / 6200),
+            25,
+        );
+        run.check_finality(&list_all())?;
+        run.finish_without_refusal(if uses_same_entry { 7000 } else { 5000 })
+    });
+}
+
+#[test]
+fn heavy_sender_does_not_starve_a_light_one_at_another_validator() {
+    check_light_sender(false);
+}
+
+#[test]
+fn heavy_sender_does_not_starve_a_light_one_at_the_same_validator() {
+    check_light_sender(true);
+}
+
+/// A fifth of the load enters at one validator.
+fn build_uneven_sender(
+    entries: &[ProcessId],
+    bytes_per_second: u64,
+    payload_bytes: RangeInclusive<usize>,
+) -> Sender {
+    let favoured = std::iter::repeat_n(entries[0], entries.len() / 5);
+    Sender::new(entries.iter().copied().chain(favoured), bytes_per_second, payload_bytes)
+}
+
+#[test]
+fn peak_load_is_served_from_its_first_second() {
+    run_trials(get_seed_count(), |trial| {
+        let entries = trial.select(list_all(), VALIDATOR_COUNT);
+        let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(1000))?;
+        run.apply_load(&[build_uneven_sender(&entries, 2_620_000, 2000..=3000)], 8)?;
+        run.check_finality(&list_all())?;
+        run.finish_without_refusal(2500)
+    });
+}
+
+#[test]
+fn ordinary_load_is_final_within_a_second_and_offered_once() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, Config::new(31), Some(1000))?;
+        let offer_counts = record_messages(&mut run.simulation, |_, message| match message {
+            Message::Transactions { transactions, hop: Hop::Direct, .. } => Some(transactions.len()),
+            _ => None,
+        });
+        run.apply_load(&[Sender::new(0..31, 100_000, SMALL_BYTES)], 16)?;
+        run.finish_without_refusal(1000)?;
+        let percent = offer_counts.borrow().iter().sum::<usize>() * 100 / run.submissions.len();
+        run.trial.record_figure("offers per 100 transactions", percent as u64, 105);
+        Ok(())
+    });
+}
+
+/// The quorum finishes several views while one offer crosses the link from the entry validators.
+#[test]
+fn distant_minority_reaches_a_proposer_at_short_block_intervals() {
+    for block_interval_ms in [20, 100] {
+        run_trials(get_seed_count(), |trial| {
+            let (regions, delays_ms) = ([vec![0; 14], vec![1; 2]].concat(), vec![vec![0, 150], vec![150, 0]]);
+            let config = Config { regions, delays_ms, block_interval_ms, ..Config::new(16) };
+            let mut run = Run::start(trial, config, None)?;
+            run.apply_load(&[Sender::new(14..16, 10_000, SMALL_BYTES)], 3)?;
+            run.finish_without_refusal(1500)
+        });
+    }
+}
+
+#[test]
+fn no_transaction_fails_when_a_quarter_is_killed_at_peak_load() {
+    run_trials(get_seed_count(), |trial| {
+        let processes = trial.select(0..40, 40);
+        let (killed, survivors) = processes.split_at(10);
+        let mut run = Run::start(trial, Config::new(40), Some(1000))?;
+        let senders = [build_uneven_sender(survivors, 2_620_000, 4000..=6000)];
+        run.apply_load(&senders, 3)?;
+        run.submissions.clear();
+        run.apply_load(&senders, 2)?;
+        killed.iter().for_each(|&process| run.simulation.crash(process));
+        run.apply_load(&senders, 10)?;
+        run.finish_without_refusal(2000)
+    });
+}
+
+#[test]
+fn faulty_validators_cause_no_refusal_of_an_ordinary_load() {
+    let withholding = Faults { withhold: true, ..Faults::default() };
+    let equivocating = Faults { equivocate: true, ..Faults::default() };
+    for faults in [withholding, equivocating, Faults { delay_ms: 300, ..Faults::default() }] {
+        run_trials(get_seed_count(), |trial| {
+            let byzantine = trial.select(0..16, 5);
+            let mut run = Run::start(trial, build_config(16, &byzantine), None)?;
+            byzantine.iter().for_each(|&process| run.simulation.set_faults(process, faults.clone()));
+            let entries = list_others(&run.simulation, &byzantine);
+            run.apply_load(&[build_uneven_sender(&entries, 50_000, SMALL_BYTES)], 20)?;
+            run.finish_without_refusal(10_000)
+        });
+    }
+}
+
+/// f validators delay all that they send, by a little less than gets their views skipped.
+#[test]
+fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
+    run_trials(get_seed_count(), |trial| {
+        let slow = trial.select(list_all(), 4);
+        let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(1000))?;
+        let entries = list_others(&run.simulation, &slow);
+        slow.iter().for_each(|&process| {
+            run.simulation.set_faults(process, Faults { delay_ms: 240, ..Faults::default() })
+        });
+        let senders = [Sender::new(entries, 1_500_000, MEDIUM_BYTES)];
+        run.apply_load(&senders, 10)?;
+        run.submissions.clear();
+        let bytes_per_second = run.apply_load(&senders, 15)?;
+        run.trial.record_figure(
+            "percent below the load",
+            100u64.saturating_sub(bytes_per_second / 15_000),
+            10,
+        );
+        run.finish_without_refusal(10_000)
+    });
+}
+
+/// Prints the throughput at each load, for the best throughput that any offered load achieves.
+#[test]
+#[ignore = "a measurement"]
+fn measure_best_throughput() {
+    for (mbit_s, payload_bytes) in [(10, SMALL_BYTES), (40, MEDIUM_BYTES), (400, MEDIUM_BYTES)] {
+        for percent in [10, 12, 14, 16, 20, 30] {
+            run_trials(2, |trial| {
+                let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(mbit_s))?;
+                let senders = [Sender::new(list_all(), mbit_s * 1250 * percent, payload_bytes.clone())];
+                run.apply_load(&senders, 4)?;
+                let bytes_per_second = run.apply_load(&senders, 30)?;
+                let rounds =
+                    measure_past_rounds(&mut run.simulation, &list_all(), Level::Full, run.start_us)?;
+                println!("{mbit_s} Mbit/s, load {percent}% of it: {bytes_per_second} bytes/s, {rounds:?}");
+                run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, 1500);
+                Ok(())
+            });
+        }
+    }
+}
