@@ -201,12 +201,12 @@ fn check_triple_load(
 
 #[test]
 fn triple_load_at_10_mbit_s_costs_only_throughput() {
-    check_triple_load(Config::new(VALIDATOR_COUNT), Some(10), 145_000, SMALL_BYTES);
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(10), 146_000, SMALL_BYTES);
 }
 
 #[test]
 fn triple_load_at_40_mbit_s_costs_only_throughput() {
-    check_triple_load(Config::new(VALIDATOR_COUNT), Some(40), 620_000, MEDIUM_BYTES);
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(40), 627_000, MEDIUM_BYTES);
 }
 
 #[test]
@@ -285,7 +285,7 @@ fn peak_load_is_served_from_its_first_second() {
     run_trials(get_seed_count(), |trial| {
         let entries = trial.select(list_all(), VALIDATOR_COUNT);
         let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(1000))?;
-        run.apply_load(&[build_uneven_sender(&entries, 2_620_000, 2000..=3000)], 8)?;
+        run.apply_load(&[build_uneven_sender(&entries, 2_627_000, 2000..=3000)], 8)?;
         run.check_finality(&list_all())?;
         run.finish_without_refusal(2500)
     });
@@ -327,7 +327,7 @@ fn no_transaction_fails_when_a_quarter_is_killed_at_peak_load() {
         let processes = trial.select(0..40, 40);
         let (killed, survivors) = processes.split_at(10);
         let mut run = Run::start(trial, Config::new(40), Some(1000))?;
-        let senders = [build_uneven_sender(survivors, 2_620_000, 4000..=6000)];
+        let senders = [build_uneven_sender(survivors, 2_627_000, 4000..=6000)];
         run.apply_load(&senders, 3)?;
         run.submissions.clear();
         run.apply_load(&senders, 2)?;
