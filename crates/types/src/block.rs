@@ -7,8 +7,8 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, compute_transaction_id,
-    merkle,
+    Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, merkle,
+    transaction::encode_id_message,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -82,11 +82,20 @@ pub struct Block {
     pub transaction_ids: Vec<Hash>,
 }
 
-/// Splits the first transaction off `body`, as `(payload, expires_at_ms)`.
-fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], u64)> {
-    let expires_at_ms = body.try_get_u64().ok()?;
-    let length = body.try_get_u32().ok().filter(|&length| length as usize <= MAX_PAYLOAD_BYTES)?;
-    Some((body.split_off(..length as usize)?, expires_at_ms))
+/// Splits the first transaction off `body`, as its payload and its big-endian `expires_at_ms`. An error leaves `body`
+/// unchanged.
+fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8; 8])> {
+    let (expiry, mut remaining) = body.split_first_chunk()?;
+    let length = remaining.try_get_u32().ok().filter(|&length| length as usize <= MAX_PAYLOAD_BYTES)?;
+    let payload = remaining.split_off(..length as usize)?;
+    *body = remaining;
+    Some((payload, expiry))
+}
+
+/// Splits all well-formed transactions off the start of `body`, and returns their ids.
+fn take_ids(body: &mut &[u8]) -> Vec<Hash> {
+    let entries = std::iter::from_fn(|| take_entry(body));
+    Hash::compute_all(entries.map(|(payload, expiry)| encode_id_message(payload, expiry)))
 }
 
 impl Block {
@@ -96,13 +105,17 @@ impl Block {
         metadata: Bytes,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Self {
-        let (mut body, mut transaction_ids) = (Vec::new(), Vec::new());
-        for transaction in transactions {
+        let transactions = Vec::from_iter(transactions);
+        let mut body = Vec::with_capacity(transactions.iter().map(|entry| entry.get_encoded_size()).sum());
+        for transaction in &transactions {
             body.put_u64(transaction.expires_at_ms);
             body.put_u32(transaction.payload.len() as u32);
             body.put_slice(&transaction.payload);
-            transaction_ids.push(transaction.compute_id());
         }
+        let expiries = Vec::from_iter(transactions.iter().map(|entry| entry.expires_at_ms.to_be_bytes()));
+        let entries = transactions.iter().zip(&expiries);
+        let transaction_ids =
+            Hash::compute_all(entries.map(|(entry, expiry)| encode_id_message(&entry.payload, expiry)));
         header.transaction_count = transaction_ids.len() as u32;
         header.transactions_root = merkle::compute_root(&transaction_ids);
         header.metadata_hash = Hash::compute(&[&metadata]);
@@ -114,11 +127,10 @@ impl Block {
         if Hash::compute(&[&metadata]) != header.metadata_hash {
             return Err(BlockError::MetadataMismatch);
         }
-        let (mut remaining, mut transaction_ids) = (&body[..], Vec::new());
-        while !remaining.is_empty() {
-            let (payload, expires_at_ms) =
-                take_entry(&mut remaining).ok_or(BlockError::MalformedBody(transaction_ids.len()))?;
-            transaction_ids.push(compute_transaction_id(payload, expires_at_ms));
+        let mut remaining = &body[..];
+        let transaction_ids = take_ids(&mut remaining);
+        if !remaining.is_empty() {
+            return Err(BlockError::MalformedBody(transaction_ids.len()));
         }
         if transaction_ids.len() != header.transaction_count as usize
             || merkle::compute_root(&transaction_ids) != header.transactions_root
@@ -132,6 +144,7 @@ impl Block {
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let mut remaining = &self.body[..];
         std::iter::from_fn(move || take_entry(&mut remaining))
+            .map(|(payload, expiry)| (payload, u64::from_be_bytes(*expiry)))
     }
 
     /// Iterates over `(id, expires_at_ms)`.
@@ -166,5 +179,43 @@ impl BorshDeserialize for Block {
 impl std::fmt::Debug for Block {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Block({:?}, height {}, view {})", self.hash, self.header.height, self.header.view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The recursive definition of RFC 6962, one hash at a time.
+    fn compute_expected_root(ids: &[Hash]) -> Hash {
+        match ids {
+            [] => Hash::compute(&[]),
+            [id] => Hash::compute(&[&[0], &id.0]),
+            _ => {
+                let (left, right) = ids.split_at(ids.len().next_power_of_two() / 2);
+                Hash::compute(&[&[1], &compute_expected_root(left).0, &compute_expected_root(right).0])
+            }
+        }
+    }
+
+    #[test]
+    fn batched_ids_and_roots_match_their_definitions() {
+        let create_transaction =
+            |index| Transaction { payload: vec![7; index].into(), expires_at_ms: index as u64 };
+        for count in (0..70).chain([500]) {
+            let transactions = Vec::from_iter((0..count).map(create_transaction));
+            let block = Block::seal(Header::default(), Bytes::new(), &transactions);
+            let ids = Vec::from_iter(transactions.iter().map(Transaction::compute_id));
+            assert_eq!(
+                (&block.transaction_ids, block.header.transactions_root),
+                (&ids, compute_expected_root(&ids))
+            );
+            let decode = |body| Block::from_parts(block.header.clone(), Bytes::new(), body);
+            assert_eq!(decode(block.body.clone()).as_ref(), Ok(&block));
+            for length in [1, 8, 12] {
+                let truncated = [&block.body[..], &[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1][..length]].concat();
+                assert_eq!(decode(truncated.into()), Err(BlockError::MalformedBody(count)));
+            }
+        }
     }
 }

@@ -4,7 +4,6 @@ use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 /// `N` bytes. Parsing accepts upper case and a `0x` prefix.
 #[derive(
@@ -36,11 +35,14 @@ pub type TransportSignature = ByteArray<64>;
 impl Hash {
     /// Returns the SHA-256 digest of the concatenation of `parts`.
     pub fn compute(parts: &[&[u8]]) -> Self {
-        let mut hasher = Sha256::new();
-        for part in parts {
-            hasher.update(part);
-        }
-        Self(hasher.finalize().into())
+        Self(tiercert_sha256::hash_message(parts))
+    }
+
+    /// Returns [`Hash::compute`] of each of `messages`, in less time.
+    pub(crate) fn compute_all<'a, const N: usize>(
+        messages: impl Iterator<Item = [&'a [u8]; N]>,
+    ) -> Vec<Self> {
+        tiercert_sha256::hash_messages(messages).into_iter().map(Self).collect()
     }
 }
 

@@ -2,17 +2,20 @@
 
 use crate::Hash;
 
-fn hash_leaf(id: &Hash) -> Hash {
-    Hash::compute(&[&[0], &id.0])
+fn encode_leaf(id: &Hash) -> [&[u8]; 2] {
+    [&[0], &id.0]
 }
 
-fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    Hash::compute(&[&[1], &left.0, &right.0])
+fn encode_children<'a>(left: &'a Hash, right: &'a Hash) -> [&'a [u8]; 3] {
+    [&[1], &left.0, &right.0]
 }
 
 /// Hashes adjacent pairs. An unpaired last node moves up unchanged, which yields the tree of RFC 6962.
 fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
-    level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| hash_children(&pair[0], right))).collect()
+    let (pairs, unpaired) = level.as_chunks();
+    let mut parents = Hash::compute_all(pairs.iter().map(|[left, right]| encode_children(left, right)));
+    parents.extend(unpaired);
+    parents
 }
 
 /// All levels of a tree, from which any number of audit paths can be read without hashing.
@@ -22,7 +25,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(ids: &[Hash]) -> Self {
-        let mut levels: Vec<Vec<Hash>> = vec![ids.iter().map(hash_leaf).collect()];
+        let mut levels: Vec<Vec<Hash>> = vec![Hash::compute_all(ids.iter().map(encode_leaf))];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             levels.push(compute_parent_level(level));
         }
@@ -49,12 +52,13 @@ pub fn verify_path(id: &Hash, index: u32, leaf_count: u32, path: &[Hash], root: 
     if index >= leaf_count {
         return false;
     }
-    let (mut index, mut width, mut node) = (index, leaf_count, hash_leaf(id));
+    let (mut index, mut width, mut node) = (index, leaf_count, Hash::compute(&encode_leaf(id)));
     let mut siblings = path.iter();
     while width > 1 {
         if index ^ 1 < width {
             let Some(sibling) = siblings.next() else { return false };
-            node = if index % 2 == 0 { hash_children(&node, sibling) } else { hash_children(sibling, &node) };
+            let (left, right) = if index % 2 == 0 { (&node, sibling) } else { (sibling, &node) };
+            node = Hash::compute(&encode_children(left, right));
         }
         (index, width) = (index / 2, width.div_ceil(2));
     }

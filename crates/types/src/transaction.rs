@@ -43,8 +43,13 @@ fn decode_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D
     const_hex::deserialize::<D, Vec<u8>>(deserializer).map(Bytes::from)
 }
 
+/// Returns the message whose digest is the id. `expiry` is `expires_at_ms` in big-endian form.
+pub(crate) fn encode_id_message<'a>(payload: &'a [u8], expiry: &'a [u8; 8]) -> [&'a [u8]; 3] {
+    [b"tiercert/v1/transaction", expiry, payload]
+}
+
 pub fn compute_transaction_id(payload: &[u8], expires_at_ms: u64) -> Hash {
-    Hash::compute(&[b"tiercert/v1/transaction", &expires_at_ms.to_be_bytes(), payload])
+    Hash::compute(&encode_id_message(payload, &expires_at_ms.to_be_bytes()))
 }
 
 impl Transaction {
