@@ -7,6 +7,9 @@ use tiercert_types::Signature;
 use super::ifma::{Ifma, LANE_COUNT};
 use crate::curve::{BulkPoint, Scalars, decompress_point, is_valid_signature};
 
+/// Below this, adding up the buckets costs more than a table for each point.
+const MIN_POINTS_FOR_BUCKETS: usize = 128;
+
 /// All lanes together take about as long as `blst` takes for one or two points.
 fn select_ifma(point_count: usize) -> Option<Ifma> {
     Ifma::detect().filter(|_| point_count >= 2)
@@ -47,9 +50,10 @@ pub fn multiply_rows(points: &[G1Affine], scalars: &Scalars, row_length: usize) 
     points.chunks(row_length).zip(scalars.split_rows(row_length)).map(multiply_row).collect()
 }
 
-/// Returns the sum of all products.
+/// Returns the sum of all products, in a time that depends on the `scalars`.
 pub fn multiply_points(points: &[G1Affine], scalars: &Scalars) -> G1Projective {
     match select_ifma(points.len()) {
+        Some(ifma) if points.len() >= MIN_POINTS_FOR_BUCKETS => ifma.multiply_in_buckets(points, scalars),
         Some(ifma) => ifma.multiply_rows(points, scalars, points.len().div_ceil(LANE_COUNT)).iter().sum(),
         None => G1Affine::multiply_all(points, scalars),
     }

@@ -188,6 +188,29 @@ impl Element {
         Self(map_limbs!(|index| _mm512_permutexvar_epi64(indices, self.0[index])))
     }
 
+    /// Exchanges limbs and lanes, so that vector k holds the limbs of lane k.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn transpose(&self) -> [__m512i; LANE_COUNT] {
+        let indices = [[0, 8, 1, 9, 2, 10, 3, 11], [4, 12, 5, 13, 6, 14, 7, 15]].map(create_vector);
+        let mut rows = self.0;
+        for _ in 0..LANE_COUNT.ilog2() {
+            rows = map_limbs!(|row| _mm512_permutex2var_epi64(
+                rows[row / 2],
+                indices[row % 2],
+                rows[row / 2 + 4]
+            ));
+        }
+        rows
+    }
+
+    /// The inverse of [`Element::transpose`].
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn from_transposed(lanes: [__m512i; LANE_COUNT]) -> Self {
+        Self(Self(lanes).transpose())
+    }
+
     /// Replaces the lanes in `mask` by those of `other`.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]

@@ -3,6 +3,7 @@
 //! Each operation has a counterpart in `blst` with the same result, which runs on all other processors and against
 //! which the tests compare it. `journal/vector-arithmetic.md` has the gain of each.
 
+mod buckets;
 mod field;
 mod pairing;
 mod point;
@@ -59,6 +60,12 @@ impl Ifma {
         rows.chunks(LANE_COUNT)
             .flat_map(|rows| unsafe { point::multiply_rows(rows, scalars.bit_count) })
             .collect()
+    }
+
+    /// Returns the sum of all products, in a time that depends on the `scalars`.
+    pub fn multiply_in_buckets(self, points: &[G1Affine], scalars: &Scalars) -> G1Projective {
+        // SAFETY: as above.
+        unsafe { buckets::multiply_points(points, scalars) }
     }
 
     /// Returns the Miller loop of all `pairs` of a point and lines, raised to the final exponent.

@@ -29,10 +29,10 @@ static CUBE_ROOT: LazyLock<blst_fp> = LazyLock::new(|| {
 
 /// Each coordinate is at most 8 times the result of a reduction, in absolute value.
 #[derive(Clone, Copy)]
-struct Points {
-    x: Element,
-    y: Element,
-    z: Element,
+pub struct Points {
+    pub x: Element,
+    pub y: Element,
+    pub z: Element,
 }
 
 /// Multiplies by 3b = 12.
@@ -44,13 +44,13 @@ fn multiply_by_3b(value: &Element) -> Element {
 
 impl Points {
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn get_identity() -> Self {
+    pub fn get_identity() -> Self {
         Self { x: Element::ZERO, y: Element::get_one(), z: Element::ZERO }
     }
 
     /// Missing lanes hold the identity.
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn load(points: impl Iterator<Item = G1Affine> + Clone) -> Self {
+    pub fn load(points: impl Iterator<Item = G1Affine> + Clone) -> Self {
         let is_finite = points.clone().map(|point| (!point.is_identity()).unwrap_u8());
         let finite_mask = is_finite.enumerate().fold(0, |mask, (lane, bit)| mask | bit << lane);
         let x = Element::load(points.clone().map(|point| point.as_ref().x));
@@ -60,7 +60,7 @@ impl Points {
 
     /// Converts the first `count` lanes to the Jacobian coordinates of `blst`.
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn store(&self, count: usize) -> Vec<G1Projective> {
+    pub fn store(&self, count: usize) -> Vec<G1Projective> {
         let z = self.z.carry();
         let (x, y) = (self.x.carry().multiply(&z), self.y.carry().multiply(&z.square().carry()));
         let (x, y, z) = (x.store(), y.store(), self.z.store());
@@ -94,7 +94,7 @@ impl Points {
     }
 
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn add(&self, other: &Self) -> Self {
+    pub fn add(&self, other: &Self) -> Self {
         let multiply = |left: &Element, right: &Element| left.carry().multiply(&right.carry());
         let (xx, yy, zz) =
             (multiply(&self.x, &other.x), multiply(&self.y, &other.y), multiply(&self.z, &other.z));

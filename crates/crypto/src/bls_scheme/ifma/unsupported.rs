@@ -28,6 +28,10 @@ impl Ifma {
         match self {}
     }
 
+    pub fn multiply_in_buckets(self, _: &[G1Affine], _: &Scalars) -> G1Projective {
+        match self {}
+    }
+
     pub fn multiply_pairings(self, _: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
         match self {}
     }

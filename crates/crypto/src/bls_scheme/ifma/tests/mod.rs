@@ -118,6 +118,23 @@ fn row_multiplication_matches_blst() {
     }
 }
 
+#[test]
+fn bucket_multiplication_matches_blst() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(7);
+    let edge_points = create_edge_points(&mut generator);
+    for count in (0..20).chain([128, 255, 336, 900]) {
+        let points = draw_colliding_points(&mut generator, &edge_points, count);
+        for scalars in [
+            Scalars::from_coefficients((0..count).map(|_| create_edge_weight(&mut generator))),
+            Scalars::from_field((0..count).map(|_| create_edge_scalar(&mut generator))),
+        ] {
+            let expected: G1Projective = multiply_by_scalars(&points, &scalars).iter().sum();
+            assert_eq!(ifma.multiply_in_buckets(&points, &scalars), expected);
+        }
+    }
+}
+
 /// It needs no vector instructions: these are the operations that run without them.
 #[test]
 fn the_sums_of_blst_are_right_for_colliding_points() {
