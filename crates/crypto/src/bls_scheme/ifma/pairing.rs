@@ -70,8 +70,7 @@ impl Complex {
         let (difference, doubled) =
             (self.real.subtract(&self.imaginary).carry(), self.real.shift_left::<1>().carry());
         let factor_times_xi = [&difference, &factor[2], &doubled];
-        let mut products = [Product::ZERO; 3];
-        for (part, output) in products.iter_mut().enumerate() {
+        let add_terms = |part: usize| {
             let mut product = Product::ZERO;
             for (index, (left, left_indices, right_indices)) in terms.iter().enumerate() {
                 let left = &left.unwrap_or(&factor)[part];
@@ -81,9 +80,10 @@ impl Complex {
                     product = product.double();
                 }
             }
-            *output = product;
-        }
-        let [reals, imaginaries, sums] = &products;
+            product
+        };
+        // An array that a loop fills would first be cleared, which costs 5% of a pairing.
+        let (reals, imaginaries, sums) = (&add_terms(0), &add_terms(1), &add_terms(2));
         Self {
             real: reals.subtract(imaginaries).reduce(),
             imaginary: sums.subtract(reals).subtract(imaginaries).reduce(),
@@ -152,12 +152,12 @@ impl Complex {
                 real_sum.subtract(&imaginary_sum).blend(UPPER_HALF, &imaginary_sum).carry(),
             ),
         ];
-        let mut products = [Product::ZERO; 3];
-        for (output, (left, right)) in products.iter_mut().zip(&factors) {
+        let multiply = |(left, right): &(Operand, Operand)| {
             let mut product = Product::ZERO;
             product.accumulate(left, right);
-            *output = product;
-        }
+            product
+        };
+        let products = [multiply(&factors[0]), multiply(&factors[1]), multiply(&factors[2])];
         let [real, imaginary] = Product::combine_columns(&products, |[reals, imaginaries, sums]| {
             let select_pair = |column| {
                 let select = |indices| _mm512_permutexvar_epi64(create_vector(indices), column);
