@@ -2,7 +2,7 @@
 
 use std::{arch::x86_64::*, mem::transmute};
 
-use crate::LANE_COUNT;
+pub const LANE_COUNT: usize = 16;
 
 const BLOCK_BYTES: usize = 64;
 /// The byte 0x80 and the 64-bit length.

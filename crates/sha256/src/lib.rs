@@ -5,7 +5,10 @@ mod avx512;
 
 use sha2::{Digest, Sha256};
 
-const LANE_COUNT: usize = 16;
+#[cfg(target_arch = "x86_64")]
+const GROUP_SIZE: usize = avx512::LANE_COUNT;
+#[cfg(not(target_arch = "x86_64"))]
+const GROUP_SIZE: usize = 1;
 
 /// Returns the digest of the concatenation of `parts`.
 pub fn hash_message(parts: &[&[u8]]) -> [u8; 32] {
@@ -25,7 +28,7 @@ pub fn hash_messages<'a, const PART_COUNT: usize>(
     let mut hasher = avx512::LaneHasher::detect();
     loop {
         group.clear();
-        group.extend(messages.by_ref().take(LANE_COUNT));
+        group.extend(messages.by_ref().take(GROUP_SIZE));
         if group.is_empty() {
             return digests;
         }
