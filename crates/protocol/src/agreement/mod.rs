@@ -301,7 +301,7 @@ impl Agreement {
                 && timers.now.to_monotonic_us(self.config.slots.get_time_ms(block.header.slot)) <= latest_us
         });
         if timers.poll(self.pacemaker.get_deadline_us(
-            proposals.get_arrival(view),
+            [view - 1, view].map(|view| proposals.get_arrival(view)),
             may_get_vote,
             chain,
             router,

@@ -59,21 +59,26 @@ impl Pacemaker {
             && router.health.is_silent(chain.get_latest().get_proposer(router.get_config(), self.view))
     }
 
+    /// The arrivals are those of the previous and the current view.
     /// `may_get_vote` tells whether a complete proposal is neither invalid nor of a distant slot.
     pub fn get_deadline_us(
         &self,
-        arrival: Arrival,
+        [previous_arrival, arrival]: [Arrival; 2],
         may_get_vote: bool,
         chain: &Chain,
         router: &Router,
     ) -> u64 {
         let (timeouts, proposal_time_us) = (router.get_timeouts(), self.get_proposal_time_us(chain, router));
         let timeout_us = match arrival {
-            // Skip votes take several paths, so a voter that a skip proof lacks is not merely late. After any other
-            // certificate, a proposer that is falsely suspected gets the time to be heard.
+            // Skip votes take several paths, so a voter that a skip proof lacks is not merely late, unless it waited
+            // for a proposal that had arrived. Otherwise a proposer that is falsely suspected gets the time to be heard.
             Arrival::Nothing if self.is_proposer_silent(chain, router) => {
                 let follows_skip = chain.get_tree().get_skip_proof(self.view - 1).is_some();
-                if follows_skip { 0 } else { timeouts.delay_us + timeouts.local_us }
+                if follows_skip && previous_arrival == Arrival::Nothing {
+                    0
+                } else {
+                    timeouts.delay_us + timeouts.local_us
+                }
             }
             Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
                 timeouts.punctual_proposal_us
