@@ -5,7 +5,8 @@ use std::ops::Range;
 use tiercert_sim::campaign::{Options, run_seed, run_seeds};
 
 fn assert_seeds_pass(seeds: Range<u64>, options: Options) {
-    let (summaries, failures) = run_seeds(seeds.clone(), options, 2, 1);
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let (summaries, failures) = run_seeds(seeds.clone(), options, thread_count, 1);
     if let Some((seed, violation)) = failures.first_key_value() {
         panic!("seed {seed}: {violation}");
     }

@@ -11,7 +11,7 @@ use tiercert_sim::ProcessId;
 
 use crate::support::TestResult;
 
-const MAX_THREAD_COUNT: usize = 8;
+const MAX_THREAD_COUNT: usize = 20;
 
 /// One run of a scenario.
 pub struct Trial {
