@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{Input, Message, NodeIdentity, Setup, Validator};
+use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::{
-    Block, ClientId, Genesis, Hash, Height, Level, Parameters, Refusal, State, Transaction, ValidatorIndex,
-    development::Faults,
+    Bitmap, Block, ClientId, FinalBlock, Genesis, Hash, Height, Level, Parameters, Record, Refusal, State,
+    Transaction, ValidatorIndex, development::Faults,
 };
 
 use crate::{
@@ -116,6 +116,27 @@ impl Simulation {
         Arc::make_mut(&mut self.genesis).parameters = parameters;
     }
 
+    /// Stops `process`, and adds `record` to its synced log.
+    pub fn write_record(&mut self, process: ProcessId, record: Record) {
+        self.crash(process);
+        let Process { index, disk, .. } = &mut self.processes[process];
+        let record = self.checker.copy_record(&record);
+        self.checker.check_record(*index, &record, u64::MAX);
+        disk.append(record);
+        disk.sync(disk.get_appended_count());
+    }
+
+    /// Returns `block` with both certificates, from the keys of at least t `signers`.
+    pub fn certify_block(&self, block: Block, signers: Bitmap) -> Option<FinalBlock> {
+        let statement = BlockId::new(&block).to_statement();
+        let full = self.keys.assemble_full(&statement, &signers)?;
+        Some(FinalBlock {
+            block: block.into(),
+            preliminary: self.keys.assemble_aggregate(&statement, signers)?,
+            full,
+        })
+    }
+
     pub fn back_up_disk(&mut self, process: ProcessId) {
         let Process { disk, backup, .. } = &mut self.processes[process];
         backup.clone_from(disk);
@@ -164,6 +185,16 @@ impl Simulation {
         self.processes[process].faults = faults.clone();
         if let Some(instance) = &mut self.processes[process].instance {
             instance.injector.set_faults(faults);
+        }
+    }
+
+    /// Sets the clock of `process` back by `lag_us`, and delays all that it receives by as much.
+    pub fn set_lag(&mut self, process: ProcessId, lag_us: u64) {
+        self.processes[process].clock_offset_us = -(lag_us as i64);
+        let get_region = |process: ProcessId| self.config.regions[self.processes[process].index];
+        for sender in 0..self.processes.len() {
+            let delay_us = self.config.delays_ms[get_region(sender)][get_region(process)] * MILLISECOND;
+            self.network.set_delay_us(sender, process, delay_us + lag_us);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tiercert_types::{DurableState, FinalBlock, Genesis, Height, Record, TransactionIndex};
+use tiercert_types::{DurableState, FinalBlock, Genesis, Height, Record, TransactionIndex, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
@@ -20,6 +20,8 @@ pub struct Disk {
     pub damaged_heights: BTreeSet<Height>,
     /// The highest tip that was synced and then damaged.
     damaged_tip_height: Height,
+    /// The view of that tip.
+    pub damaged_tip_view: View,
     unsynced: VecDeque<Record>,
     appended_count: usize,
 }
@@ -73,6 +75,7 @@ impl Disk {
         self.damaged_tip_height = self.get_synced_height();
         let lost = self.blocks.split_off(height.0 as usize - 1);
         let lost_view = lost.last().expect("height is stored").block.header.get_view();
+        self.damaged_tip_view = self.damaged_tip_view.max(lost_view);
         self.damaged_heights.split_off(&height);
         self.state.tip = self.blocks.last().cloned();
         self.state.floor = self.state.floor.max(lost_view);

@@ -14,6 +14,7 @@ mod control;
 mod disk;
 mod heap;
 mod inclusion;
+mod metadata;
 pub mod mock;
 pub mod model;
 mod network;

@@ -14,10 +14,12 @@ pub enum Property {
     VotingRules,
     /// Only the sender of an invalid input is blamed.
     Blame,
-    /// A floor lies above every earlier vote, and a log that a peer proves old causes no conflicting vote.
+    /// A floor lies above every earlier vote, and a log that a peer proves old is not resumed.
     Recovery,
-    /// A correct validator sends only certificates that verify.
+    /// A correct validator sends only certificates and stripes that verify.
     Verification,
+    /// A block gets a vote only with recent evidence for each validator that it makes active, and with legal redraws.
+    Roles,
     /// A validator's heap is bounded.
     Memory,
     /// An accepted transaction is in one of the next blocks.

@@ -2,10 +2,10 @@
 
 use rand::RngExt;
 use tiercert_protocol::{Hop, Message, Proposal};
-use tiercert_types::{Bitmap, Block, Header, MAX_BLOCK_EXPIRY_MS, Transaction, View};
+use tiercert_types::{Block, Header, MAX_BLOCK_EXPIRY_MS, Transaction, View};
 
-use super::{Adversary, proposals::Metadata};
-use crate::{MILLISECOND, config::GENESIS_TIME_MS};
+use super::Adversary;
+use crate::{MILLISECOND, config::GENESIS_TIME_MS, metadata::Metadata};
 
 /// A pool holds a few blocks' worth of entries of at least this size.
 const MIN_POOL_ENTRY_BYTES: usize = 48;
@@ -40,33 +40,24 @@ impl Adversary {
     /// validated, and a cursor that makes its proposer the proposer of its child.
     pub(super) fn claim_views(&mut self, highest_view: View) {
         let Some(mut header) = self.next_claim.take() else { return };
-        let (order, proposer) = (self.keys.compute_proposer_order(), header.get_proposer());
+        let (order, proposer) = (&self.proposer_order, header.get_proposer());
         let position = order.iter().position(|&index| index == proposer).expect("order has every validator");
-        let all = Bitmap::full(order.len());
-        let metadata = Metadata {
-            position: (position + order.len() - 1) as u64,
-            debt: 0,
-            report: all.clone(),
-            parent_report: all.clone(),
-            proposers: all,
-            redraw_count: 0,
-            redraw_view: 0,
-        };
+        let metadata =
+            Metadata { position: (position + order.len() - 1) as u64, ..Metadata::for_genesis(order.len()) };
         if header.get_view() <= highest_view + CLAIMED_VIEW_COUNT {
             // A low hash precedes the real proposal in any map by hash.
             let seal = |slot| Block::seal(Header { slot, ..header.clone() }, metadata.encode(), []);
             let block =
                 (1 << 40..).take(64).map(seal).min_by_key(|block| block.hash).expect("64 is positive");
             (header.parent_hash, header.view) = (block.hash, header.view + 1);
-            self.broadcast(proposer, self.sign_block(&block, Vec::new()));
+            self.broadcast(proposer, self.sign_block(&block, Vec::new(), Vec::new()));
         }
         self.next_claim = Some(header);
     }
 
     /// Returns an empty variant of `original` that passes the turn over as many correct validators as it may.
     pub(super) fn build_steering_block(&self, original: &Proposal) -> Block {
-        let (mut metadata, order) =
-            (Metadata::decode(&original.metadata), self.keys.compute_proposer_order());
+        let (mut metadata, order) = (Metadata::decode(&original.metadata), &self.proposer_order);
         let following = order.iter().cycle().skip((metadata.position % order.len() as u64) as usize);
         let correct = following.filter(|index| !self.byzantine.contains(index));
         metadata.proposers.union_with(&metadata.parent_report);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tiercert_protocol::{BlockId, FullProof, Hop, MergeRequest, Message, Proposal};
+use tiercert_protocol::{BlockId, FullProof, Hop, MergeRequest, Message, Proposal, ShareRoute};
 use tiercert_types::{Aggregate, Bitmap, ByteArray, Certificate, Statement, ValidatorIndex, View};
 
 use super::{Adversary, Injection};
@@ -51,6 +51,21 @@ impl Adversary {
         let sender = self.draw_sender();
         let (proposal, bytes) = (Arc::new(proposal), bytes.clone());
         self.inject(sender, 0, Message::Stripe { proposal, index: *index, bytes, hop: Hop::Region });
+    }
+
+    /// Overtakes the shares of a correct checker with forged ones, as if a merger had relayed them.
+    pub(super) fn forge_relayed_shares(
+        &mut self,
+        block_id: BlockId,
+        owners: impl Iterator<Item = ValidatorIndex>,
+    ) {
+        let sender = self.draw_sender();
+        let scheme = &self.keys.schemes[sender];
+        let forged = scheme
+            .decode_unchecked(&scheme.sign_share(&Statement::Skip { view: View::ZERO }))
+            .expect("an own share decodes");
+        let shares = owners.map(|owner| (owner, forged.clone())).collect();
+        self.broadcast(sender, Message::CheckedShares { block_id, shares, route: ShareRoute::Relayed });
     }
 
     /// Asks `merger` to merge the shares of `owners`, as soon as it holds them.

@@ -6,13 +6,17 @@ mod censorship;
 mod forgery;
 pub mod mutation;
 mod proposals;
+mod roles;
+mod stripes;
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_protocol::{Answer, Attestation, BlockId, Condition, Message, Proposal, RecoveryResponse};
-use tiercert_types::{Header, Height, Level, Statement, ValidatorIndex, View};
+use tiercert_protocol::{
+    Answer, Attestation, BlockId, Condition, Message, Proposal, RecoveryResponse, ShareRoute,
+};
+use tiercert_types::{Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
 use crate::{Config, MILLISECOND, SECOND, checker::Checker, config::Keys};
@@ -37,6 +41,12 @@ pub enum ProposalTactic {
     ClaimedViews,
     /// Proposes an empty block that passes the turn to the next Byzantine validator.
     SteeredSchedule,
+    /// Signs parity stripes that do not belong to its block.
+    InconsistentParity,
+    /// Lists validators without valid evidence, or draws the roles anew against the rule.
+    FalseRoles,
+    /// Proposes nothing.
+    Withheld,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,6 +62,16 @@ pub struct Tactics {
     pub fills_pools: bool,
     /// Adds a forged proof to the proposals of correct validators.
     pub attaches_forged_proofs: bool,
+    /// Overtakes the stripes of correct proposers with forged ones.
+    pub forges_stripes: bool,
+    /// Overtakes the shares of correct checkers with forged ones, on the route of relayed shares.
+    pub forges_relayed_shares: bool,
+    /// Answers probes with false delays between the regions.
+    pub falsifies_delays: bool,
+    /// Reminds every validator of its vote every 50 ms, from each Byzantine validator.
+    pub sends_reminders: bool,
+    /// Is the first to send each certificate, and omits the next correct proposers from it.
+    pub omits_voters: bool,
     /// Asks every merger for a partial sum, without that role, and as soon as it holds shares.
     pub requests_merges: bool,
     /// Answers recovery requests with an arbitrary condition, a false view and no proofs.
@@ -88,6 +108,10 @@ pub struct Adversary {
     recorded: Vec<Message>,
     /// The view and the block of the latest proposal.
     latest: (View, BlockId),
+    latest_proposer: ValidatorIndex,
+    proposer_order: Vec<ValidatorIndex>,
+    /// The statements whose certificate [`Tactics::omits_voters`] has sent.
+    omitted_statements: BTreeSet<Statement>,
     crafted_view: View,
     /// The header of the next block of [`ProposalTactic::ClaimedViews`].
     next_claim: Option<Header>,
@@ -101,6 +125,9 @@ impl Adversary {
             tactics: Tactics::default(),
             byzantine: config.byzantine.clone(),
             latest: (View(1), BlockId { height: Height(1), block_hash: keys.genesis.chain_id }),
+            latest_proposer: ValidatorIndex(0),
+            proposer_order: keys.compute_proposer_order(),
+            omitted_statements: BTreeSet::new(),
             keys,
             rng: ChaCha8Rng::seed_from_u64(seed),
             recorded: Vec::new(),
@@ -204,6 +231,10 @@ impl Adversary {
                     Attestation { answer, signature: self.keys.schemes[sender].sign_digest(&digest) };
                 Interception::Replace(Message::Attestation { challenge, attestation })
             }
+            Message::ProbeReply { sent_at_us, delays_us } if self.tactics.falsifies_delays => {
+                let delays_us = self.draw_delays_us(delays_us.len());
+                Interception::Replace(Message::ProbeReply { sent_at_us: *sent_at_us, delays_us })
+            }
             _ if self.rng.random_bool(self.tactics.mutation_probability) => {
                 Interception::Replace(self.mutate(message))
             }
@@ -214,7 +245,12 @@ impl Adversary {
     fn craft_proposals(&mut self, original: &Proposal, checker: &Checker) {
         let proposer = original.header.get_proposer();
         match self.tactics.proposals {
-            ProposalTactic::Correct => {}
+            ProposalTactic::Correct | ProposalTactic::Withheld => {}
+            ProposalTactic::InconsistentParity => self.send_inconsistent_stripes(original),
+            ProposalTactic::FalseRoles => {
+                let variant = self.build_false_roles(original, checker);
+                self.broadcast(proposer, variant);
+            }
             ProposalTactic::Variants => {
                 for _ in 0..self.rng.random_range(1..=3) {
                     let variant = self.build_variant(original, checker);
@@ -223,7 +259,7 @@ impl Adversary {
             }
             ProposalTactic::FullBlock => {
                 let block = self.build_full_block(original.header.clone(), original.metadata.clone());
-                self.broadcast(proposer, self.sign_block(&block, original.proofs.clone()));
+                self.broadcast(proposer, self.sign_variant(&block, original));
             }
             ProposalTactic::FabricatedParents => {
                 let mut validators = ValidatorIndex::iter_all(self.keys.schemes.len());
@@ -235,7 +271,7 @@ impl Adversary {
             }
             ProposalTactic::SteeredSchedule => {
                 let block = self.build_steering_block(original);
-                self.broadcast(proposer, self.sign_block(&block, original.proofs.clone()));
+                self.broadcast(proposer, self.sign_variant(&block, original));
             }
         }
     }
@@ -246,11 +282,25 @@ impl Adversary {
                 let header = &proposal.header;
                 if header.get_view() > self.latest.0 {
                     let block_id = BlockId { height: header.get_height(), block_hash: header.compute_hash() };
-                    self.latest = (header.get_view(), block_id);
+                    (self.latest, self.latest_proposer) = ((header.get_view(), block_id), sender);
                     if self.tactics.attaches_forged_proofs {
                         self.attach_forged_proof(message);
                     }
+                    if self.tactics.forges_stripes {
+                        self.forge_stripe(message);
+                    }
                 }
+            }
+            Message::Vote { statement, .. }
+            | Message::ShardVotes { votes: Certificate { statement, .. }, .. }
+                if self.tactics.omits_voters =>
+            {
+                self.omit_next_proposers(*statement, checker)
+            }
+            Message::CheckedShares { block_id, shares, route: ShareRoute::Regular }
+                if self.tactics.forges_relayed_shares =>
+            {
+                self.forge_relayed_shares(*block_id, shares.iter().map(|(owner, _)| *owner))
             }
             Message::HeldShares { block_id, owners } if self.tactics.requests_merges => {
                 self.request_merge(sender, *block_id, owners, checker)
@@ -296,6 +346,12 @@ impl Adversary {
             && (checker.now_us / ATTACK_INTERVAL_US).is_multiple_of(POOL_ATTACK_PERIOD)
         {
             self.fill_pools(checker.now_us);
+        }
+        if self.tactics.sends_reminders {
+            self.byzantine
+                .clone()
+                .into_iter()
+                .for_each(|sender| self.broadcast(sender, Message::VoteReminder));
         }
         for _ in 0..self.tactics.flood_count {
             let sender = self.draw_sender();

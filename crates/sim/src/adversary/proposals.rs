@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::{RngExt, seq::IteratorRandom};
 use tiercert_protocol::{Hop, Message, Proposal};
@@ -12,35 +11,13 @@ use tiercert_types::{
 };
 
 use super::{Adversary, Injection};
-use crate::{MILLISECOND, checker::Checker};
+use crate::{MILLISECOND, checker::Checker, metadata::Metadata};
 
 /// The expiry and the length that precede each payload in a body.
 const ENTRY_HEADER_BYTES: usize = 12;
 const FABRICATED_BLOCK_COUNT: u64 = 48;
 /// Long enough for the recipient to ask for the next ancestor.
 const FABRICATED_BLOCK_INTERVAL_US: u64 = 6 * MILLISECOND;
-
-/// The encoding of a block's metadata.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Metadata {
-    pub position: u64,
-    pub debt: u32,
-    pub report: Bitmap,
-    pub parent_report: Bitmap,
-    pub proposers: Bitmap,
-    pub redraw_count: u64,
-    pub redraw_view: u64,
-}
-
-impl Metadata {
-    pub fn decode(bytes: &[u8]) -> Self {
-        borsh::from_slice(bytes).expect("the protocol code encoded the metadata")
-    }
-
-    pub fn encode(&self) -> Bytes {
-        borsh::to_vec(self).expect("encoding into a vector cannot fail").into()
-    }
-}
 
 impl Adversary {
     pub(super) fn build_variant(&mut self, original: &Proposal, checker: &Checker) -> Message {
@@ -86,20 +63,29 @@ impl Adversary {
             }
             _ => {}
         }
-        self.sign_block(&Block::seal(header, metadata, &transactions), original.proofs.clone())
+        self.sign_variant(&Block::seal(header, metadata, &transactions), original)
+    }
+
+    pub(super) fn sign_proposal(&self, mut proposal: Proposal) -> Arc<Proposal> {
+        let scheme = &self.keys.schemes[proposal.header.get_proposer()];
+        proposal.signature = scheme.sign_digest(&proposal.compute_digest(&self.keys.genesis.chain_id));
+        Arc::new(proposal)
     }
 
     /// Returns `block` as a proposal with one stripe.
-    pub(super) fn sign_block(&self, block: &Block, proofs: Vec<Certificate>) -> Message {
-        let mut proposal = Proposal::for_whole_block(block, proofs);
-        let scheme = &self.keys.schemes[proposal.header.get_proposer()];
-        proposal.signature = scheme.sign_digest(&proposal.compute_digest(&self.keys.genesis.chain_id));
-        Message::Stripe {
-            proposal: Arc::new(proposal),
-            index: 0,
-            bytes: block.body.clone(),
-            hop: Hop::Direct,
-        }
+    pub(super) fn sign_block(
+        &self,
+        block: &Block,
+        proofs: Vec<Certificate>,
+        evidence: Vec<Certificate>,
+    ) -> Message {
+        let proposal = self.sign_proposal(Proposal { evidence, ..Proposal::for_whole_block(block, proofs) });
+        Message::Stripe { proposal, index: 0, bytes: block.body.clone(), hop: Hop::Direct }
+    }
+
+    /// Likewise, with the proofs and the evidence of `original`.
+    pub(super) fn sign_variant(&self, block: &Block, original: &Proposal) -> Message {
+        self.sign_block(block, original.proofs.clone(), original.evidence.clone())
     }
 
     /// Returns a block of `max_block_bytes` whose transactions are new and valid in its slot.
@@ -125,7 +111,7 @@ impl Adversary {
         for depth in (0..=FABRICATED_BLOCK_COUNT).rev() {
             let metadata = original.metadata.clone();
             let message = if depth == 0 {
-                self.sign_block(&Block::seal(header.clone(), metadata, []), original.proofs.clone())
+                self.sign_variant(&Block::seal(header.clone(), metadata, []), original)
             } else {
                 let ancestor = Header { view: header.view + distance, ..header.clone() };
                 let block = self.build_full_block(ancestor, metadata);

@@ -17,6 +17,7 @@ enum Episode {
     StaggeredPartition,
     DamageAtRestart,
     WrongClock,
+    SlowClockAndLinks,
     SmallerBlocks,
 }
 
@@ -28,9 +29,10 @@ impl Campaign {
             _ if allows_disk_faults && self.rng.random_bool(0.6) => Episode::DiskFaultSequence,
             0..30 if validator_count <= 13 => Episode::LongOutage,
             30..32 if validator_count <= 5 => Episode::SlowDisks,
-            ..55 => Episode::StaggeredPartition,
-            55..75 => Episode::DamageAtRestart,
-            75..90 => Episode::WrongClock,
+            ..52 => Episode::StaggeredPartition,
+            52..70 => Episode::DamageAtRestart,
+            70..80 => Episode::WrongClock,
+            80..92 => Episode::SlowClockAndLinks,
             _ => Episode::SmallerBlocks,
         };
         self.log(format_args!("{episode:?}"));
@@ -43,6 +45,7 @@ impl Campaign {
             Episode::StaggeredPartition => self.run_staggered_partition(),
             Episode::DamageAtRestart => self.run_damage_at_restart(),
             Episode::WrongClock => self.run_wrong_clock(),
+            Episode::SlowClockAndLinks => self.run_slow_clock_and_links(),
             Episode::SmallerBlocks => self.run_smaller_blocks(),
         }
     }
@@ -152,6 +155,11 @@ impl Campaign {
         let fault = pick(&mut self.rng, &[DiskFault::Old, DiskFault::Old, DiskFault::Empty]);
         self.log(format_args!("{fault:?} disk on process {victim}"));
         self.simulation.replace_disk(victim, fault);
+        if self.rng.random_bool(0.3) {
+            // The validator then catches up before any answer shows that its log is old.
+            let duration_us = self.rng.random_range(0..3 * SECOND);
+            self.simulation.drop_traffic(&all, &[victim], &[Traffic::Recovery], duration_us);
+        }
         let stopped = if self.rng.random() { all } else { vec![victim] };
         let max_duration_us = pick(&mut self.rng, &[0, SECOND]);
         self.crash(stopped, max_duration_us);
@@ -215,6 +223,33 @@ impl Campaign {
         self.simulation.processes[process].clock_offset_us = offset_us;
         self.defer(6 * SECOND, move |simulation| simulation.processes[process].clock_offset_us = 0);
         self.run_with_load(6 * SECOND, 6, 1)
+    }
+
+    /// Delays all that a validator receives by as much as its clock is behind, so that old blocks look recent. The
+    /// lag begins as a step or as a ramp, and the validator may restart under it.
+    fn run_slow_clock_and_links(&mut self) -> Result<(), Violation> {
+        let victim = self.draw_correct_process();
+        let mut unreliable = self.slow_clocks.clone();
+        unreliable.extend(&self.simulation.config.byzantine);
+        unreliable.remove(&self.simulation.processes[victim].index);
+        // The promise assumes that at most f peers are Byzantine or have a slow clock.
+        if unreliable.len() > self.fault_bound {
+            return Ok(());
+        }
+        self.undo_faults();
+        let (lag_us, step_count) =
+            (self.rng.random_range(3 * SECOND..6 * SECOND), pick(&mut self.rng, &[1, 1, 40]));
+        self.log(format_args!("process {victim} lags by {lag_us} us after {step_count} steps"));
+        for step in 1..=step_count {
+            self.simulation.set_lag(victim, lag_us * step / step_count);
+            self.run_for(SECOND / 2)?;
+        }
+        if self.rng.random_bool(0.3) {
+            self.crash(vec![victim], 0);
+        }
+        self.run_with_load(3 * lag_us, 6, 1)?;
+        self.simulation.set_lag(victim, 0);
+        self.run_for(lag_us)
     }
 
     /// Lowers `max_block_bytes` while a validator lacks larger blocks, which may not be final yet.

@@ -51,6 +51,7 @@ impl Campaign {
                     equivocate: rng.random(),
                     corrupt_combine: rng.random_bool(0.3),
                     withhold: rng.random_bool(0.2),
+                    inflate_activity: rng.random_bool(0.3),
                     ..Faults::default()
                 },
             };
@@ -62,17 +63,25 @@ impl Campaign {
         let tactics = Tactics {
             assembles_certificates: self.rng.random_bool(0.7),
             withholds_preliminary: self.rng.random_bool(0.3),
-            proposals: match self.rng.random_range(0..20) {
+            proposals: match self.rng.random_range(0..27) {
                 0..6 => Correct,
                 6 => FullBlock,
                 7..16 => Variants,
                 16 => FabricatedParents,
                 17 | 18 => ClaimedViews,
-                _ => SteeredSchedule,
+                19 => SteeredSchedule,
+                20 | 21 => InconsistentParity,
+                22..26 => FalseRoles,
+                _ => Withheld,
             },
             holds_group_secret: self.rng.random_bool(0.1),
             fills_pools: self.rng.random_bool(0.1),
             attaches_forged_proofs: self.rng.random_bool(0.1),
+            forges_stripes: self.rng.random_bool(0.1),
+            forges_relayed_shares: self.rng.random_bool(0.1),
+            falsifies_delays: self.rng.random_bool(0.3),
+            sends_reminders: self.rng.random_bool(0.05),
+            omits_voters: self.rng.random_bool(0.15),
             requests_merges: self.rng.random_bool(0.1),
             falsifies_recovery: self.rng.random(),
             mutation_probability: pick(&mut self.rng, &[0.0, 0.0, 0.2]),
@@ -221,6 +230,7 @@ impl Campaign {
                     if process < self.fault_bound { 5 * 3600 * SECOND } else { SECOND } as i64;
                 let offset_us = rng.random_range(-max_offset_us..=max_offset_us);
                 simulation.processes[process].clock_offset_us = offset_us;
+                self.slow_clocks.extend((offset_us < 0).then_some(simulation.processes[process].index));
                 self.defer(duration_us, move |simulation| simulation.processes[process].clock_offset_us = 0);
             }
         }

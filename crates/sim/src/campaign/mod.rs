@@ -5,7 +5,7 @@ mod faults;
 mod requirements;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
 };
@@ -53,6 +53,8 @@ struct Campaign {
     fault_bound: usize,
     /// Whether any number of disks may be emptied. P1 to P3 must still hold, but not P4 or progress.
     exceeds_fault_bound: bool,
+    /// The validators whose clock has been set back.
+    slow_clocks: BTreeSet<ValidatorIndex>,
     undos: BTreeMap<u64, Undo>,
     transactions: Vec<Transaction>,
 }
@@ -129,6 +131,7 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
         simulation: Simulation::new(config),
         rng,
         options,
+        slow_clocks: BTreeSet::new(),
         undos: BTreeMap::new(),
         transactions: Vec::new(),
     };

@@ -1,6 +1,7 @@
 //! What must hold once the faults have ended.
 
 use rand::{RngExt, seq::SliceRandom};
+use tiercert_protocol::{MAX_ANSWER_BYTES, Message};
 use tiercert_types::{Height, Level, State, development::Faults};
 
 use super::{Campaign, pick};
@@ -17,13 +18,20 @@ const MAX_SHORT_INTERVAL_MS: u64 = 2000;
 const CATCH_UP_PAYLOAD_BYTES: usize = 60_000;
 const CATCH_UP_TRANSACTION_COUNT: usize = 500;
 const LINK_BYTES_PER_SECOND: u64 = 100_000;
-/// A request for history that was lost may stay outstanding for this long.
-const MAX_REQUEST_TIMEOUT_US: u64 = 60 * SECOND;
+/// The longest time until a validator that catches up gets a block over idle links.
+const MAX_CATCH_UP_STALL_US: u64 = 7 * SECOND;
+/// Likewise after peers acknowledged requests and sent nothing, which looks like a slow link.
+const MAX_ACKNOWLEDGED_STALL_US: u64 = 60 * SECOND;
 
 impl Campaign {
-    pub(super) fn end_faults(&mut self) {
+    /// Ends every fault that has a duration.
+    pub(super) fn undo_faults(&mut self) {
         std::mem::take(&mut self.undos).into_values().for_each(|undo| undo(&mut self.simulation));
         self.simulation.network.drop_rules.clear();
+    }
+
+    pub(super) fn end_faults(&mut self) {
+        self.undo_faults();
         for process in &mut self.simulation.processes {
             (process.max_sync_us, process.max_job_us) = (4 * MILLISECOND, 4 * MILLISECOND);
         }
@@ -120,7 +128,7 @@ impl Campaign {
     }
 
     /// Withholds the history from a validator that hears every new block, until it lacks more than it may buffer.
-    /// Then it must fetch that history faster than one link allows.
+    /// Then it must fetch that history faster than one link allows, and without a stall.
     pub(super) fn require_catch_up(&mut self) -> Result<(), Violation> {
         let mut correct = self.start_all(Tactics::default())?;
         correct.shuffle(&mut self.rng);
@@ -128,6 +136,12 @@ impl Campaign {
         self.log(format_args!("process {lagging} falls behind"));
         let simulation = &mut self.simulation;
         let first_index = simulation.get_chain().len();
+        let mut max_stall_us = MAX_ACKNOWLEDGED_STALL_US;
+        if self.rng.random_bool(0.7) {
+            simulation.network.filter =
+                Some(Box::new(|message| !matches!(message, Message::FinalAcknowledgement { .. })));
+            max_stall_us = MAX_CATCH_UP_STALL_US;
+        }
         simulation.drop_traffic(&all, &[lagging], &[Traffic::Blocks], u64::MAX);
         simulation.drop_traffic(&all, &[lagging], &[Traffic::Proposals], 5 * SECOND);
         for _ in 0..CATCH_UP_TRANSACTION_COUNT {
@@ -135,15 +149,32 @@ impl Campaign {
             simulation.submit(entry, &transaction);
             simulation.run_for(simulation.config.block_interval_ms * MILLISECOND)?;
         }
+        // The slow links carry only history and empty blocks.
+        let pool_timeout_us = 70 * SECOND;
+        simulation.wait_until("the transactions are final or expired", pool_timeout_us, |simulation| {
+            simulation
+                .get_validator(entry)
+                .is_some_and(|validator| validator.get_diagnostics().statistics.pool_transactions == 0)
+        })?;
         let height = simulation.get_height(entry, Level::Full);
         let missing = simulation.get_chain()[first_index..].iter();
         let missing_bytes: u64 = missing.map(|block| block.body.len() as u64).sum();
         simulation.network.drop_rules.clear();
+        simulation.network.filter = None;
         simulation.network.bulk_bytes_per_second = Some(LINK_BYTES_PER_SECOND);
-        let timeout_us = MAX_REQUEST_TIMEOUT_US + missing_bytes * SECOND / LINK_BYTES_PER_SECOND * 3 / 4;
-        simulation.wait_until("the lagging validator catches up", timeout_us, |simulation| {
-            simulation.get_height(lagging, Level::Full) >= height
-        })?;
+        let deadline_us =
+            simulation.get_time_us() + max_stall_us + missing_bytes * SECOND / LINK_BYTES_PER_SECOND * 3 / 4;
+        let mut timeout_us = max_stall_us;
+        while let previous_height = simulation.get_height(lagging, Level::Full)
+            && previous_height < height
+        {
+            simulation.wait_until("the lagging validator gets its next block", timeout_us, |simulation| {
+                simulation.get_height(lagging, Level::Full) > previous_height
+            })?;
+            // A later request may wait behind one whole answer on its link.
+            timeout_us = (max_stall_us + MAX_ANSWER_BYTES as u64 * SECOND / LINK_BYTES_PER_SECOND)
+                .min(deadline_us.saturating_sub(simulation.get_time_us()));
+        }
         simulation.network.bulk_bytes_per_second = None;
         simulation.wait_for_new_block(&correct, Level::Saved, 60 * SECOND).map(drop)
     }

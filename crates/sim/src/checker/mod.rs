@@ -3,6 +3,7 @@
 //! This file checks the certificates that clients see. `votes.rs` checks what peers see.
 
 mod memory;
+mod proposals;
 mod readiness;
 mod recovery;
 mod votes;
@@ -14,9 +15,10 @@ use std::{
 };
 
 use tiercert_crypto::Claim;
+use tiercert_protocol::Proposal;
 use tiercert_types::{
-    Aggregate, Bitmap, Block, FinalBlock, FullCertificate, Hash, Height, Level, Record, SavedCertificate,
-    Signature, Statement, ValidatorIndex, View, VoteKind,
+    Aggregate, Bitmap, Block, DurableState, FinalBlock, FullCertificate, Hash, Height, Level, Record,
+    SavedCertificate, Signature, Statement, ValidatorIndex, View, VoteKind,
 };
 
 pub use self::readiness::ReadyState;
@@ -25,6 +27,10 @@ use self::{
     recovery::{Restoration, Start},
 };
 use crate::{Config, ProcessId, Property, Violation, config::Keys};
+
+fn get_tip_view(log: &DurableState) -> View {
+    log.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view())
+}
 
 pub struct Checker {
     /// The first one.
@@ -62,6 +68,10 @@ pub struct Checker {
     published: BTreeSet<Statement>,
     decisions: BTreeMap<(ValidatorIndex, View), Vec<VoteKind>>,
     verified: BTreeSet<(Statement, Option<Bitmap>, Signature)>,
+    /// For each proposed block, the signers of its recent and valid evidence.
+    proven_voters: BTreeMap<Hash, Bitmap>,
+    /// The last one whose signature was verified.
+    last_proposal: Option<Arc<Proposal>>,
 }
 
 impl Checker {
@@ -96,6 +106,8 @@ impl Checker {
             published: BTreeSet::new(),
             decisions: BTreeMap::new(),
             verified: BTreeSet::new(),
+            proven_voters: BTreeMap::new(),
+            last_proposal: None,
         }
     }
 

@@ -1,9 +1,13 @@
 //! Checks the restart rule, and tracks which validators count among the f because of their disks.
 
-use tiercert_protocol::Message;
-use tiercert_types::{Block, DurableState, Height, Statement, ValidatorIndex, View, Vote, VoteKind};
+use std::collections::BTreeMap;
 
-use super::{Checker, Property};
+use tiercert_protocol::{BlockId, Message, RecoveryResponse};
+use tiercert_types::{
+    Bitmap, Certificate, DurableState, Height, Statement, ValidatorIndex, View, Vote, VoteKind,
+};
+
+use super::{Checker, Property, get_tip_view};
 use crate::DiskFault;
 
 /// A validator between a disk fault and its first prepare vote above a floor.
@@ -22,34 +26,74 @@ pub(super) struct Start {
     log: DurableState,
     /// The nonce of its latest recovery request.
     nonce: Option<u64>,
-    /// The peers whose disks proved `log` to be old when they answered that request.
-    witnesses: Vec<ValidatorIndex>,
-    /// Whether the answer of such a peer arrived before the validator resumed voting.
-    is_log_proved_old: bool,
+    /// What each peer could prove when it answered that request.
+    witnesses: BTreeMap<ValidatorIndex, Evidence>,
+    /// The strongest of those whose answers arrived before the validator resumed voting.
+    evidence: Evidence,
 }
 
-/// Whether `peer_log` has a certificate with a vote of `signer` that `log` would hold if it were current.
-fn proves_log_old(peer_log: &DurableState, signer: ValidatorIndex, log: &DurableState) -> bool {
-    let pruned_view = log.floor.max(log.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()));
-    let lacks_vote = |view, kind| view > pruned_view && !log.votes.contains(&Vote { view, kind });
-    let lacks_commit = |block: &Block| lacks_vote(block.header.get_view(), VoteKind::Commit(block.hash));
-    let mut proofs = peer_log.proofs.values().filter(|proof| proof.aggregate.signers.contains(signer));
-    let has_proof = proofs.any(|proof| match proof.statement {
-        Statement::Prepare { view, block_hash } => lacks_vote(view, VoteKind::Prepare(block_hash)),
-        Statement::Skip { view } => lacks_vote(view, VoteKind::Skip),
-        Statement::Commit { block_hash, .. } => {
-            peer_log.blocks.get(&block_hash).is_some_and(|block| lacks_commit(block))
-        }
-        Statement::Store { .. } => false,
-    });
-    let tip = peer_log.tip.as_ref().filter(|tip| tip.preliminary.signers.contains(signer));
-    let saved = peer_log.saved.as_ref().filter(|saved| saved.signers.contains(signer));
-    has_proof
-        || tip.is_some_and(|tip| lacks_commit(&tip.block))
-        || saved.is_some_and(|saved| saved.get_height() > log.get_tip_height())
+/// Where a vote is on record that the validator's log would hold if it were current.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    #[default]
+    None,
+    /// A peer's disk lags behind its memory, from which it answers.
+    PeerDisk,
+    Answer,
+}
+
+/// Iterates over the statements and the signers of the certificates in `log`.
+fn iter_certificates(log: &DurableState) -> impl Iterator<Item = (Statement, &Bitmap)> {
+    let proofs = log.proofs.values().map(|proof| (proof.statement, &proof.aggregate.signers));
+    let tip = log.tip.iter().map(|tip| (BlockId::new(&tip.block).to_statement(), &tip.preliminary.signers));
+    let saved =
+        log.saved.iter().map(|saved| (Statement::Store { height: saved.get_height() }, &saved.signers));
+    proofs.chain(tip).chain(saved)
 }
 
 impl Checker {
+    /// Whether `log` would show a vote for `statement` if it were current.
+    fn lacks_vote(&self, log: &DurableState, statement: Statement) -> bool {
+        let pruned_view = log.floor.max(get_tip_view(log));
+        let is_unlogged = |view, kind| view > pruned_view && !log.votes.contains(&Vote { view, kind });
+        match statement {
+            Statement::Prepare { view, block_hash } => is_unlogged(view, VoteKind::Prepare(block_hash)),
+            Statement::Skip { view } => is_unlogged(view, VoteKind::Skip),
+            Statement::Commit { block_hash, .. } => self
+                .blocks
+                .get(&block_hash)
+                .is_some_and(|block| is_unlogged(block.header.get_view(), VoteKind::Commit(block_hash))),
+            Statement::Store { height } => height > log.get_tip_height(),
+        }
+    }
+
+    fn find_evidence(
+        &self,
+        requester: ValidatorIndex,
+        response: &RecoveryResponse,
+        peer_log: &DurableState,
+    ) -> Evidence {
+        let log = &self.starts[&requester].log;
+        let shows_old_log = |(statement, signers): (Statement, &Bitmap)| {
+            signers.contains(requester) && self.lacks_vote(log, statement)
+        };
+        // A floor above the tip may stand for damaged blocks, and then explains a missing vote at any height.
+        let is_conclusive =
+            |votes: &&Certificate| votes.statement.get_view().is_some() || log.floor <= get_tip_view(log);
+        if response
+            .evidence
+            .iter()
+            .filter(is_conclusive)
+            .any(|votes| shows_old_log((votes.statement, &votes.aggregate.signers)))
+        {
+            Evidence::Answer
+        } else if iter_certificates(peer_log).any(shows_old_log) {
+            Evidence::PeerDisk
+        } else {
+            Evidence::None
+        }
+    }
+
     pub fn record_disk_fault(&mut self, index: ValidatorIndex, fault: DiskFault, tip_height: Height) {
         let lost_height =
             self.restorations.get(&index).map_or(Height::ZERO, |earlier| earlier.lost_height).max(tip_height);
@@ -92,11 +136,13 @@ impl Checker {
                 }
             }
             Message::RecoveryResponse(response) => {
-                let start = self.starts.entry(recipient).or_default();
-                start.witnesses.retain(|&witness| witness != sender);
-                if start.nonce == Some(response.nonce) && proves_log_old(sender_log, recipient, &start.log) {
-                    start.witnesses.push(sender);
-                }
+                let is_current = self.starts.entry(recipient).or_default().nonce == Some(response.nonce);
+                let evidence = if is_current {
+                    self.find_evidence(recipient, response, sender_log)
+                } else {
+                    Evidence::None
+                };
+                self.starts.entry(recipient).or_default().witnesses.insert(sender, evidence);
             }
             _ => {}
         }
@@ -109,9 +155,10 @@ impl Checker {
         message: &Message,
     ) {
         if let (Message::RecoveryResponse(response), Some(start)) = (message, self.starts.get_mut(&recipient))
+            && start.nonce == Some(response.nonce)
+            && let Some(&evidence) = start.witnesses.get(&sender)
         {
-            start.is_log_proved_old |=
-                start.nonce == Some(response.nonce) && start.witnesses.contains(&sender);
+            start.evidence = start.evidence.max(evidence);
         }
     }
 
@@ -134,16 +181,24 @@ impl Checker {
             .copied()
             .find(|&kind| kind != vote.kind && is_prepare(kind) == is_prepare(vote.kind));
         earlier.push(vote.kind);
-        let Some(conflict) = conflict else { return };
-        let detail = format!("validator {voter} sent {vote:?} after {conflict:?}");
         // The documented limit: an old log may be resumed in a stalled cluster, unless a peer proves it old.
-        if !may_have_resumed {
-            self.report_rule(Property::VotingRules, detail);
-        } else if self.starts[&voter].is_log_proved_old {
+        if let Some(conflict) = conflict.filter(|_| !may_have_resumed) {
             self.report_rule(
-                Property::Recovery,
-                format!("{detail}, although a peer could prove its log old"),
+                Property::VotingRules,
+                format!("validator {voter} sent {vote:?} after {conflict:?}"),
             );
+        }
+        let start = &self.starts[&voter];
+        let is_forbidden = match start.evidence {
+            Evidence::None => false,
+            Evidence::PeerDisk => conflict.is_some(),
+            Evidence::Answer => conflict.is_some() || !start.log.votes.contains(&vote),
+        };
+        if may_have_resumed && is_forbidden {
+            let detail = format!(
+                "validator {voter} sent {vote:?} without a floor, although a peer proved its log old"
+            );
+            self.report_rule(Property::Recovery, detail);
         }
     }
 }

@@ -3,11 +3,10 @@
 
 use tiercert_protocol::{Message, ShareRoute};
 use tiercert_types::{
-    Aggregate, Bitmap, DurableState, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote,
-    VoteKind,
+    Aggregate, Bitmap, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote, VoteKind,
 };
 
-use super::{Checker, Property};
+use super::{Checker, Property, get_tip_view};
 use crate::disk::Disk;
 
 /// The most that a slot may be ahead of the clock of a validator that votes for it.
@@ -15,7 +14,7 @@ const MAX_SLOT_LEAD_MS: u64 = 100;
 
 fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
     match message {
-        Message::Certificate(votes) | Message::ShardVotes { votes, .. } => {
+        Message::Certificate(votes) | Message::ShardVotes { votes, .. } | Message::Activity(votes) => {
             vec![(votes.statement, &votes.aggregate)]
         }
         Message::MergeRequest { preliminary, .. } => vec![(preliminary.statement, &preliminary.aggregate)],
@@ -33,19 +32,16 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
     }
 }
 
-fn get_tip_view(state: &DurableState) -> View {
-    state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view())
-}
-
-/// The highest view whose end `state` can prove to a peer, or could before its tip was damaged.
-fn get_proved_view(state: &DurableState) -> View {
+/// The highest view whose end `disk` can prove to a peer, or could before its tip was damaged.
+fn get_proved_view(disk: &Disk) -> View {
+    let state = &disk.state;
     let views = state.proofs.keys().filter_map(|statement| match statement {
         Statement::Commit { block_hash, .. } => {
             state.blocks.get(block_hash).map(|block| block.header.get_view())
         }
         _ => statement.get_view(),
     });
-    views.fold(get_tip_view(state).max(state.floor), View::max)
+    views.fold(get_tip_view(state).max(disk.damaged_tip_view), View::max)
 }
 
 impl Checker {
@@ -54,7 +50,9 @@ impl Checker {
             Record::Floor(view) => self.check_floor(index, *view),
             Record::Proof(proof) => self.check_verified(index, proof.statement, &proof.aggregate),
             Record::Vote(Vote { kind: VoteKind::Prepare(hash), .. }) => {
-                let slot = self.blocks.get(hash).map_or(0, |block| block.header.slot);
+                let Some(block) = self.blocks.get(hash).cloned() else { return };
+                self.check_roles(index, &block);
+                let slot = block.header.slot;
                 if self.keys.genesis.get_slot_time_ms(slot) > wall_us / 1000 + MAX_SLOT_LEAD_MS {
                     self.report_rule(
                         Property::VotingRules,
@@ -71,7 +69,12 @@ impl Checker {
         }
     }
 
-    fn check_verified(&mut self, index: ValidatorIndex, statement: Statement, aggregate: &Aggregate) {
+    pub(super) fn check_verified(
+        &mut self,
+        index: ValidatorIndex,
+        statement: Statement,
+        aggregate: &Aggregate,
+    ) {
         if !self.byzantine.contains(index)
             && !self.verify(statement, Some(&aggregate.signers), aggregate.signature)
         {
@@ -107,6 +110,9 @@ impl Checker {
             }
         }
         match message {
+            Message::Stripe { proposal, index, bytes, .. } => {
+                self.check_stripe(sender, proposal, (*index, bytes))
+            }
             _ if !is_correct => {}
             Message::Vote { statement, .. } => self.record_vote(sender, disk, *statement, Level::Preliminary),
             Message::Share { block_id, .. } => {
@@ -162,7 +168,7 @@ impl Checker {
         }
         voters.insert(voter);
         let voters = voters.clone();
-        self.check_vote(voter, &disk.state, statement);
+        self.check_vote(voter, disk, statement);
         // The quorum that the validators accept, which a defect may have set below t.
         let is_store_vote = matches!(statement, Statement::Store { .. });
         if voters.count() == if is_store_vote { self.fault_bound + 1 } else { self.keys.genesis.threshold } {
@@ -213,7 +219,8 @@ impl Checker {
         }
     }
 
-    fn check_vote(&mut self, voter: ValidatorIndex, state: &DurableState, statement: Statement) {
+    fn check_vote(&mut self, voter: ValidatorIndex, disk: &Disk, statement: Statement) {
+        let state = &disk.state;
         let vote = match statement {
             Statement::Prepare { view, block_hash } => Vote { view, kind: VoteKind::Prepare(block_hash) },
             Statement::Skip { view } => Vote { view, kind: VoteKind::Skip },
@@ -238,12 +245,12 @@ impl Checker {
         };
         let has_block = |hash| state.blocks.contains_key(&hash);
         let is_justified = match vote.kind {
-            VoteKind::Prepare(hash) => has_block(hash) && get_proved_view(state) + 1 >= vote.view,
+            VoteKind::Prepare(hash) => has_block(hash) && get_proved_view(disk) + 1 >= vote.view,
             VoteKind::Commit(block_hash) => {
                 has_block(block_hash)
                     && state.proofs.contains_key(&Statement::Prepare { view: vote.view, block_hash })
             }
-            VoteKind::Skip => get_proved_view(state) + 1 >= vote.view,
+            VoteKind::Skip => get_proved_view(disk) + 1 >= vote.view,
         };
         if vote.view > get_tip_view(state) && !(state.votes.contains(&vote) && is_justified) {
             let detail =

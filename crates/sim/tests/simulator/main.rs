@@ -1,9 +1,11 @@
 //! Tests of the protocol code in simulated time. The checker judges every [`tiercert_sim::Property`] in all.
 
+mod byzantine_roles;
 mod catch_up;
 mod censorship;
 mod consensus;
 mod disk_sequence;
+mod first_release;
 mod history_peers;
 mod hostile_input;
 mod outages;

@@ -6,21 +6,13 @@ use tiercert_types::{Level, State};
 
 use crate::support::*;
 
-/// Lets the blocks of validator 0 arrive as late as its clock is behind.
-fn set_lag(simulation: &mut Simulation, lag_ms: u64) {
-    simulation.processes[0].clock_offset_us = -((lag_ms * MILLISECOND) as i64);
-    for process in 1..simulation.processes.len() {
-        simulation.network.set_delay_us(process, 0, lag_ms * MILLISECOND);
-    }
-}
-
 /// Checks that validator 0 follows the chain without being ready, and is ready again after the lag has ended.
 fn check_refusal_and_return(simulation: &mut Simulation) -> TestResult {
     let height = simulation.get_height(0, Level::Saved);
     simulation.run_for(40 * SECOND)?;
     assert!(simulation.get_height(0, Level::Saved) > height, "{}", simulation.describe_processes());
     assert_ne!(simulation.get_state(0), Some(State::Ready));
-    set_lag(simulation, 0);
+    simulation.set_lag(0, 0);
     wait_until_ready(simulation, &[0], 15 * SECOND).map(drop)
 }
 
@@ -28,7 +20,7 @@ fn check_refusal_and_return(simulation: &mut Simulation) -> TestResult {
 fn clock_step_does_not_hide_late_blocks() -> TestResult {
     for seed in 0..4 {
         let mut simulation = start_cluster(Config { seed, ..Config::new(7) })?;
-        set_lag(&mut simulation, 5000);
+        simulation.set_lag(0, 5 * SECOND);
         check_refusal_and_return(&mut simulation)?;
     }
     Ok(())
@@ -38,7 +30,7 @@ fn clock_step_does_not_hide_late_blocks() -> TestResult {
 fn clock_drift_does_not_hide_a_growing_delay() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
     for lag_ms in (0..6000).step_by(20) {
-        set_lag(&mut simulation, lag_ms);
+        simulation.set_lag(0, lag_ms * MILLISECOND);
         simulation.run_for(500 * MILLISECOND)?;
     }
     check_refusal_and_return(&mut simulation)
@@ -48,7 +40,7 @@ fn clock_drift_does_not_hide_a_growing_delay() -> TestResult {
 #[test]
 fn slow_clock_does_not_hide_late_blocks_from_the_start() -> TestResult {
     let mut simulation = Simulation::new(Config::new(7));
-    set_lag(&mut simulation, 4000);
+    simulation.set_lag(0, 4 * SECOND);
     check_refusal_and_return(&mut simulation)
 }
 

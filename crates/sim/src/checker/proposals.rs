@@ -1,0 +1,92 @@
+//! Checks the stripes that correct validators send, and the roles in the blocks that they vote for.
+
+use std::sync::Arc;
+
+use tiercert_protocol::Proposal;
+use tiercert_types::{Block, Certificate, Hash, Header, Statement, ValidatorIndex};
+
+use super::{Checker, Property};
+use crate::metadata::{MAX_EVIDENCE_AGE, Metadata, REDRAW_LEAD_VIEWS};
+
+/// The least number of views for which roles last after a redraw.
+const MIN_TERM_VIEWS: u64 = 8;
+
+fn is_recent(votes: &Certificate, header: &Header) -> bool {
+    let (number, current) = match votes.statement {
+        Statement::Prepare { view, .. } | Statement::Skip { view } => (view.0, header.view),
+        Statement::Commit { height, .. } | Statement::Store { height } => (height.0, header.height),
+    };
+    current.saturating_sub(number) <= MAX_EVIDENCE_AGE
+}
+
+impl Checker {
+    pub(super) fn check_stripe(
+        &mut self,
+        sender: ValidatorIndex,
+        proposal: &Arc<Proposal>,
+        (index, bytes): (u8, &[u8]),
+    ) {
+        let is_signed = self.last_proposal.as_ref() == Some(proposal) || self.record_proposal(proposal);
+        let is_authentic =
+            || proposal.layout.hashes.get(usize::from(index)) == Some(&Hash::compute(&[bytes]));
+        if !(self.byzantine.contains(sender) || (is_signed && is_authentic())) {
+            let detail =
+                format!("validator {sender} passes on the forged stripe {index} of {:?}", proposal.header);
+            self.report(Property::Verification, detail);
+        }
+    }
+
+    /// Returns whether the proposer has signed `proposal`.
+    fn record_proposal(&mut self, proposal: &Arc<Proposal>) -> bool {
+        let (header, proposer) = (&proposal.header, proposal.header.get_proposer());
+        let digest = proposal.compute_digest(&self.keys.genesis.chain_id);
+        if proposer.as_usize() >= self.keys.schemes.len()
+            || !self.keys.schemes[0].verify_digest(proposer, &digest, &proposal.signature)
+        {
+            return false;
+        }
+        for votes @ Certificate { statement, aggregate } in &proposal.evidence {
+            self.check_verified(proposer, *statement, aggregate);
+            if is_recent(votes, header)
+                && self.verify(*statement, Some(&aggregate.signers), aggregate.signature)
+            {
+                let proven = self.proven_voters.entry(header.compute_hash());
+                proven.or_insert_with(|| aggregate.signers.clone()).union_with(&aggregate.signers);
+            }
+        }
+        self.last_proposal = Some(proposal.clone());
+        true
+    }
+
+    /// Checks the metadata of a `block` for which `voter` casts a prepare vote.
+    pub(super) fn check_roles(&mut self, voter: ValidatorIndex, block: &Block) {
+        // A proposer may vote before its evidence has left it.
+        if self.byzantine.contains(voter) || voter == block.header.get_proposer() {
+            return;
+        }
+        let parent = self.blocks.get(&block.header.parent_hash).map_or_else(
+            || Metadata::for_genesis(self.keys.schemes.len()),
+            |parent| Metadata::decode(&parent.metadata),
+        );
+        let (child, view) = (Metadata::decode(&block.metadata), block.header.view);
+        let mut unproven = child.report;
+        unproven.union_with(&child.proposers);
+        let proven =
+            [&parent.report, &parent.parent_report].into_iter().chain(self.proven_voters.get(&block.hash));
+        proven.for_each(|validators| unproven.subtract(validators));
+        if !unproven.is_empty() {
+            let detail =
+                format!("validator {voter} votes for {block:?}, which lists {unproven:?} without evidence");
+            self.report(Property::Roles, detail);
+        }
+        let redraws = (child.redraw_count, child.redraw_view);
+        let is_legal = redraws == (parent.redraw_count, parent.redraw_view)
+            || (redraws == (parent.redraw_count + 1, view + REDRAW_LEAD_VIEWS)
+                && view >= parent.redraw_view + MIN_TERM_VIEWS);
+        if !is_legal {
+            let detail =
+                format!("validator {voter} votes for {block:?}, whose redraws {redraws:?} are illegal");
+            self.report(Property::Roles, detail);
+        }
+    }
+}
