@@ -39,6 +39,29 @@ impl<T: PartialEq> Pull<T> {
     }
 }
 
+/// Returns a signer of the block's certificate in odd attempts. Every other one is of another region, since those of
+/// this region may all be silent.
+fn select_holder(
+    block_hash: Hash,
+    attempt: u32,
+    chain: &Chain,
+    router: &mut Router,
+) -> Option<ValidatorIndex> {
+    let (tree, config) = (chain.get_tree(), router.get_config());
+    let certificates = tree.iter_preliminary().map(|(_, certificate)| certificate).chain(tree.iter_proofs());
+    let proof = certificates.filter(|_| attempt % 2 == 1).find(|proof| match proof.statement {
+        Statement::Prepare { block_hash: hash, .. } | Statement::Commit { block_hash: hash, .. } => {
+            hash == block_hash
+        }
+        _ => false,
+    })?;
+    let mut signers = proof.aggregate.signers.clone();
+    if attempt % 4 == 3 {
+        config.topology.regions[config.region].iter().for_each(|&member| signers.remove(member));
+    }
+    router.select_signer(&signers)
+}
+
 /// What the validator knows of its current view beyond the chain.
 #[derive(Clone, Copy)]
 pub struct ViewStatus {
@@ -142,12 +165,7 @@ impl PendingFetcher {
         let attempt = self.block.poll(missing_hash, first_delay_us, router, timers);
         match missing_hash.zip(attempt) {
             Some((block_hash, attempt)) => {
-                let certificates =
-                    tree.iter_preliminary().map(|(_, certificate)| certificate).chain(tree.iter_proofs());
-                let proof = certificates.filter(|_| attempt % 2 == 1).find(|proof| {
-matches!(proof.statement, Statement::Prepare { block_hash: hash, .. } | Statement::Commit { block_hash: hash, .. } if hash == block_hash)
-});
-                let signer = proof.and_then(|proof| router.select_signer(&proof.aggregate.signers));
+                let signer = select_holder(block_hash, attempt, chain, router);
                 let peer = signer.unwrap_or_else(|| self.select_peer(attempt, router));
                 router
                     .send([peer], Message::BlockRequest { block_hash, ancestor_count: self.ancestor_count });

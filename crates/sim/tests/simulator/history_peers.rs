@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use tiercert_protocol::Message;
-use tiercert_sim::{Config, SECOND, Simulation, Traffic};
+use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic};
 use tiercert_types::Level;
 
 use crate::support::*;
@@ -55,4 +55,22 @@ fn repair_asks_a_signer_first() -> TestResult {
         simulation.damage_block(0, height);
         Ok(())
     })
+}
+
+/// Validators 0 and 1 lack a prepared block. Its only signer in their region is silent, and closes no connection.
+#[test]
+fn prepared_block_is_fetched_from_another_region() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation =
+            start_cluster(Config { seed, regions: vec![0, 0, 0, 1, 1, 1, 1], ..Config::new(7) })?;
+        let all = list_others(&simulation, &[]);
+        simulation.run_for(400 * MILLISECOND)?;
+        drop_traffic(&mut simulation, &all, &[0, 1], &[Traffic::Proposals, Traffic::Blocks]);
+        drop_traffic(&mut simulation, &all, &all, &[Traffic::CommitVotes, Traffic::Shares]);
+        simulation.run_for(3 * SECOND)?;
+        [2, 6].into_iter().for_each(|process| simulation.pause(process));
+        simulation.network.drop_rules.clear();
+        simulation.wait_for_new_block(&[0, 1, 3, 4, 5], Level::Saved, 20 * SECOND)?;
+    }
+    Ok(())
 }
