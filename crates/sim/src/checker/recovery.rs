@@ -1,6 +1,6 @@
 //! Checks the restart rule, and tracks which validators count among the f because of their disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_protocol::{BlockId, Message, RecoveryResponse};
 use tiercert_types::{
@@ -24,6 +24,8 @@ pub(super) struct Start {
     /// The highest view in which the validator had sent a vote before.
     last_voted_view: View,
     log: DurableState,
+    /// What it has voted for since, while it was restoring.
+    sent: BTreeSet<Statement>,
     /// The nonce of its latest recovery request.
     nonce: Option<u64>,
     /// What each peer could prove when it answered that request.
@@ -73,13 +75,18 @@ impl Checker {
         response: &RecoveryResponse,
         peer_log: &DurableState,
     ) -> Evidence {
-        let log = &self.starts[&requester].log;
+        let Start { log, sent, .. } = &self.starts[&requester];
         let shows_old_log = |(statement, signers): (Statement, &Bitmap)| {
             signers.contains(requester) && self.lacks_vote(log, statement)
         };
-        // A floor above the tip may stand for damaged blocks, and then explains a missing vote at any height.
-        let is_conclusive =
-            |votes: &&Certificate| votes.statement.get_view().is_some() || log.floor <= get_tip_view(log);
+        let is_conclusive = |votes: &&Certificate| match votes.statement {
+            Statement::Prepare { .. } | Statement::Skip { .. } => true,
+            // A floor above the tip may stand for damaged blocks, and then explains a missing vote at any height.
+            _ if log.floor > get_tip_view(log) => false,
+            // These are also cast below the floor. A store vote covers all lower heights.
+            Statement::Commit { .. } => !sent.contains(&votes.statement),
+            Statement::Store { .. } => sent.range(votes.statement..).next().is_none(),
+        };
         if response
             .evidence
             .iter()
@@ -108,6 +115,13 @@ impl Checker {
         let last_vote = self.decisions.range((index, View::ZERO)..=(index, View::MAX)).next_back();
         let last_voted_view = last_vote.map_or(View::ZERO, |((_, view), _)| *view);
         self.starts.insert(index, Start { last_voted_view, log: log.clone(), ..Start::default() });
+    }
+
+    /// Sees each transmission of a vote.
+    pub(super) fn record_transmission(&mut self, voter: ValidatorIndex, statement: Statement) {
+        if self.is_restoring(voter) {
+            self.starts.entry(voter).or_default().sent.insert(statement);
+        }
     }
 
     /// A floor must lie above every earlier vote. Passing it then shows that t validators have logged the end of

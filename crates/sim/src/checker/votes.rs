@@ -161,6 +161,7 @@ impl Checker {
 
     /// Records a vote-key signature, or with [`Level::Full`] a threshold share.
     fn record_vote(&mut self, voter: ValidatorIndex, disk: &Disk, statement: Statement, level: Level) {
+        self.record_transmission(voter, statement);
         let sets = if level == Level::Full { &mut self.share_owners } else { &mut self.voters };
         let voters = sets.entry(statement).or_insert_with(|| self.byzantine.clone());
         if voters.contains(voter) {
