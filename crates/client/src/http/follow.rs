@@ -5,6 +5,7 @@
 
 use std::{
     future,
+    pin::pin,
     sync::atomic::Ordering,
     time::{Duration, SystemTime},
 };
@@ -24,7 +25,10 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A stream that replays old heights without a pause of this length is never probed.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// The interval between requests for a height that the stream has not delivered.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// The probes that start at once, and the most that are outstanding.
+const IMMEDIATE_PROBE_COUNT: u64 = 3;
+const MAX_PROBE_COUNT: usize = 8;
 /// How long a stream may trail another endpoint. Regions learn of one block at different times.
 const STALL_GRACE_PERIOD: Duration = Duration::from_millis(250);
 
@@ -173,15 +177,20 @@ impl Cursor {
     async fn find_endpoint_ahead(&self) -> usize {
         let (timing, endpoint_count) = (self.client.endpoints.timing, self.client.endpoints.get_count());
         sleep(self.compute_probe_delay()).await;
-        for index in (self.endpoint_index + 1..endpoint_count).chain(0..self.endpoint_index).cycle() {
+        let indices = (self.endpoint_index + 1..endpoint_count).chain(0..self.endpoint_index).cycle();
+        // Probes overlap, because the other endpoints may have fallen silent together with this one.
+        let probes = stream::iter(indices.zip(0..)).then(|(index, count)| async move {
+            sleep(if count < IMMEDIATE_PROBE_COUNT { Duration::ZERO } else { PROBE_INTERVAL }).await;
+            index
+        });
+        let probes = probes.map(|index| async move {
             let probe = self.client.fetch_finality(index, self.next_height, self.level);
-            if let Ok(Ok(_)) = timeout(self.get_open_timeout(), probe).await {
-                sleep(STALL_GRACE_PERIOD + 2 * timing.extra_delay).await;
-                return index;
-            }
-            sleep(PROBE_INTERVAL).await;
-        }
-        future::pending().await
+            matches!(timeout(self.get_open_timeout(), probe).await, Ok(Ok(_))).then_some(index)
+        });
+        let mut successes = pin!(probes.buffer_unordered(MAX_PROBE_COUNT).filter_map(future::ready));
+        let Some(index) = successes.next().await else { return future::pending().await };
+        sleep(STALL_GRACE_PERIOD + 2 * timing.extra_delay).await;
+        index
     }
 
     fn accept_finality(&mut self, finality: &Finality) -> Result<(), Error> {

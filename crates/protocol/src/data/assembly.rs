@@ -233,24 +233,28 @@ impl Assembly {
         // The members of a cell all lack the same stripes. They ask one relay, and only that one asks further.
         let roles = router.get_roles(view);
         let is_repairer = roles.get_repairer_rank(router.get_config().index).is_some();
-        let source = match self.first_sender {
-            Some(relay) if self.waiters.is_empty() && !is_repairer => (attempt == 0).then_some(relay),
+        let mut peers = match self.first_sender {
+            Some(relay) if self.waiters.is_empty() && !is_repairer => {
+                Vec::from_iter((attempt == 0).then_some(relay))
+            }
             _ => {
                 self.source_index += 1;
-                tree::list_sources(&self.proposal, &roles, router).get(self.source_index - 1).copied()
+                tree::list_sources(&self.proposal, self.source_index - 1, &roles, router)
             }
         };
-        let peer = source.unwrap_or_else(|| router.select_pull_peer(attempt));
+        if peers.is_empty() {
+            peers.push(router.select_pull_peer(attempt));
+        }
         // A peer of this region answers at once or not at all.
         let config = router.get_config();
-        if config.topology.get_region(peer) == config.region && attempt < 4 {
+        if config.topology.get_region(peers[0]) == config.region && attempt < 4 {
             self.pull
                 .reschedule(timers.start(self.pull_timeout_us * if self.waiters.is_empty() { 3 } else { 1 }));
         }
         let missing = (0..self.stripes.len()).filter(|&index| self.stripes[index].is_none());
         let indices: Vec<_> = missing.take(self.count_missing()).map(|index| index as u8).collect();
         indices.iter().for_each(|&index| self.states[usize::from(index)].is_pulled = true);
-        self.pull_peers.insert(peer);
-        router.send([peer], Message::StripeRequest { view, proposer, indices });
+        self.pull_peers.extend(&peers);
+        router.send(peers, Message::StripeRequest { view, proposer, indices });
     }
 }

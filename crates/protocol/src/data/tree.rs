@@ -12,7 +12,10 @@ use tiercert_types::{Certificate, Statement, ValidatorIndex};
 
 use crate::{
     message::{Hop, Transit, VerifiedProposal},
-    overlay::{roles::Roles, router::Router},
+    overlay::{
+        roles::{REPAIRER_COUNT, Roles},
+        router::Router,
+    },
 };
 
 /// From this many skipped views on, a proposal also goes to relays that change with every view.
@@ -104,16 +107,26 @@ pub fn list_next_hops(
     hops
 }
 
-/// Returns the peers that a relay or a repairer asks first for missing stripes, each nearer to the proposer.
-pub fn list_sources(proposal: &VerifiedProposal, roles: &Roles, router: &Router) -> Vec<ValidatorIndex> {
+/// Returns the peers that a relay or a repairer asks for missing stripes in its `attempt`, or none if any will do.
+pub fn list_sources(
+    proposal: &VerifiedProposal,
+    attempt: usize,
+    roles: &Roles,
+    router: &Router,
+) -> Vec<ValidatorIndex> {
     let config = router.get_config();
-    let select_repairers = |region, count| {
-        router.select(&roles.iter_repairers(region).collect::<Vec<_>>(), config.index.as_usize(), count)
+    let select_repairer = |region| {
+        router.select(&roles.iter_repairers(region).collect::<Vec<_>>(), config.index.as_usize() + attempt, 1)
     };
-    if roles.get_repairer_rank(config.index).is_some() {
-        let transit = proposal.find_transit(config.region).map(|via| select_repairers(via, 1));
-        transit.into_iter().flatten().chain([proposal.header.get_proposer()]).collect()
-    } else {
-        select_repairers(config.region, usize::MAX)
+    match (roles.get_repairer_rank(config.index), proposal.find_transit(config.region)) {
+        _ if attempt >= 2 * REPAIRER_COUNT => Vec::new(),
+        (None, _) => select_repairer(config.region),
+        (Some(_), Some(via)) if attempt == 0 => select_repairer(via),
+        (Some(_), None) if attempt == 0 => vec![proposal.header.get_proposer()],
+        // The proposer may have failed while it was sending, so any region may be the only one with a stripe.
+        (Some(_), _) => (0..roles.regions.len())
+            .filter(|&other| other != config.region)
+            .flat_map(select_repairer)
+            .collect(),
     }
 }

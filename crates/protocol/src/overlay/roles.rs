@@ -20,7 +20,7 @@ use crate::{
 pub const MERGER_COUNT: usize = 12;
 const STANDBY_AGGREGATOR_COUNT: usize = 2;
 /// This many of a region's aggregators also repair blocks.
-const REPAIRER_COUNT: usize = 3;
+pub const REPAIRER_COUNT: usize = 3;
 /// A relay or merger is connected to this many of each other region: its counterpart, and the next ones.
 const COUNTERPART_COUNT: usize = 3;
 /// From this many validators on, no process merges more than a quarter of a certificate's shares.
