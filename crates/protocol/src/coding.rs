@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reed_solomon_erasure::galois_8::ReedSolomon;
 use tiercert_types::{Hash, Parameters};
 
-pub const MAX_DATA_STRIPE_COUNT: usize = 8;
+pub const MAX_DATA_STRIPE_COUNT: usize = 16;
 /// A region has one relay for each.
 pub const MAX_STRIPE_COUNT: usize = MAX_DATA_STRIPE_COUNT + MAX_DATA_STRIPE_COUNT / 2;
 /// The least number of parity stripes. A validator also gets at least this many stripes, each with the header and
@@ -15,6 +15,7 @@ pub const MAX_STRIPE_COUNT: usize = MAX_DATA_STRIPE_COUNT + MAX_DATA_STRIPE_COUN
 const MIN_STRIPE_COUNT: usize = 3;
 /// A body up to this size is copied, and not cut.
 const MAX_COPIED_BYTES: usize = 1024;
+const COPY_COUNT: usize = 8;
 
 /// How a body was cut. The proposer signs it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +33,14 @@ fn build_codec(data_count: usize, stripe_count: usize) -> ReedSolomon {
     ReedSolomon::new(data_count, stripe_count - data_count).expect("there are 1 to 255 stripes of each kind")
 }
 
+fn choose_data_count(body_bytes: usize, parameters: &Parameters) -> usize {
+    let is_whole = parameters.stripe_bytes >= parameters.max_block_bytes;
+    if is_whole || body_bytes <= MAX_COPIED_BYTES.min(parameters.stripe_bytes) {
+        return 1;
+    }
+    body_bytes.div_ceil(parameters.stripe_bytes).clamp(MIN_STRIPE_COUNT, MAX_DATA_STRIPE_COUNT)
+}
+
 impl StripeLayout {
     pub fn new(body: &[u8], data_count: usize, stripes: &[Bytes]) -> Self {
         let hashes = stripes.iter().map(|stripe| Hash::compute(&[stripe])).collect();
@@ -39,15 +48,13 @@ impl StripeLayout {
     }
 
     pub fn encode(body: &Bytes, parameters: &Parameters) -> (Self, Vec<Bytes>) {
-        let is_whole = parameters.stripe_bytes >= parameters.max_block_bytes;
-        if is_whole || body.len() <= MAX_COPIED_BYTES.min(parameters.stripe_bytes) {
+        let data_count = choose_data_count(body.len(), parameters);
+        if data_count == 1 {
             let is_small = body.len() <= MAX_COPIED_BYTES;
-            let stripes =
-                vec![body.clone(); if is_small { MAX_DATA_STRIPE_COUNT } else { 1 + MIN_STRIPE_COUNT }];
+            let stripes = vec![body.clone(); if is_small { COPY_COUNT } else { 1 + MIN_STRIPE_COUNT }];
             return (Self::new(body, 1, &stripes), stripes);
         }
-        let data_count =
-            body.len().div_ceil(parameters.stripe_bytes).clamp(MIN_STRIPE_COUNT, MAX_DATA_STRIPE_COUNT);
+
         let stripe_count = data_count + (data_count / 2).max(MIN_STRIPE_COUNT);
         let stripe_bytes = body.len().div_ceil(data_count);
         let mut buffer = vec![0; stripe_count * stripe_bytes];
@@ -64,6 +71,12 @@ impl StripeLayout {
         (1..=self.hashes.len()).contains(&self.get_data_count())
             && self.hashes.len() <= MAX_STRIPE_COUNT
             && (self.data_count == 1 || self.body_bytes > 0)
+    }
+
+    /// Whether the stripes are small enough to relay. Correct proposers differ while `stripe_bytes` is being changed.
+    pub fn is_relayable(&self, parameters: &Parameters) -> bool {
+        self.body_bytes as usize <= MAX_COPIED_BYTES
+            || 3 * self.get_data_count() > choose_data_count(self.body_bytes as usize, parameters)
     }
 
     pub fn get_data_count(&self) -> usize {

@@ -252,6 +252,7 @@ impl Ingress<'_> {
     ) -> Result<(Arc<VerifiedProposal>, Bytes), Rejection> {
         // A correct peer can send a larger one while `max_block_bytes` is being lowered.
         require(proposal.layout.body_bytes as usize <= self.config.parameters.max_block_bytes, Unneeded)?;
+        require(bytes.len() == proposal.layout.get_stripe_bytes(), Invalid)?;
         let proposal = match self.proposals.get_assembly(&proposal.header) {
             Some(assembly) => {
                 require(assembly.get_proposal().layout == proposal.layout, Unneeded)?;

@@ -63,6 +63,11 @@ impl Redraws {
             .then_some(Self { count: self.count + 1, first_view: view + CONNECT_AHEAD_VIEWS })
     }
 
+    /// The number of views since the last draw.
+    pub fn get_age(self, view: View) -> u64 {
+        view.distance_from(self.first_view)
+    }
+
     pub fn get_term(self, view: View) -> u64 {
         view.0 / TERM_VIEWS + self.count - u64::from(view < self.first_view)
     }

@@ -83,10 +83,10 @@ impl Timeouts {
     /// Adapts to the time from a vote to a certificate that arrived on the primary path.
     ///
     /// A latency beyond `hedge_us` may be the wait for a hedge past a silent peer, which each stretch would
-    /// prolong, so it counts only in part. The intervals grow quickly and shrink slowly.
+    /// prolong, so it counts only up to `hedge_us`. The intervals grow quickly and shrink slowly.
     pub fn observe_latency(&mut self, latency_us: u64) {
         let base_us = get_base_hedge_us(self.delay_us);
-        let latency_us = if latency_us > self.hedge_us { base_us } else { latency_us };
+        let latency_us = latency_us.min(self.hedge_us);
         let target_us = (latency_us * 5 / 4).clamp(base_us, MAX_STRETCH * base_us);
         let weight = if target_us > self.hedge_us { 2 } else { 4 };
         self.hedge_us = (self.hedge_us * (weight - 1) + target_us) / weight;

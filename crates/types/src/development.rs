@@ -116,7 +116,7 @@ pub struct Statistics {
     pub connections: u64,
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,
-    /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of 8 data stripes.
+    /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of at least 8 data stripes.
     pub max_block_amplification: f64,
     pub disk_bytes_written: u64,
     pub syncs: u64,

@@ -10,7 +10,7 @@ use tiercert_consensus::{
     Action, BlockId, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit, ValidBlock,
     VotePermit, Voter, find_parent, validate_block,
 };
-use tiercert_types::{Block, Certificate, DurableState, Hash, Height, Slot, Statement, View, VoteKind};
+use tiercert_types::{Block, Certificate, DurableState, Hash, Height, Slot, Statement, View};
 
 use self::pacemaker::Pacemaker;
 use crate::{
@@ -29,6 +29,9 @@ use crate::{
 const CLOCK_SKEW_MS: u64 = 25;
 /// Rule 3 is tried in this many of the latest prepared views.
 const COMMIT_VIEW_COUNT: usize = 4;
+
+/// How far above its tip the first release voted.
+const FIRST_RELEASE_WINDOW: u64 = 32;
 
 pub enum Permit {
     Proposal(ProposalPermit),
@@ -61,7 +64,7 @@ pub struct Agreement {
     /// The highest height for which a store vote was cast.
     store_vote_height: Height,
     was_voting: bool,
-    /// The first release did not log the votes of rule 5, which follow a skip vote. So up to this height, a commit
+    /// The first release did not log the votes of rule 5. So up to this height, a commit
     /// vote that its log lacks does not show that the log is old.
     unlogged_commit_height: Height,
 }
@@ -76,13 +79,15 @@ impl Agreement {
     ) -> Self {
         let (voter, actions) = Voter::restore(config.threshold, state, chain.get_tree());
         let (pacemaker, view_state, sync_ids, permits, store_vote_height) = Default::default();
-        let may_lack_votes = Metadata::is_first_release(&chain.get_tree().get_root().metadata, &config)
-            && state.votes.iter().any(|vote| vote.kind == VoteKind::Skip);
-        let heights = state.blocks.values().map(|block| block.header.get_height());
+        let is_first_release = Metadata::is_first_release(&chain.get_tree().get_root().metadata, &config);
         let mut agreement = Self {
             config,
             verifier,
-            unlogged_commit_height: heights.max().filter(|_| may_lack_votes).unwrap_or_default(),
+            unlogged_commit_height: if is_first_release {
+                state.get_tip_height() + FIRST_RELEASE_WINDOW
+            } else {
+                Height::ZERO
+            },
             voter,
             pacemaker,
             view_state,

@@ -1,6 +1,9 @@
 //! The stripes of one proposal: they are stored, passed on, repaired, and pulled when they are overdue.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use tiercert_types::{Block, ValidatorIndex};
@@ -8,7 +11,6 @@ use tiercert_types::{Block, ValidatorIndex};
 use super::tree;
 use crate::{
     chain::Chain,
-    coding::MAX_DATA_STRIPE_COUNT,
     message::{Hop, Message, VerifiedProposal},
     overlay::{
         retry::{Retry, RetryKind},
@@ -19,6 +21,10 @@ use crate::{
 
 /// How long the first repairer waits for a relay after it has restored the relay's stripe.
 const REPAIR_DELAY_US: u64 = 4_000;
+
+const MIN_MEASURED_STRIPE_COUNT: usize = 8;
+/// The most requests of one peer that are answered for one block.
+const MAX_REQUEST_COUNT: u8 = 4;
 
 #[derive(Clone)]
 struct StripeState {
@@ -43,6 +49,7 @@ pub struct Assembly {
     /// The number of pulls from peers nearer to the proposer.
     source_index: usize,
     pull_peers: BTreeSet<ValidatorIndex>,
+    request_counts: BTreeMap<ValidatorIndex, u8>,
     repair_at_us: Option<u64>,
     sent_bytes: usize,
     /// Whether a stripe that was pulled has still come along its tree.
@@ -65,6 +72,7 @@ impl Assembly {
             pull: Retry::default(),
             source_index: 0,
             pull_peers: BTreeSet::new(),
+            request_counts: BTreeMap::new(),
             repair_at_us: None,
             sent_bytes: 0,
             has_spurious_pull: false,
@@ -110,10 +118,10 @@ impl Assembly {
         !self.is_complete() && chain.get_tree().lacks_proven_block(header, header.compute_hash())
     }
 
-    /// The stripe bytes that were sent, divided by the size of a complete body of the most stripes.
+    /// The stripe bytes that were sent, divided by the size of a complete body of many stripes.
     pub fn get_amplification(&self) -> Option<f64> {
-        let is_largest = self.proposal.layout.get_data_count() == MAX_DATA_STRIPE_COUNT;
-        Some(self.sent_bytes as f64 / self.block.as_ref().filter(|_| is_largest)?.body.len() as f64)
+        let is_large = self.proposal.layout.get_data_count() >= MIN_MEASURED_STRIPE_COUNT;
+        Some(self.sent_bytes as f64 / self.block.as_ref().filter(|_| is_large)?.body.len() as f64)
     }
 
     /// Stores an authentic stripe, and passes it on as `hop` asks. Returns whether it completes the body.
@@ -139,7 +147,9 @@ impl Assembly {
             self.stripes[index] = Some(bytes);
             self.pull.reschedule(router.get_deadline_us(self.pull_timeout_us));
         }
-        self.forward(index, hop, router);
+        if hop > Hop::Direct && tree::is_upstream(&self.proposal, sender, hop, router) {
+            self.forward(index, hop, router);
+        }
         self.serve_waiters(router);
         !was_complete && self.is_complete()
     }
@@ -175,6 +185,11 @@ impl Assembly {
     }
 
     pub fn handle_request(&mut self, sender: ValidatorIndex, indices: &[u8], router: &mut Router) {
+        let request_count = self.request_counts.entry(sender).or_default();
+        if *request_count == MAX_REQUEST_COUNT {
+            return;
+        }
+        *request_count += 1;
         let requested =
             (0..self.proposal.layout.get_data_count()).filter(|&index| indices.contains(&(index as u8)));
         let had_waiters = !self.waiters.is_empty();
@@ -214,7 +229,10 @@ impl Assembly {
         let states = &self.states[..self.proposal.layout.get_spread_count()];
         let overdue = (0..states.len()).filter(|&index| !states[index].is_relayed);
         let mut overdue = overdue.filter(|&index| states[index].forwarded < Hop::Region).peekable();
-        if self.repair_at_us.is_some_and(|repair_at_us| overdue.peek().is_some() && timers.poll(repair_at_us))
+        if self.proposal.layout.is_relayable(&router.get_config().parameters)
+            && self
+                .repair_at_us
+                .is_some_and(|repair_at_us| overdue.peek().is_some() && timers.poll(repair_at_us))
         {
             overdue
                 .collect::<Vec<_>>()

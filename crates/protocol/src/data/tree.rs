@@ -8,7 +8,7 @@
 //! A region whose shortest path from the proposer leads through another region is served by that region's relays.
 //! Parity stripes end at the repairers, which take the place of a relay whose data stripe did not come.
 
-use tiercert_types::{Certificate, Statement, ValidatorIndex};
+use tiercert_types::{Statement, ValidatorIndex};
 
 use crate::{
     message::{Hop, Transit, VerifiedProposal},
@@ -20,6 +20,31 @@ use crate::{
 
 /// From this many skipped views on, a proposal also goes to relays that change with every view.
 const ROTATION_SKIP_COUNT: usize = 3;
+
+fn count_skips(proposal: &VerifiedProposal) -> usize {
+    proposal.proofs.iter().filter(|proof| matches!(proof.statement, Statement::Skip { .. })).count()
+}
+
+/// Whether `sender` may have this validator act at level `hop`, which multiplies what `sender` sent.
+pub fn is_upstream(proposal: &VerifiedProposal, sender: ValidatorIndex, hop: Hop, router: &Router) -> bool {
+    let (config, roles) = (router.get_config(), router.get_roles(proposal.header.get_view()));
+    let region = config.topology.get_region(sender);
+    let is_relay = roles.regions[region].relays.contains(&sender);
+    proposal.layout.is_relayable(&config.parameters)
+        && match hop {
+            Hop::Direct => true,
+            Hop::Shard => {
+                region == config.region
+                    && (is_relay
+                        || roles.get_aggregator_rank(sender).is_some()
+                        || count_skips(proposal) >= ROTATION_SKIP_COUNT)
+            }
+            Hop::Region => {
+                sender == proposal.header.get_proposer()
+                    || (is_relay && proposal.find_transit(config.region) == Some(region))
+            }
+        }
+}
 
 /// Returns the regions that this validator reaches sooner through another one.
 pub fn plan_transits(router: &Router) -> Vec<Transit> {
@@ -55,8 +80,7 @@ pub fn list_first_hops(proposal: &VerifiedProposal, router: &Router) -> Vec<(usi
         }
     }
     // Roles change only with a prepared block, which failed relays would prevent.
-    let is_skip = |proof: &Certificate| matches!(proof.statement, Statement::Skip { .. });
-    let skip_count = proposal.proofs.iter().filter(|proof| is_skip(proof)).count();
+    let skip_count = count_skips(proposal);
     for region in regions.into_iter().filter(|_| skip_count > 0) {
         for index in data.clone() {
             let mut relays = vec![router.select_relay(&roles.regions[region].aggregators, index)];

@@ -29,7 +29,7 @@ struct Collection {
     parts: Vec<Part>,
 }
 
-/// A standby aggregator hears only the shards that hedge, and must not count as a witness against the others.
+/// An aggregator that is new or cut off hears only some shards, and must not count as a witness against the others.
 fn is_representative(signer_count: usize, router: &Router) -> bool {
     2 * signer_count > router.get_config().validator_count
 }
@@ -56,11 +56,12 @@ fn select_prompt<'a>(parts: &[&'a Part], min_margin_us: u64) -> Vec<&'a Part> {
             .sum::<usize>()
     };
     let (lengths, total_count) = (Vec::from_iter(1..=parts.len()), count_votes(parts.len()));
-    let Some(median) = parts.get(lengths.partition_point(|&length| 2 * count_votes(length) < total_count))
-    else {
-        return Vec::new();
+    let find_arrival_us = |divisor: usize| {
+        let part = parts.get(lengths.partition_point(|&length| divisor * count_votes(length) < total_count));
+        part.map_or(0, |part| part.arrival_us)
     };
-    let limit_us = median.arrival_us + min_margin_us.max(2 * (median.arrival_us - parts[0].arrival_us));
+    let (early_us, median_us) = (find_arrival_us(8), find_arrival_us(2));
+    let limit_us = median_us + min_margin_us.max(3 * (median_us - early_us));
     select_largest(parts.iter().copied().filter(|part| part.arrival_us <= limit_us))
 }
 
@@ -76,6 +77,16 @@ impl Activity {
     pub fn new(verifier: Verifier) -> Self {
         let (collections, closed_height, received) = Default::default();
         Self { verifier, collections, closed_height, received }
+    }
+
+    /// The votes of the farthest region are due a round trip after this validator's own, which no peer can hasten.
+    pub fn observe_own_vote(&mut self, statement: &Statement, router: &Router) {
+        if let Some(id) = BlockId::from_statement(statement).filter(|id| id.height > self.closed_height) {
+            let close_at_us = router.get_deadline_us(2 * router.get_timeouts().delay_us + BATCH_DELAY_US);
+            let collection =
+                self.collections.entry(id).or_insert(Collection { close_at_us, parts: Vec::new() });
+            collection.close_at_us = collection.close_at_us.min(close_at_us);
+        }
     }
 
     /// Notes the aggregate of a shard that its member `sender` sent.
@@ -94,7 +105,7 @@ impl Activity {
         let collection = match self.collections.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) if is_held() => entry.insert(Collection {
-                close_at_us: router.get_deadline_us(2 * router.get_timeouts().delay_us + BATCH_DELAY_US),
+                close_at_us: router.get_deadline_us(router.get_timeouts().view_us),
                 parts: Vec::new(),
             }),
             Entry::Vacant(_) => return,
@@ -144,8 +155,9 @@ impl Activity {
         let get_height = |votes: &Certificate| BlockId::from_statement(&votes.statement).map(|id| id.height);
         self.prune(chain.get_view());
         let previous = self.received.get(&sender).and_then(|received| get_height(&received.front()?.1));
-        let max_height = chain.get_latest().block.header.get_height() + 1;
-        if get_height(&votes).is_none_or(|height| Some(height) <= previous || height > max_height)
+        let latest_height = chain.get_latest().block.header.get_height();
+        let recent = latest_height.saturating_sub(MEMORY_VIEWS)..=latest_height + 1;
+        if get_height(&votes).is_none_or(|height| Some(height) <= previous || !recent.contains(&height))
             || !is_representative(votes.aggregate.signers.count(), router)
         {
             return;

@@ -70,6 +70,10 @@ impl FailureDetector {
             }
         }
         absent.subtract(signers);
+        // Votes that were late once have come in time again, or the roles have excluded the silent validators.
+        if 1000 * absent.count() <= MAX_USUAL_FRACTION * expected_count {
+            self.failure_expiry_us = 0;
+        }
         absent.subtract(&self.silent);
         let new_count = absent.count();
         let fraction = 1000 * new_count / expected_count.max(1);
@@ -139,8 +143,10 @@ mod tests {
         let mut detector = FailureDetector::new(96);
         assert!(observe_signers(&mut detector, |index| index % 4 != 0));
         assert_eq!(list_silent(&detector), Vec::from_iter((0..96).step_by(4)));
+        assert!(!observe_signers(&mut detector, |index| index % 8 != 0));
+        assert_eq!(list_silent(&detector), Vec::from_iter((0..96).step_by(8)));
         assert!(!observe_signers(&mut detector, |index| index != 8));
-        assert_eq!(list_silent(&detector), [8]);
+        assert!(list_silent(&detector).is_empty());
     }
 
     #[test]

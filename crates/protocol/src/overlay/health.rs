@@ -8,8 +8,8 @@ use super::{detector::FailureDetector, retry::TokenBucket};
 
 /// How long a peer that sent invalid input in a role is used only as a last resort.
 const FAULT_SUSPICION_US: u64 = 120_000_000;
-/// Likewise for a peer that fell silent or relayed invalid votes, which a correct one can do.
-const SILENCE_SUSPICION_US: u64 = 4_000_000;
+/// Likewise for a peer that was late or relayed invalid votes, which a correct one can do.
+const BRIEF_SUSPICION_US: u64 = 4_000_000;
 /// The interval and the burst of the invalid inputs, beyond which a peer is ignored.
 const FAILURE_LIMIT: (u64, u64) = (200_000, 24);
 /// Likewise for requests whose answer is expensive.
@@ -20,8 +20,9 @@ struct Peer {
     failures: TokenBucket,
     requests: TokenBucket,
     suspected_until_us: u64,
-    /// The length of the last suspicion of silence.
-    suspicion_us: u64,
+    late_until_us: u64,
+    /// For how long it was last avoided as late.
+    lateness_us: u64,
     invalid_input_count: u64,
 }
 
@@ -75,15 +76,26 @@ impl PeerHealth {
         self.peers.entry(peer).or_default().suspected_until_us = self.now_us + FAULT_SUSPICION_US;
     }
 
-    /// Avoids `peer` for a moment, without blaming it. If it fails again soon after that, it is avoided for longer.
+    /// Distrusts `peer` for a moment. It passed on something invalid, which it need not have verified.
     pub fn suspect(&mut self, peer: ValidatorIndex) {
-        let Peer { suspected_until_us, suspicion_us, .. } = self.peers.entry(peer).or_default();
-        if *suspected_until_us <= self.now_us {
-            let is_repeated = self.now_us < *suspected_until_us + *suspicion_us / 2;
-            *suspicion_us =
-                if is_repeated { (8 * *suspicion_us).min(FAULT_SUSPICION_US) } else { SILENCE_SUSPICION_US };
-            *suspected_until_us = self.now_us + *suspicion_us;
+        let until_us = &mut self.peers.entry(peer).or_default().suspected_until_us;
+        *until_us = (self.now_us + BRIEF_SUSPICION_US).max(*until_us);
+    }
+
+    /// Avoids `peer` for a moment, and for longer if it is late again soon after that. Its input stays trusted, since
+    /// verifying it would add to the overload that may be the cause.
+    pub fn record_lateness(&mut self, peer: ValidatorIndex) {
+        let Peer { late_until_us, lateness_us, .. } = self.peers.entry(peer).or_default();
+        if *late_until_us <= self.now_us {
+            let is_repeated = self.now_us < *late_until_us + *lateness_us / 2;
+            *lateness_us =
+                if is_repeated { (8 * *lateness_us).min(FAULT_SUSPICION_US) } else { BRIEF_SUSPICION_US };
+            *late_until_us = self.now_us + *lateness_us;
         }
+    }
+
+    pub fn is_late(&self, peer: ValidatorIndex) -> bool {
+        self.peers.get(&peer).is_some_and(|entry| entry.late_until_us > self.now_us)
     }
 
     pub fn is_suspected(&self, peer: ValidatorIndex) -> bool {
@@ -102,7 +114,7 @@ impl PeerHealth {
 
     /// Whether `peer` is used only as a last resort.
     pub fn is_avoided(&self, peer: ValidatorIndex) -> bool {
-        self.is_unreachable(peer) || self.is_silent(peer) || self.is_suspected(peer)
+        self.is_unreachable(peer) || self.is_silent(peer) || self.is_late(peer) || self.is_suspected(peer)
     }
 
     /// Whether `peer` has sent so much invalid input that its messages are dropped unread.

@@ -77,6 +77,9 @@ impl Overlay {
 
     pub fn cast_vote(&mut self, permit: VotePermit, chain: &Chain, router: &Router) {
         self.own_votes.insert(permit, chain, router);
+        if router.get_current_roles().is_aggregator(self.config.index) {
+            self.activity.observe_own_vote(&permit.get_statement(), router);
+        }
         self.aggregation.observe_own_vote(permit.get_statement(), chain, router);
     }
 
@@ -141,7 +144,9 @@ impl Overlay {
     ) {
         let roles = Self::get_roles(&votes.statement, chain, router);
         if !is_relayed && roles.get_aggregator_rank(self.config.index).is_some() {
-            self.activity.record_votes(sender, &votes, chain, router);
+            if roles.is_aggregator(self.config.index) {
+                self.activity.record_votes(sender, &votes, chain, router);
+            }
             if !roles.is_combiner(sender) {
                 self.subscribe_peer(sender, chain, router);
             }
@@ -156,7 +161,7 @@ impl Overlay {
         chain: &Chain,
         router: &mut Router,
     ) {
-        if Self::get_roles(&votes.statement, chain, router).get_aggregator_rank(sender).is_some() {
+        if Self::get_roles(&votes.statement, chain, router).is_aggregator(sender) {
             self.activity.handle_votes(sender, votes, chain, router);
         }
     }
@@ -241,7 +246,10 @@ impl Overlay {
         if roles.is_aggregator(self.config.index) && statement.get_view().is_some() {
             recipients.insert(0, chain.get_latest().get_proposer(&self.config, chain.get_view() + 1));
         }
-        recipients.extend(self.aggregation.take_senders(statement));
+        let is_served =
+            |sender: &ValidatorIndex| roles.is_aggregator(self.config.index) && roles.is_combiner(*sender);
+        recipients
+            .extend(self.aggregation.take_senders(statement).into_iter().filter(|sender| !is_served(sender)));
         recipients.retain(|recipient| ![sender, self.config.index].contains(recipient));
         router.send(recipients, Message::Certificate(certificate.clone()));
 

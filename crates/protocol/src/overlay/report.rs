@@ -19,6 +19,8 @@ pub struct RoundHistory {
     last_slot: Option<Slot>,
     /// Whether each round was slow, the latest first.
     rounds: VecDeque<bool>,
+    /// For how many rounds the limit has been reached without a break.
+    slow_count: u64,
 }
 
 impl RoundHistory {
@@ -28,10 +30,13 @@ impl RoundHistory {
         let age_us = router.get_time().get_age_us(router.get_config().slots.get_time_ms(first_slot));
         self.rounds.truncate(SLOW_ROUND_LIMIT.1 - 1);
         self.rounds.push_front(age_us > router.get_timeouts().slow_round_us as i64);
+        let is_slow = self.rounds.iter().filter(|is_slow| **is_slow).count() >= SLOW_ROUND_LIMIT.0;
+        self.slow_count = if is_slow { self.slow_count + 1 } else { 0 };
     }
 
-    fn is_slow(&self) -> bool {
-        self.rounds.iter().filter(|is_slow| **is_slow).count() >= SLOW_ROUND_LIMIT.0
+    /// While new roles do not help, each draw lasts twice as long as the one before.
+    fn needs_redraw(&self, term_views: u64) -> bool {
+        self.slow_count > 0 && term_views >= self.slow_count / 2
     }
 }
 
@@ -79,8 +84,8 @@ pub fn build_metadata(
     }
 
     // While the whole network is slow, other roles would be no faster.
-    let needs_redraw = rounds.is_slow() && !router.get_timeouts().is_stretched();
     let redraws = parent.metadata.redraws;
+    let needs_redraw = rounds.needs_redraw(redraws.get_age(view)) && !router.get_timeouts().is_stretched();
     let metadata = Metadata {
         cursor: parent.get_child_cursor(config, view),
         report,

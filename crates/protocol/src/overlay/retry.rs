@@ -54,7 +54,8 @@ impl RetryKind {
     pub fn get_interval_us(self, attempt: u32, timeouts: &Timeouts) -> u64 {
         let growth = u64::from(attempt / 2 + 1).min(3);
         match self {
-            Self::Vote | Self::Share | Self::Report | Self::LocalQuery => timeouts.hedge_us,
+            Self::Vote | Self::Report | Self::LocalQuery => timeouts.hedge_us,
+            Self::Share => timeouts.hedge_us * growth,
             Self::RemoteQuery => timeouts.connect_us,
             Self::Pull => timeouts.pull_us * growth,
             // With long block intervals, a lost transaction must still be repeated before its expiry.
@@ -163,7 +164,7 @@ mod tests {
 
     #[test]
     fn few_retries_keep_their_interval() {
-        assert_eq!(count_attempts(RetryKind::Share, 4), [250; 4]);
+        assert_eq!(count_attempts(RetryKind::Vote, 4), [250; 4]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::{
     topology::Topology,
 };
 
-pub const MERGER_COUNT: usize = 12;
+pub const MERGER_COUNT: usize = 24;
 const STANDBY_AGGREGATOR_COUNT: usize = 2;
 /// This many of a region's aggregators also repair blocks.
 pub const REPAIRER_COUNT: usize = 3;
@@ -234,11 +234,16 @@ impl Roles {
     pub fn get_downstream(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
         let mut recipients = Vec::new();
         if self.is_aggregator(validator) {
-            // The combiners of other regions get a copy too, which covers the loss of all their aggregators.
+            // The combiners of other regions get a copy too, which covers the loss of all their aggregators. The first
+            // aggregator leaves that to the others, because the merge waits for it.
             let region = self.topology.get_region(validator);
             let (local, remote): (Vec<_>, Vec<_>) =
                 self.iter_all_combiners().partition(|&combiner| self.topology.get_region(combiner) == region);
-            recipients.extend(local.into_iter().chain(self.iter_all_aggregators()).chain(remote));
+            recipients.extend(local.into_iter().chain(self.iter_all_aggregators()).chain(
+                remote.into_iter().filter(|_| {
+                    self.topology.redundancy == 1 || self.get_aggregator_rank(validator) > Some(0)
+                }),
+            ));
         }
         if self.is_combiner(validator) {
             recipients.extend(&self.topology.shards[self.topology.get_shard(validator)].members);

@@ -120,11 +120,10 @@ impl Coordinator {
             if !(skips_suspected && is_suspected) {
                 let is_designated = roles.regions[config.region].mergers.contains(&merger);
                 let failure_count = self.failure_counts.get(&merger).copied().unwrap_or(0);
-                tiers.entry((failure_count, is_suspected, !is_designated)).or_default().push((
-                    merger,
-                    owners.iter(),
-                    0,
-                ));
+                tiers
+                    .entry((failure_count, is_suspected, router.health.is_late(merger), !is_designated))
+                    .or_default()
+                    .push((merger, owners.iter(), 0));
                 available.union_with(owners);
             }
         }
@@ -182,7 +181,7 @@ impl Coordinator {
         if self.attempt_count == 0 && rank > 0 {
             let earlier =
                 roles.regions[config.region].aggregators.iter().take_while(|&&peer| peer != config.index);
-            earlier.for_each(|&peer| router.health.suspect(peer));
+            earlier.for_each(|&peer| router.health.record_lateness(peer));
         }
         self.attempt_count += 1;
         for (&merger, part) in &parts {
@@ -245,7 +244,7 @@ impl Coordinator {
             }
             for (&merger, _) in attempt.parts.iter().filter(|(_, (_, sum))| sum.is_none()) {
                 *self.failure_counts.entry(merger).or_default() += 1;
-                router.health.suspect(merger);
+                router.health.record_lateness(merger);
             }
         }
         let pause_us =

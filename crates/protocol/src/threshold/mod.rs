@@ -36,6 +36,8 @@ use crate::{
     time::Timers,
 };
 
+/// Shares are repeated for this many heights above the full one, since each repetition is checked again.
+const REPEATED_SHARE_HEIGHT_COUNT: u64 = 3;
 /// Work is repeated for at most this many heights above the full one.
 const REPEATED_HEIGHT_COUNT: u64 = 10;
 
@@ -185,10 +187,11 @@ impl Threshold {
                 let roles = router.get_roles(chain.get_statement_view(&id.to_statement()));
                 self.strategy.send_share(id, share, 0, &roles, router);
             }
-            if let Some(share) = share
-                .as_ref()
-                .filter(|_| self.strategy.repeats_shares() && get_status(id, chain, router).allows_retry)
-            {
+            if let Some(share) = share.as_ref().filter(|_| {
+                self.strategy.repeats_shares()
+                    && id.height <= chain.get_full_height() + REPEATED_SHARE_HEIGHT_COUNT
+                    && get_status(id, chain, router).allows_retry
+            }) {
                 let retry = retry.get_or_insert(Retry::repeating_at(
                     *sent_at_us,
                     router.get_deadline_us(router.get_timeouts().hedge_us),
