@@ -86,6 +86,8 @@ struct Path {
     batch_bytes: usize,
     flight: Flight,
     meter: TrainMeter,
+    /// The peer may report once for each train, so that it cannot crowd out the reports of others.
+    expected_report_count: usize,
     /// When the received datagrams are acknowledged, unless a packet leaves before.
     acknowledge_at: Option<Instant>,
     timer: Option<Instant>,
@@ -215,6 +217,7 @@ impl DatagramTransport {
             batch_bytes: 0,
             flight: Flight::default(),
             meter: TrainMeter::default(),
+            expected_report_count: 0,
             acknowledge_at: None,
             timer: None,
         };

@@ -133,7 +133,10 @@ impl DatagramTransport {
                     }
                 }
                 Some(Datagram::Report { bytes_per_second }) => {
-                    self.pacer.record_report(path.peer, bytes_per_second, now);
+                    if let Some(count) = path.expected_report_count.checked_sub(1) {
+                        path.expected_report_count = count;
+                        self.pacer.record_report(path.peer, bytes_per_second, now);
+                    }
                 }
                 None => tracing::debug!(peer = %path.peer, "dropped a malformed datagram"),
             }

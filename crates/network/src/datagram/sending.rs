@@ -6,6 +6,7 @@ use super::{
     DatagramTransport, Output, PathId, Silence,
     batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES},
     coding::Datagram,
+    coding::PACKET_BYTES,
     get_path,
     outgoing::{BATCH_OVERHEAD_BYTES, OutgoingBatch},
 };
@@ -18,6 +19,8 @@ const MIN_PAUSE: Duration = Duration::from_micros(500);
 /// A silent path that has messages is probed after a quarter of its silence so far, within these bounds.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
+
+const MAX_EXPECTED_REPORT_COUNT: usize = 8;
 
 impl DatagramTransport {
     /// Returns whether the path can take a message of `message_bytes` now. Probes a silent path.
@@ -129,7 +132,11 @@ impl DatagramTransport {
         if !batch.has_unsent_fragments() {
             self.queues[batch.priority as usize].remove(&batch.queue_key);
         }
-        self.pacer.charge_bytes((self.quic.bytes_sent - previous_bytes) as usize, now);
+        let train_bytes = (self.quic.bytes_sent - previous_bytes) as usize;
+        if train_bytes > 2 * PACKET_BYTES {
+            path.expected_report_count = (path.expected_report_count + 1).min(MAX_EXPECTED_REPORT_COUNT);
+        }
+        self.pacer.charge_bytes(train_bytes, now);
         self.update_timer(path_id);
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use tiercert_consensus::BlockId;
-use tiercert_types::{Aggregate, Bitmap, Certificate, Height, ValidatorIndex, View};
+use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
 
 use super::router::Router;
 use crate::{chain::Chain, keys::Verifier, time::Timers, timeouts::BATCH_DELAY_US};
