@@ -2,7 +2,11 @@
 //!
 //! A block stays here, and has no effect, until it is valid or proven.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use tiercert_consensus::ProposalPermit;
@@ -65,6 +69,8 @@ pub struct Proposals {
     completed: Vec<Key>,
     /// Grows when stripes were pulled that were only slow, since each such pull adds to the load.
     pull_backoff: u64,
+    /// The peers that asked for the proposal of this view before any of it had arrived here.
+    waiters: (View, BTreeSet<ValidatorIndex>),
     pub max_amplification: f64,
 }
 
@@ -111,6 +117,11 @@ impl Proposals {
             if assembly.insert(sender, (index.into(), bytes, hop), router) {
                 self.completed.push(key);
             }
+            if self.waiters.0 == key.0 {
+                std::mem::take(&mut self.waiters.1)
+                    .into_iter()
+                    .for_each(|waiter| assembly.announce(waiter, router));
+            }
         }
     }
 
@@ -121,6 +132,12 @@ impl Proposals {
     }
 
     pub fn announce(&mut self, recipient: ValidatorIndex, view: View, router: &mut Router) {
+        if self.get_arrival(view) == Arrival::Nothing {
+            if std::mem::replace(&mut self.waiters.0, view) != view {
+                self.waiters.1.clear();
+            }
+            self.waiters.1.insert(recipient);
+        }
         self.assemblies
             .range_mut(get_keys(view))
             .for_each(|(_, assembly)| assembly.announce(recipient, router));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tiercert_types::{Bitmap, Certificate, Header, Slot, ValidatorIndex};
+use tiercert_types::{Certificate, Header, Slot};
 
 use super::{activity::Activity, router::Router};
 use crate::{
@@ -53,9 +53,6 @@ pub fn build_metadata(
     // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
     let fallback = || skip_signers.unwrap_or(&parent.metadata.report).clone();
     let mut report = activity.find_prompt(config.validator_count).unwrap_or_else(fallback);
-    let silent =
-        ValidatorIndex::iter_all(config.validator_count).filter(|&peer| router.health.is_silent(peer));
-    report.subtract(&Bitmap::from_indices(config.validator_count, silent));
 
     let (mut evidence, mut proven) = (Vec::new(), parent.metadata.get_active());
     for _ in 1..MAX_EVIDENCE_COUNT {
