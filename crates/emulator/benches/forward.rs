@@ -8,7 +8,7 @@ use std::{
 
 use tiercert_emulator::{Emulator, LOCAL_ADDRESS, Path, Topology, enter_namespace, get_peer_address};
 
-const NODE_COUNT: usize = 32;
+const ENDPOINT_COUNT: usize = 32;
 const SENDER_COUNT: usize = 8;
 const STEP_DURATION: Duration = Duration::from_secs(2);
 
@@ -16,8 +16,8 @@ const STEP_DURATION: Duration = Duration::from_secs(2);
 fn send_datagrams(sockets: &[UdpSocket], sender: usize, rate: f64) -> std::io::Result<()> {
     let ports =
         sockets.iter().map(|socket| Ok(socket.local_addr()?.port())).collect::<std::io::Result<Vec<_>>>()?;
-    let sources = (sender..NODE_COUNT).step_by(SENDER_COUNT);
-    let pairs = sources.flat_map(|source| (0..NODE_COUNT).map(move |destination| (source, destination)));
+    let sources = (sender..ENDPOINT_COUNT).step_by(SENDER_COUNT);
+    let pairs = sources.flat_map(|source| (0..ENDPOINT_COUNT).map(move |destination| (source, destination)));
     let start_time = Instant::now();
     for (index, (source, destination)) in
         pairs.cycle().enumerate().take_while(|_| start_time.elapsed() < STEP_DURATION)
@@ -34,7 +34,7 @@ fn main() -> anyhow::Result<()> {
     enter_namespace()?;
     let (delay, jitter) = (Duration::from_millis(80), Duration::from_millis(2));
     let mut emulator = Emulator::start(Topology {
-        node_regions: vec![0; NODE_COUNT],
+        node_regions: vec![0; ENDPOINT_COUNT],
         paths: vec![vec![Path { delay, jitter, loss_probability: 0.001, mbit_s: None }]],
         node_mbit_s: Some(10_000.0),
         queue_duration: Duration::from_millis(50),
@@ -42,7 +42,7 @@ fn main() -> anyhow::Result<()> {
         congestion_control: "cubic".into(),
     })?;
     let sockets =
-        (0..NODE_COUNT).map(|_| UdpSocket::bind((LOCAL_ADDRESS, 0))).collect::<Result<Vec<_>, _>>()?;
+        (0..ENDPOINT_COUNT).map(|_| UdpSocket::bind((LOCAL_ADDRESS, 0))).collect::<Result<Vec<_>, _>>()?;
     for rate in [100e3, 200e3, 400e3, 800e3] {
         thread::scope(|scope| {
             for sender in 0..SENDER_COUNT {

@@ -13,42 +13,10 @@ use serde::de::DeserializeOwned;
 use tiercert_types::Status;
 
 use super::{
-    EndpointError, Error, Failure,
+    EndpointError, Error, Failure, Options,
     timing::Timing,
     transport::{Endpoint, Pools, fetch_json},
 };
-
-/// The timeouts hold for the default genesis. A longer `block_interval_ms` or `max_delay_ms` adds to them.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The time for one endpoint to answer, including a wait for finality, and to send each further MiB.
-    pub request_timeout: Duration,
-    /// How long a request may be unanswered before it is also sent to the next endpoint.
-    pub hedge_delay: Duration,
-    /// How long a stream may deliver no byte. Validators send a heartbeat every second.
-    pub heartbeat_timeout: Duration,
-    /// How long after its slot a block may be missing from a stream before other endpoints are asked for it.
-    pub max_stream_lag: Duration,
-    /// Speaks HTTP/2 to `http` endpoints, so that thousands of concurrent waits share one connection instead of
-    /// one descriptor each. It is off because proxies and HTTP/1.1 servers reject it. Turn it on for direct
-    /// connections to validators under load. See `journal/client.md`.
-    pub http2_prior_knowledge: bool,
-    /// The source address of the connections. An overloaded validator shares its capacity among addresses.
-    pub local_address: Option<std::net::IpAddr>,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            request_timeout: Duration::from_secs(10),
-            hedge_delay: Duration::from_secs(2),
-            heartbeat_timeout: Duration::from_secs(2),
-            max_stream_lag: Duration::from_secs(1),
-            http2_prior_knowledge: false,
-            local_address: None,
-        }
-    }
-}
 
 /// A value, with the index of the endpoint that served it.
 #[derive(Clone, Debug, PartialEq, Eq)]

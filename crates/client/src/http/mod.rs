@@ -6,6 +6,7 @@ mod endpoints;
 mod error;
 mod event_stream;
 mod follow;
+mod options;
 mod outcome;
 mod submit;
 mod timing;
@@ -13,8 +14,9 @@ mod transport;
 
 pub use block::{MAX_BLOCK_JSON_BYTES, VerifiedBlock};
 pub use client::Client;
-pub use endpoints::{Endpoints, Options, Served};
+pub use endpoints::{Endpoints, Served};
 pub use error::{EndpointError, Error, Failure};
 pub use follow::{FollowEvent, Follower, Start};
+pub use options::Options;
 pub use outcome::Outcome;
 pub use submit::create_transaction;

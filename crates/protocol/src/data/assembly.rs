@@ -145,7 +145,9 @@ impl Assembly {
         }
         if self.stripes[index].is_none() {
             self.stripes[index] = Some(bytes);
-            self.pull.reschedule(router.get_deadline_us(self.pull_timeout_us));
+            // After a late repair of the region, the nearest sources are worth asking again.
+            (self.pull, self.source_index) =
+                (Retry::starting_at(router.get_deadline_us(self.pull_timeout_us)), 0);
         }
         if hop > Hop::Direct && tree::is_upstream(&self.proposal, sender, hop, router) {
             self.forward(index, hop, router);
