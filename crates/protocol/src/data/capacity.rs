@@ -205,6 +205,11 @@ impl Capacity {
         router: &Router,
     ) {
         let (config, now, timeouts) = (router.get_config(), router.get_time(), router.get_timeouts());
+        // The failure explains the delay, and the quorum that is left may be farther away than the baseline knows.
+        if router.health.has_silent_validators() {
+            self.prepare_baseline = Baseline::default();
+            return;
+        }
         // The proposer sent the block between its slot and the time at which this validator entered the view.
         let slot_us = now.to_monotonic_us(config.slots.get_time_ms(header.slot));
         let earliest_us =

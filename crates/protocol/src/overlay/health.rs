@@ -107,9 +107,14 @@ impl PeerHealth {
         self.detector.is_silent(peer, self.now_us)
     }
 
-    /// Whether many validators have fallen silent, and may still hold roles.
+    /// Whether the certificates show many silent validators that may still hold roles.
+    pub fn has_silent_validators(&self) -> bool {
+        self.detector.has_mass_failure(self.now_us)
+    }
+
+    /// As [`PeerHealth::has_silent_validators`], or skips and hedges suggest it.
     pub fn has_mass_failure(&self) -> bool {
-        self.detector.has_mass_failure(self.now_us) || self.detector.prefers_signers(self.now_us)
+        self.has_silent_validators() || self.detector.prefers_signers(self.now_us)
     }
 
     /// Whether `peer` is used only as a last resort.
