@@ -33,3 +33,5 @@ roles.
 
 These machines have an MTU of 60,000 bytes, so ten packets hold a stripe. At an MTU of 1,500 they hold 14 KB, and the initial
 congestion window must be raised. That case is not measured.
+
+`data-path.md` has that measurement, and the design that replaced this one.

@@ -32,3 +32,9 @@ A floor that binds at once lets one restart and f silent validators halt the cha
 passed, for a lost log too, together with the whole justification of the next view. With only the highest proof, disk faults in sequence during a run
 of skipped views erase one view's proof from every disk, and no proposal is ever valid again. The model finds that deadlock at n = 4 after three disk
 faults.
+
+## Catching up erased the evidence
+
+Two of 64,000 random seeds had a validator with an old log fetch the missing heights before a slower peer's answer arrived. That answer's certificate then lay
+at or below the root, and its own new store votes hid the old ones, so it resumed and voted twice. The voter now judges evidence against the log as it was
+restored, and casts no store vote before the peers have answered.
