@@ -25,6 +25,8 @@ use crate::{
 const IMMEDIATE_ATTEMPTS: u32 = 4;
 
 struct Attempt {
+    /// Follows the wall clock, so that a late answer to an earlier start of this validator matches no attempt.
+    id: u32,
     contributors: Bitmap,
     parts: BTreeMap<ValidatorIndex, (Bitmap, Option<Signature>)>,
     is_rechecked: bool,
@@ -67,11 +69,11 @@ impl Coordinator {
     pub fn handle_sum(
         &mut self,
         merger: ValidatorIndex,
-        attempt_number: u32,
+        attempt_id: u32,
         sum: Option<Signature>,
         router: &Router,
     ) {
-        let Some(attempt) = self.attempt.as_mut().filter(|_| attempt_number == self.attempt_count) else {
+        let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.id == attempt_id) else {
             return;
         };
         if let Some((_, stored @ None)) = attempt.parts.get_mut(&merger) {
@@ -184,15 +186,16 @@ impl Coordinator {
             earlier.for_each(|&peer| router.health.record_lateness(peer));
         }
         self.attempt_count += 1;
+        let id = (timers.now.wall_us as u32).wrapping_add(self.attempt_count);
         for (&merger, part) in &parts {
             let (contributors, part) = (contributors.clone(), part.clone());
-            let request =
-                MergeRequest { attempt: self.attempt_count, contributors, part, recheck: self.needs_recheck };
+            let request = MergeRequest { attempt: id, contributors, part, recheck: self.needs_recheck };
             router.send([merger], Message::MergeRequest { preliminary: preliminary.clone(), request });
         }
         let is_local = parts.keys().all(|&merger| config.topology.get_region(merger) == config.region);
         let round_trip_us = if is_local { 0 } else { 2 * timeouts.delay_us };
         self.attempt = Some(Attempt {
+            id,
             contributors,
             parts: parts.into_iter().map(|(merger, part)| (merger, (part, None))).collect(),
             is_rechecked: self.needs_recheck,
