@@ -76,7 +76,7 @@ impl StripeLayout {
     /// Whether the stripes are small enough to relay. Correct proposers differ while `stripe_bytes` is being changed.
     pub fn is_relayable(&self, parameters: &Parameters) -> bool {
         self.body_bytes as usize <= MAX_COPIED_BYTES
-            || 3 * self.get_data_count() > choose_data_count(self.body_bytes as usize, parameters)
+            || 3 * self.get_data_count() >= choose_data_count(self.body_bytes as usize, parameters)
     }
 
     pub fn get_data_count(&self) -> usize {
