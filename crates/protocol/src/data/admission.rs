@@ -6,8 +6,9 @@ use tiercert_types::Block;
 
 use crate::config::Config;
 
-/// Under overload, an accepted transaction waits for about this many blocks.
+/// Under overload, an accepted transaction waits for about this many blocks, or for [`BACKLOG_US`] if that is longer.
 const BACKLOG_BLOCK_COUNT: usize = 6;
+const BACKLOG_US: u64 = 3_000_000;
 /// The blocks from a submission until it is final, without a backlog.
 const PIPELINE_BLOCK_COUNT: u64 = 3;
 /// Every validator may claim the unused space of the blocks at once, so each does for only this fraction of a
@@ -75,8 +76,9 @@ impl Admission {
     }
 
     /// The backlog up to which a transaction is accepted that expires after `lifetime_block_count` blocks.
-    fn get_window(&self, limit: usize, lifetime_block_count: u64) -> usize {
-        let block_count = (lifetime_block_count / 2).clamp(1, BACKLOG_BLOCK_COUNT as u64) as usize;
+    fn get_window(&self, limit: usize, lifetime_block_count: u64, period_us: u64) -> usize {
+        let max_block_count = (BACKLOG_US / period_us).max(BACKLOG_BLOCK_COUNT as u64);
+        let block_count = (lifetime_block_count / 2).clamp(1, max_block_count) as usize;
         let local_bytes: usize = self.blocks.iter().map(|block| block.local_bytes).sum();
         let share_window =
             (local_bytes * block_count / BACKLOG_BLOCK_COUNT).max(limit * block_count / self.validator_count);
@@ -101,10 +103,11 @@ impl Admission {
         size: usize,
         backlog: Backlog,
         limit: usize,
-        lifetime_block_count: u64,
+        (lifetime_us, period_us): (u64, u64),
     ) -> bool {
         let Backlog { total_bytes, client_bytes, client_count, heaviest_bytes } = backlog;
-        let window = self.get_window(limit, lifetime_block_count);
+        let lifetime_block_count = lifetime_us / period_us;
+        let window = self.get_window(limit, lifetime_block_count, period_us);
         let has_time = lifetime_block_count >= 2 * BACKLOG_BLOCK_COUNT as u64;
         let has_room = total_bytes - heaviest_bytes < window * 3 / 2;
         total_bytes == 0

@@ -67,7 +67,7 @@ impl Transactions {
         }
         let (now, own_index, backlog) = (router.get_time(), self.config.index, self.pool.get_backlog(client));
         let lifetime_us = (-now.get_age_us(transaction.expires_at_ms)).max(0) as u64;
-        let lifetime_block_count = lifetime_us / self.capacity.get_period_us(&router.get_timeouts());
+        let period_us = self.capacity.get_period_us(&router.get_timeouts());
         let (used_bytes, max_bytes) =
             (self.pool.get_bytes(own_index), LOCAL_BLOCK_COUNT * self.config.parameters.max_block_bytes);
         // The last sixth of the memory is for clients with less than an equal part of the backlog.
@@ -78,7 +78,7 @@ impl Transactions {
                 transaction.get_encoded_size(),
                 backlog,
                 self.capacity.get_limit(),
-                lifetime_block_count,
+                (lifetime_us, period_us),
             )
         {
             return Err(Refusal::Overloaded);
