@@ -42,7 +42,7 @@ and passes now. The seeds are those of the campaign at that time, which had no c
 
 ## The mutants
 
-`docs/promises.md` has the rates. Most come from three failing seeds, and the two of catch-up from one. The first seeds:
+`docs/promises.md` has the present first seeds. Before coded stripes and signed activity, they were:
 
 | Mutant | All checks | The promise itself |
 |---|---|---|
@@ -77,14 +77,45 @@ The others: `floor-p` 1, `floor-p-plus-2` 34, `no-evidence-from-heights` 34, `he
 ## The long run
 
 Of the seeds below 64,000, with 1.5 million blocks, 5 failed. The run used the protocol before history requests were
-acknowledged, as did the mutants' rates and the timing table.
+acknowledged, as did the mutants' seeds above.
 
 | Seed | Property | Cause | State |
 |---|---|---|---|
-| 27472 | `Inclusion` | At 100 ms slots, every offer from a region 118 ms away arrived about 50 ms after the proposal | Open. The seed passes if offers also go to the proposer one round trip ahead. The traffic cost is not measured |
+| 27472 | `Inclusion` | At 100 ms slots, every offer from a region 118 ms away arrived about 50 ms after the proposal | Fixed: an offer goes to the first proposer that it can still reach. `distant_minority_reaches_a_proposer_at_short_block_intervals` tests it |
 | 39609 | `Progress` | After a partition, the timeout of history requests was 60 s, and two peers in a row could not answer | Passes since overdue requests go to another peer |
-| 44421, 49794 | `Recovery` | Catch-up moved the root past the evidence of an old log before that evidence arrived. That was read in the trace of 49794, and is inferred for 44421 | Open. 49794 now passes only because its timing changed. Evidence must be judged against the log as it was restored |
+| 44421, 49794 | `Recovery` | Catch-up moved the root past the evidence of an old log before that evidence arrived. That was read in the trace of 49794, and is inferred for 44421 | Fixed by the voter's `horizon`. See below for how that was checked |
 | 45059 | `Memory` | The bound counted no header or certificate for the empty blocks that catch-up buffers | The bound adds 1 KiB a block, below the same cap |
+
+## Coded stripes, signed activity and the failure detector
+
+The seeds of the long run say nothing about later code, because any change in timing gives each seed another run. So each fix
+needs a check that fails often without it.
+
+**Old logs.** `Recovery` used to wait for a conflicting vote, which took 32,000 seeds. It now reports any new vote without a
+floor after an answer has shown the log old, and 30% of the scripted disk faults delay those answers. Without the `horizon`
+(`catch-up-erases-evidence`), about the 80th seed fails. Two versions of this check were wrong:
+
+- Evidence on a peer's disk need not be in its answer, since the disk lags behind the memory: 2 false reports in 2,000 seeds.
+  Such evidence still counts only together with a conflicting vote.
+- Commit and store votes of the present start, cast below the floor, look like lost ones: 4 false reports in 18,000 seeds.
+
+**Faults that the new tactics and seeds found:**
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A permanent halt. A missing prepared block was requested only from the own shard and from signers of the own region, and that region's only signer was silent | 2 of 18,000 seeds | Every fourth request goes to a signer of another region |
+| Inconsistent parity cost the next correct proposer its view. Those that restored the block sent their skip vote late, so the skip proof lacked them, and a suspected proposer got no time after a skip proof | 2 of 8 scripted seeds | No time is given only if nothing of the previous proposal arrived. The timing table still holds |
+| A restarted coordinator took the answer to its earlier attempt 2 for that to the new one, and blamed a correct merger | 1 of 11,000 seeds | Attempts are named by the wall clock |
+| Forged absence steers the schedule. f validators that omit the next proposers from every certificate and propose nothing caused rounds of 9 to 23 s at n = 31, against 1.2 to 2.5 s without the omission | Every scripted seed | Open. Reports no longer drop the validators that the detector suspects, which left the median at 20 s. The signers of a skip proof still choose the proposers, and a suspected one still gets no time after a skip |
+
+**The catch-up bound.** A grant of 60 s hid a stall of 45 s. A limit of 7 s between any two blocks failed 11 of 5,000 seeds, and the
+limit was wrong in two ways. Peers that acknowledge requests and then send nothing look like a slow link, so the timeout rightly
+grows. And a request may wait behind a whole answer of 3 MiB on its link. The 7 s now apply to the first block, in the seeds
+that also drop the acknowledgements.
+
+One weakness remains. If live blocks occupy a slow link for over 2 s, an acknowledged request is given up, and the next one
+to that peer queues behind its answer. In one seed, two of three links then carried only duplicates for 150 s. The
+requirement now lets the pool drain before it slows the links, so it does not cover catch-up on links that live traffic saturates.
 
 ## What failed, and what random seeds do not find
 

@@ -2,7 +2,7 @@
 //!
 //! Every correct validator is an observer. Time is simulated, so the limits do not depend on the machine.
 //! A seed selects the proposer order, the targets and the moment of the fault. `docs/promises.md` lists the
-//! figures, and the scenarios that miss their limit.
+//! figures.
 
 use rand::RngExt;
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Tactics, Violation};
