@@ -26,6 +26,8 @@ pub(super) struct Start {
     log: DurableState,
     /// What it has voted for since, while it was restoring.
     sent: BTreeSet<Statement>,
+    /// Whether any answer has arrived. Before that, only a validator whose log is lost may cast a store vote.
+    has_answer: bool,
     /// The nonce of its latest recovery request.
     nonce: Option<u64>,
     /// What each peer could prove when it answered that request.
@@ -119,8 +121,11 @@ impl Checker {
 
     /// Sees each transmission of a vote.
     pub(super) fn record_transmission(&mut self, voter: ValidatorIndex, statement: Statement) {
-        if self.is_restoring(voter) {
-            self.starts.entry(voter).or_default().sent.insert(statement);
+        if self.is_restoring(voter)
+            && let Some(start) = self.starts.get_mut(&voter)
+            && (start.has_answer || !matches!(statement, Statement::Store { .. }))
+        {
+            start.sent.insert(statement);
         }
     }
 
@@ -168,7 +173,9 @@ impl Checker {
         (sender, recipient): (ValidatorIndex, ValidatorIndex),
         message: &Message,
     ) {
-        if let (Message::RecoveryResponse(response), Some(start)) = (message, self.starts.get_mut(&recipient))
+        let Some(start) = self.starts.get_mut(&recipient) else { return };
+        start.has_answer |= matches!(message, Message::RecoveryResponse(_) | Message::Attestations { .. });
+        if let Message::RecoveryResponse(response) = message
             && start.nonce == Some(response.nonce)
             && let Some(&evidence) = start.witnesses.get(&sender)
         {
