@@ -93,11 +93,12 @@ needs a check that fails often without it.
 
 **Old logs.** `Recovery` used to wait for a conflicting vote, which took 32,000 seeds. It now reports any new vote without a
 floor after an answer has shown the log old, and 30% of the scripted disk faults delay those answers. Without the `horizon`
-(`catch-up-erases-evidence`), about the 80th seed fails. Two versions of this check were wrong:
+(`catch-up-erases-evidence`), seed 2281 is the first to fail. Two versions of this check were wrong:
 
 - Evidence on a peer's disk need not be in its answer, since the disk lags behind the memory: 2 false reports in 2,000 seeds.
   Such evidence still counts only together with a conflicting vote.
 - Commit and store votes of the present start, cast below the floor, look like lost ones: 4 false reports in 18,000 seeds.
+  Excusing all of them hid the mutant, so a store vote before any answer is not excused.
 
 **Faults that the new tactics and seeds found:**
 
@@ -116,6 +117,9 @@ that also drop the acknowledgements.
 One weakness remains. If live blocks occupy a slow link for over 2 s, an acknowledged request is given up, and the next one
 to that peer queues behind its answer. In one seed, two of three links then carried only duplicates for 150 s. The
 requirement now lets the pool drain before it slows the links, so it does not cover catch-up on links that live traffic saturates.
+
+After these fixes, seeds 0 to 17,999 and 7,000 seeds from 100,000 on pass. The first range ran before the check of early store votes, and
+both before the last changes to the limits on relayed stripes and on the backlog.
 
 ## What failed, and what random seeds do not find
 
