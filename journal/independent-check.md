@@ -215,3 +215,57 @@ This is from reading the changes up to ae6177f.
 | The dashboard's label test | It checks a label only if it comes first in a selector | Slightly weaker; not a fault test |
 | Two vector arithmetic tests | Renamed, with more inputs, and compared with `blst` | Stricter |
 | The other storage, transport, cryptography and process tests | Types and names only | Yes |
+
+## Third check, after the new data path
+
+A model that wrote none of the product's code or of the check repeated the second check, unchanged, on release builds.
+**All eight runs passed**, each with all six clusters and the judge's self-test. Both findings of the second check are gone.
+The limits of that check still apply.
+
+Its clusters set `region_delays_ms`, which keeps all messages on TCP. So three runs used a copy without that setting, and each
+of them sent 1.2 to 1.3 million UDP datagrams over loopback. They had no delay between regions and no injected packet loss, because
+the kernel lacks `netem`. They therefore show little about packet parity, repair and pacing.
+
+| Build | Seed | Between regions | Load average | Requests | Last answer without a quorum | Oldest `latest` or 404 | Slowest recovery |
+|---|---|---|---|---|---|---|---|
+| 9f4fa36 without 9592730 | 6 | TCP | 39 to 132 | 531,192 | 2.40 s | 2.03 s | 5.3 s |
+| 9f4fa36 without 9592730 | 6 | Datagrams | 51 to 132 | 515,083 | 2.50 s | 1.78 s | 5.8 s |
+| 9f4fa36 | 6 | TCP | 36 to 72 | 584,515 | 2.67 s | 2.21 s | 6.8 s |
+| 9f4fa36 | 7 | TCP | 36 to 72 | 580,508 | 2.38 s | 1.95 s | 5.2 s |
+| 9f4fa36 | 8 | TCP | 25 to 93 | 547,477 | 2.57 s | 2.11 s | 4.7 s |
+| 9f4fa36 | 7 | Datagrams | 24 to 93 | 548,415 | 2.43 s | 1.99 s | 4.0 s |
+| f4fcaa7 | 9 | TCP | 13 to 585 | 578,827 | 2.73 s | 2.04 s | 5.2 s |
+| f4fcaa7 | 10 | Datagrams | 13 to 585 | 569,472 | 2.49 s | 1.68 s | 5.6 s |
+
+Two runs ran at a time. One more was stopped in its first minute, unjudged, because its build lacked 9592730.
+
+One minor finding: a peer that is only paused causes the warning `answers no datagrams`, which advises opening the UDP port.
+All 22 such warnings of one run fell in the phases that send SIGSTOP.
+
+### Review of the tests that changed since ae6177f
+
+This is from reading the changes up to f4fcaa7. Two tests were also run against a mutant. No scenario file was run.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `check_rounds_after_slow_period` | At most one missed slot instead of exactly one, and a view must time out. The same latency limits | Yes. The equality was wrong, since no slot is missed now. It fails if the backoff never shrinks (1,369 ms) |
+| `silent_relays_do_not_block_every_proposal` | All three relays are silent instead of both. The same f and limit | Yes |
+| `store_vote_is_cast_for_every_height` | It observes a validator that is no combiner | Yes |
+| `damaged_block_is_repaired_from_peers_before_the_next_store_vote` | A vote inside an aggregate counts too | Stricter |
+| `checking_and_merging_are_split_at_every_size` | It skips relayed shares, which their sender does not check. `max_share_fraction` is still asserted | Yes |
+| `prepared_block_above_a_lowered_max_block_bytes_becomes_final` | Smaller blocks come first. The large block must still be absent before the restart, and final after it | Yes |
+| `skipped_blocks_are_bounded_for_any_validator_count` | The retained heap instead of the peak, and 2 blocks of growth instead of 3 | Yes. The heap grows by 17 KB, and by 802 KB without the bound. The limit is 524 KB |
+| The simulator's memory bound | 1 KiB more for each full block, within the same 16 MiB | Looser, but the old bound wrongly omitted headers. It applies outside catch-up too, so it hides a leak of 1 KiB a height for 16,384 heights |
+| `get_proved_view` | Only a damaged tip counts, not any floor | Stricter. This closes the earlier objection |
+| The simulator's checks of old logs, stripes and roles | New rules. A conflicting vote is judged as before | Stricter |
+| The simulator's catch-up requirement | A stall of 7 s instead of 60 s in 70% of its runs. The pool drains before the links slow down | Stricter in time, with less concurrent load |
+| The timings | None is ignored, and f silent validators get 1.5 s instead of 6 s | Stricter. This closes the earlier objection |
+| Staleness in `bench check` | 4.2 s instead of 3 s for full and saved | Looser, but the old limit was not the promise, which was already 4.2 s at ae6177f. Each level's boundary is tested to 1 ms |
+| `few_retries_keep_their_interval` | `Vote` instead of `Share`, whose interval now grows on purpose | Yes. No unit test asserts that growth |
+| The pool's test of equal shares | Half of a block is shared equally, instead of all of it | Exact for the new, documented rule, which guarantees a sender half as much |
+| `unlogged_commit_vote_shows_an_old_log_…` | The exemption depends on the metadata format instead of a skip vote | Yes. The old case was wrong: rule 5 needs no skip vote |
+| The mutant `final-by-group-secret` | It need no longer break P1 with the rule checks off | **No**, though `Verification` must still detect it |
+| `relays-withhold.toml` | 30% withhold instead of f, and 2% are killed from the start | **No**: 300 withhold instead of 333, and at most 320 are faulty. 313 would keep the total at f |
+| That scenario, `aggregators-withhold.toml` and `few-slow.toml` | The killed 2% make the baseline need all three regions | Easier, but the old baseline was wrong: two regions were exactly a quorum, so any fault raised the latency |
+| `overload.toml` | Warm-up steps of 25, 40, 50, 70, 120 and 360 a second instead of 60 to 360. The same measured load and limits | Yes, if the capacity is near 60 a second, as in the simulator. A peak between 120 and 360 would be missed |
+| The other API, process, transport and report tests | Additions, types and names | Yes |
