@@ -4,8 +4,9 @@
 //! # The caller drives it
 //!
 //! [`Network`] spawns no task. It is one `epoll` state machine, which accepts, dials, reads and releases
-//! delayed messages only inside [`Network::next_event`] and [`Network::try_next_event`]. Keep `next_event` as
-//! a branch of the main `select!`. A caller that stops calling it applies backpressure to every peer.
+//! delayed messages only inside [`Network::try_next_event`]. Alternate that with [`Network::wait_for_work`], or
+//! await [`Network::next_event`] to drive several networks on one thread. A caller that stops applies backpressure
+//! to every peer.
 //!
 //! [`Network::send`] encrypts and writes before it returns. To coalesce several messages for one peer into one
 //! write, call [`Network::enqueue`] for each, then [`Network::flush`].
@@ -34,8 +35,8 @@ mod tls;
 
 use std::{
     cell::RefCell,
-    io,
     os::fd::RawFd,
+    task::Waker,
     time::{Duration, Instant},
 };
 
@@ -50,21 +51,17 @@ pub use crate::interface::{Error, Event, NetworkConfig, NetworkStatistics, Prior
 const YIELD_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Network {
-    /// The engine's `epoll` descriptor. Declared first, so that it is deregistered before it is closed.
-    readiness: AsyncFd<RawFd>,
+    /// The engine's `epoll` descriptor, once `next_event` has registered it. Declared first, so that it is
+    /// deregistered before it is closed.
+    readiness: Option<AsyncFd<RawFd>>,
     engine: RefCell<Engine>,
     last_yield: Instant,
 }
 
 impl Network {
-    /// Binds the listener. Must be called inside a tokio runtime that has I/O enabled.
+    /// Binds the listener.
     pub fn start(config: NetworkConfig) -> Result<Self, Error> {
-        let engine = Engine::new(config)?;
-        // SAFETY: the engine keeps the descriptor open until it is dropped, which happens after `readiness`.
-        let readiness =
-            unsafe { AsyncFd::register_with_interest(engine.get_descriptor(), Interest::READABLE) };
-        let readiness = readiness.map_err(io::Error::from)?;
-        Ok(Self { readiness, engine: RefCell::new(engine), last_yield: Instant::now() })
+        Ok(Self { readiness: None, engine: RefCell::new(Engine::new(config)?), last_yield: Instant::now() })
     }
 
     /// Sends `bytes` without blocking, and dials `to` if necessary. A message to the validator's own index or
@@ -84,9 +81,24 @@ impl Network {
         self.engine.borrow_mut().flush();
     }
 
-    /// Drives the network until it has an event. Cancel-safe.
+    /// Blocks until [`Self::try_next_event`] may have work, the waker is used, or `deadline` has passed.
+    pub fn wait_for_work(&mut self, deadline: Instant) {
+        self.engine.get_mut().wait_for_work(deadline);
+    }
+
+    /// Returns the waker that ends the present or the next [`Self::wait_for_work`], from any thread.
+    pub fn get_waker(&self) -> Waker {
+        self.engine.borrow().waker.clone()
+    }
+
+    /// Drives the network until it has an event. Cancel-safe. Requires a tokio runtime that has I/O enabled.
     pub async fn next_event(&mut self) -> Event {
         let engine = self.engine.get_mut();
+        let readiness = self.readiness.get_or_insert_with(|| {
+            // SAFETY: the engine keeps the descriptor open until it is dropped, which happens after `readiness`.
+            unsafe { AsyncFd::register_with_interest(engine.get_descriptor(), Interest::READABLE) }
+                .expect("the runtime accepts an epoll descriptor")
+        });
         loop {
             if self.last_yield.elapsed() >= YIELD_INTERVAL {
                 engine.flush();
@@ -96,8 +108,8 @@ impl Network {
             if let Some(event) = engine.poll_event() {
                 return event;
             }
-            if engine.prepare_to_sleep() {
-                self.readiness.readable().await.expect("the runtime outlives the network").clear_ready();
+            if engine.prepare_to_sleep(None) {
+                readiness.readable().await.expect("the runtime outlives the network").clear_ready();
                 self.last_yield = Instant::now();
                 engine.poll_sockets();
             }

@@ -3,11 +3,11 @@
 use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
-    sync::{Arc, mpsc},
+    sync::mpsc,
+    task::Waker,
     thread,
 };
 
-use mio::Waker;
 use tiercert_types::ValidatorIndex;
 
 /// The most addresses of one name that are dialled.
@@ -18,7 +18,7 @@ pub type Resolution = (ValidatorIndex, io::Result<Vec<SocketAddr>>);
 
 /// The caller keeps at most one request per validator outstanding, which bounds the threads and the channel.
 pub struct Resolver {
-    waker: Arc<Waker>,
+    waker: Waker,
     sender: mpsc::Sender<Resolution>,
     resolutions: mpsc::Receiver<Resolution>,
 }
@@ -26,15 +26,15 @@ pub struct Resolver {
 impl Resolver {
     pub fn new(waker: Waker) -> Self {
         let (sender, resolutions) = mpsc::channel();
-        Self { waker: Arc::new(waker), sender, resolutions }
+        Self { waker, sender, resolutions }
     }
 
     pub fn request_addresses(&self, validator: ValidatorIndex, name: &str) -> io::Result<()> {
         let (name, sender, waker) = (name.to_owned(), self.sender.clone(), self.waker.clone());
         let resolve_name = move || {
-            // These fail only after the network was dropped.
+            // This fails only after the network was dropped.
             let _ = sender.send((validator, name.to_socket_addrs().map(select_addresses)));
-            let _ = waker.wake();
+            waker.wake();
         };
         thread::Builder::new().name("resolver".into()).stack_size(STACK_BYTES).spawn(resolve_name).map(drop)
     }

@@ -1,7 +1,11 @@
 //! The event loop that feeds the protocol and executes its outputs.
 
-use anyhow::{Context, Result, bail};
+use std::{
+    sync::Arc,
+    task::{self, Poll, Waker},
+};
 
+use anyhow::{Context, Result};
 use tiercert_api::{Command, Ledger};
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Network, Priority};
@@ -10,21 +14,29 @@ use tiercert_types::{
     ValidatorIndex,
     development::{Diagnostics, Faults},
 };
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::mpsc,
+use tokio::{signal::unix::Signal, sync::mpsc};
+
+use crate::{
+    clock::Clock, completion::Completion, history::History, log_writer::LogWriter, notifier::Notifier,
+    worker::Worker,
 };
 
-use crate::{clock::Clock, completion::Completion, history::History, log_writer::LogWriter, worker::Worker};
-
-/// The most network events, and the most commands, that are handled before the protocol advances.
+/// The most network events, and the most items of each channel, that are handled before the protocol advances.
 const MAX_BATCH_LENGTH: usize = 64;
+
+/// What the other threads send to the event loop.
+pub struct Channels {
+    pub commands: mpsc::Receiver<Command>,
+    pub completions: mpsc::Receiver<Completion>,
+    /// The runtime of the `http` thread delivers them.
+    pub stop_signals: [Signal; 2],
+}
 
 pub struct Driver {
     pub index: ValidatorIndex,
     pub validator: Validator,
     pub network: Network,
-    pub ledger: std::sync::Arc<Ledger>,
+    pub ledger: Arc<Ledger>,
     pub clock: Clock,
     /// Present only on a development network.
     pub faults: Option<FaultInjector>,
@@ -33,46 +45,55 @@ pub struct Driver {
     pub history: History,
 }
 
+/// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
+fn poll_channel<T>(
+    channel: &mut mpsc::Receiver<T>,
+    context: &mut task::Context,
+    mut handle_item: impl FnMut(T),
+) -> Option<()> {
+    for _ in 0..MAX_BATCH_LENGTH {
+        let Poll::Ready(item) = channel.poll_recv(context) else { return Some(()) };
+        handle_item(item?);
+    }
+    context.waker().wake_by_ref();
+    Some(())
+}
+
 impl Driver {
-    pub async fn run(
-        &mut self,
-        mut commands: mpsc::Receiver<Command>,
-        mut completions: mpsc::Receiver<Completion>,
-    ) -> Result<()> {
-        let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
-        let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
-        let timer = tokio::time::sleep(std::time::Duration::ZERO);
-        tokio::pin!(timer);
+    /// The thread blocks in the network's own `epoll`. See `journal/cpu-roofline.md` for the cost of a runtime.
+    pub fn run(&mut self, mut channels: Channels, notifier: Arc<Notifier>) -> Result<()> {
+        let waker = Waker::from(notifier.clone());
+        let mut context = task::Context::from_waker(&waker);
+        // The first poll registers the waker with each channel.
+        waker.wake_by_ref();
         loop {
             self.advance();
-            let wake_instant = self.clock.get_wake_instant(self.validator.get_deadline_us()).into();
-            timer.as_mut().reset(wake_instant);
-            tokio::select! {
-                sync_id = self.log.wait_for_sync() => match sync_id {
-                    Some(sync_id) => self.handle_input(Input::Synced(sync_id)),
-                    None => bail!("the log thread stopped"),
-                },
-                Some(completion) = completions.recv() => match completion {
-                    Completion::Input(input) => self.handle_input(input),
-                    Completion::FinalBlock { recipient, bytes } => self.network.send(recipient, bytes, Priority::Stored),
-                },
-                event = self.network.next_event() => {
-                    self.handle_event(event);
-                    for _ in 1..MAX_BATCH_LENGTH {
-                        let Some(event) = self.network.try_next_event() else { break };
-                        self.handle_event(event);
-                    }
+            self.network.wait_for_work(self.clock.get_wake_instant(self.validator.get_deadline_us()));
+            if notifier.take_notification() {
+                if channels.stop_signals.iter_mut().any(|signal| signal.poll_recv(&mut context).is_ready()) {
+                    return Ok(());
                 }
-                command = commands.recv() => {
-                    self.handle_command(command.context("the HTTP server stopped")?);
-                    for _ in 1..MAX_BATCH_LENGTH {
-                        let Ok(command) = commands.try_recv() else { break };
-                        self.handle_command(command);
-                    }
+                if let Some(sync_id) = self.log.take_completed_sync()? {
+                    // The vote that waits for it leaves before any message is verified.
+                    self.handle_input(Input::Synced(sync_id));
+                    self.advance();
                 }
-                () = &mut timer => {}
-                _ = interrupt.recv() => return Ok(()),
-                _ = terminate.recv() => return Ok(()),
+                poll_channel(&mut channels.completions, &mut context, |item| self.handle_completion(item));
+                poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
+                    .context("the HTTP server stopped")?;
+            }
+            for _ in 0..MAX_BATCH_LENGTH {
+                let Some(event) = self.network.try_next_event() else { break };
+                self.handle_event(event);
+            }
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        match completion {
+            Completion::Input(input) => self.handle_input(input),
+            Completion::FinalBlock { recipient, bytes } => {
+                self.network.send(recipient, bytes, Priority::Stored)
             }
         }
     }

@@ -17,7 +17,7 @@ mod completion;
 mod driver;
 mod history;
 mod log_writer;
-
+mod notifier;
 mod threads;
 mod worker;
 
@@ -32,20 +32,23 @@ use tiercert_network::{Network, NetworkConfig};
 use tiercert_protocol::{Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::ValidatorIndex;
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
     sync::{mpsc, oneshot},
 };
 
-use crate::{clock::Clock, driver::Driver, log_writer::LogWriter, threads::spawn_thread};
+use crate::{
+    clock::Clock,
+    driver::{Channels, Driver},
+    log_writer::LogWriter,
+    notifier::Notifier,
+    threads::spawn_thread,
+};
 
 /// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
 const DISABLE_DATAGRAMS_VARIABLE: &str = "TIERCERT_DISABLE_DATAGRAMS";
 const COMMAND_QUEUE_LENGTH: usize = 1024;
 const COMPLETION_QUEUE_LENGTH: usize = 16;
-
-fn build_runtime() -> Result<Runtime> {
-    Builder::new_current_thread().enable_all().build().context("cannot create a runtime")
-}
 
 /// Runs the validator of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
 pub fn run(config_path: &Path) -> Result<()> {
@@ -66,8 +69,6 @@ pub fn run(config_path: &Path) -> Result<()> {
     let api_listener = TcpListener::bind(config.api.address)
         .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;
 
-    let runtime = build_runtime()?;
-    let _guard = runtime.enter();
     let network = Network::start(NetworkConfig {
         genesis: genesis.clone(),
         index,
@@ -84,7 +85,14 @@ pub fn run(config_path: &Path) -> Result<()> {
     let (api_stop, api_stopped) = oneshot::channel::<()>();
     let api =
         tiercert_api::serve(api_listener, ledger.clone(), command_sender, config.api.limits, api_stopped);
-    let api_runtime = build_runtime()?;
+    let api_runtime =
+        Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
+    let stop_signals = api_runtime.block_on(async {
+        anyhow::Ok([
+            signal(SignalKind::interrupt()).context("cannot handle SIGINT")?,
+            signal(SignalKind::terminate()).context("cannot handle SIGTERM")?,
+        ])
+    })?;
     let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
 
     let clock = Clock::new();
@@ -100,6 +108,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     let mut validator = Validator::new(setup, clock.read());
     validator.handle(Input::DamagedHeights(reader.get_damaged_heights()), clock.read());
     let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
+    let notifier = Notifier::new(network.get_waker());
     let mut driver = Driver {
         index,
         validator,
@@ -109,13 +118,13 @@ pub fn run(config_path: &Path) -> Result<()> {
         faults: genesis
             .development
             .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
-        log: LogWriter::start(writer)?,
+        log: LogWriter::start(writer, notifier.clone().into())?,
         worker: worker::Worker::start(scheme, completion_sender.clone())?,
         history: history::History::start(reader, completion_sender)?,
     };
     driver.set_faults(config.development.faults);
 
-    let result = runtime.block_on(driver.run(commands, completions));
+    let result = driver.run(Channels { commands, completions, stop_signals }, notifier);
     drop(api_stop);
     let log_result = driver.log.close();
     api_thread.join().expect("a panic aborts the process").context("the HTTP server failed")?;

@@ -3,18 +3,21 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Acquire, Relaxed, Release},
+        },
         mpsc::{Receiver, SyncSender, sync_channel},
     },
+    task::Waker,
     thread::JoinHandle,
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tiercert_protocol::SyncId;
 use tiercert_storage::Writer;
 use tiercert_types::{Record, development::Statistics};
-use tokio::sync::watch;
 
 /// With a full queue the protocol thread blocks, since it must not run ahead of its disk without bound.
 const QUEUE_LENGTH: usize = 16;
@@ -26,7 +29,9 @@ struct Batch {
 }
 
 #[derive(Default)]
-struct Counters {
+struct Progress {
+    completed_sync: AtomicU64,
+    has_stopped: AtomicBool,
     bytes_written: AtomicU64,
     syncs: AtomicU64,
     sync_wait_us: AtomicU64,
@@ -35,16 +40,16 @@ struct Counters {
 pub struct LogWriter {
     records: Vec<Record>,
     batches: SyncSender<Batch>,
-    synced: watch::Receiver<SyncId>,
-    counters: Arc<Counters>,
+    reported_sync: SyncId,
+    progress: Arc<Progress>,
     thread: JoinHandle<tiercert_storage::Result<()>>,
 }
 
 fn write_batches(
     mut writer: Writer,
     batches: &Receiver<Batch>,
-    synced: &watch::Sender<SyncId>,
-    counters: &Counters,
+    waker: &Waker,
+    progress: &Progress,
 ) -> tiercert_storage::Result<()> {
     while let Ok(mut batch) = batches.recv() {
         for mut next in batches.try_iter().take(QUEUE_LENGTH) {
@@ -52,28 +57,32 @@ fn write_batches(
             batch.sync_id = batch.sync_id.max(next.sync_id);
         }
         writer.append(&batch.records)?;
-        counters.bytes_written.store(writer.get_bytes_written(), Relaxed);
+        progress.bytes_written.store(writer.get_bytes_written(), Relaxed);
         if let Some(sync_id) = batch.sync_id {
             let start = Instant::now();
             writer.sync()?;
-            synced.send_replace(sync_id);
-            counters.syncs.fetch_add(1, Relaxed);
-            counters.sync_wait_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
+            progress.completed_sync.store(sync_id, Release);
+            waker.wake_by_ref();
+            progress.syncs.fetch_add(1, Relaxed);
+            progress.sync_wait_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
         }
     }
     writer.sync()
 }
 
 impl LogWriter {
-    pub fn start(writer: Writer) -> Result<Self> {
+    /// `waker` signals each completed sync, and a storage error.
+    pub fn start(writer: Writer, waker: Waker) -> Result<Self> {
         let (batches, receiver) = sync_channel(QUEUE_LENGTH);
-        let (sender, synced) = watch::channel(0);
-        let counters = Arc::new(Counters::default());
-        let thread_counters = counters.clone();
+        let progress = Arc::new(Progress::default());
+        let thread_progress = progress.clone();
         let thread = crate::threads::spawn_thread("log", move || {
-            write_batches(writer, &receiver, &sender, &thread_counters)
+            let result = write_batches(writer, &receiver, &waker, &thread_progress);
+            thread_progress.has_stopped.store(true, Release);
+            waker.wake();
+            result
         })?;
-        Ok(Self { records: Vec::new(), batches, synced, counters, thread })
+        Ok(Self { records: Vec::new(), batches, reported_sync: 0, progress, thread })
     }
 
     /// Buffers `record` until the next `flush` or `request_sync`.
@@ -93,20 +102,21 @@ impl LogWriter {
     }
 
     fn send_batch(&mut self, sync_id: Option<SyncId>) {
-        // Sending fails only after a storage error, which `wait_for_sync` and `close` report.
+        // Sending fails only after a storage error, which `take_completed_sync` and `close` report.
         let _ = self.batches.send(Batch { records: std::mem::take(&mut self.records), sync_id });
     }
 
-    /// Returns the latest completed sync, or `None` after a storage error. Cancel-safe.
-    pub async fn wait_for_sync(&mut self) -> Option<SyncId> {
-        self.synced.changed().await.ok()?;
-        Some(*self.synced.borrow_and_update())
+    /// Returns the latest completed sync, if it is new. Fails after a storage error.
+    pub fn take_completed_sync(&mut self) -> Result<Option<SyncId>> {
+        ensure!(!self.progress.has_stopped.load(Acquire), "the log thread stopped");
+        let sync_id = self.progress.completed_sync.load(Acquire);
+        Ok((std::mem::replace(&mut self.reported_sync, sync_id) != sync_id).then_some(sync_id))
     }
 
     pub fn fill_statistics(&self, statistics: &mut Statistics) {
-        statistics.disk_bytes_written = self.counters.bytes_written.load(Relaxed);
-        statistics.syncs = self.counters.syncs.load(Relaxed);
-        statistics.sync_wait_us = self.counters.sync_wait_us.load(Relaxed);
+        statistics.disk_bytes_written = self.progress.bytes_written.load(Relaxed);
+        statistics.syncs = self.progress.syncs.load(Relaxed);
+        statistics.sync_wait_us = self.progress.sync_wait_us.load(Relaxed);
     }
 
     /// Syncs what is queued, or returns the error that stopped the thread.

@@ -18,11 +18,12 @@ use std::{
     net::SocketAddr,
     os::fd::{AsRawFd, OwnedFd, RawFd},
     sync::Arc,
+    task::{Wake, Waker},
     time::{Duration, Instant},
 };
 
 use mio::{
-    Events, Interest, Poll, Token, Waker,
+    Events, Interest, Poll, Token,
     net::{TcpListener, TcpStream},
     unix::SourceFd,
 };
@@ -49,11 +50,13 @@ use crate::{
 type SocketId = usize;
 const LISTENER: SocketId = usize::MAX;
 const TIMER: SocketId = usize::MAX - 1;
-const RESOLVER: SocketId = usize::MAX - 2;
+const WAKER: SocketId = usize::MAX - 2;
 const DATAGRAMS: SocketId = usize::MAX - 3;
 
 /// While there is work, new readiness is collected at this interval.
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// The same without work. It is longer, because the caller's next wait collects readiness anyway.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// `poll_event` returns after this much work without an event.
 const MAX_WORK_TIME: Duration = Duration::from_millis(1);
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -128,6 +131,14 @@ enum Timer {
     Sweep,
 }
 
+struct PollWaker(mio::Waker);
+
+impl Wake for PollWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.wake().expect("a write to an eventfd succeeds");
+    }
+}
+
 pub struct Engine {
     genesis: Arc<Genesis>,
     index: ValidatorIndex,
@@ -137,6 +148,9 @@ pub struct Engine {
     warnings: WarningLimiter,
     tls: Arc<TlsContext>,
     pub shaper: Shaper,
+    pub waker: Waker,
+    /// Whether `waker` was used since the last wait. Any poll may collect its readiness, which is reported once.
+    is_woken: bool,
     resolver: Resolver,
     poll: Poll,
     readiness_events: Events,
@@ -194,6 +208,8 @@ impl Engine {
             Interest::READABLE,
         )?;
 
+        let waker = Waker::from(Arc::new(PollWaker(mio::Waker::new(poll.registry(), Token(WAKER))?)));
+
         let region = &genesis.validators[index].region;
         let peers = genesis
             .validators
@@ -207,7 +223,9 @@ impl Engine {
             warnings: WarningLimiter::default(),
             tls: Arc::new(tls),
             shaper,
-            resolver: Resolver::new(Waker::new(poll.registry(), Token(RESOLVER))?),
+            resolver: Resolver::new(waker.clone()),
+            waker,
+            is_woken: false,
             poll,
             readiness_events: Events::with_capacity(256),
             polled_at: Instant::now(),
@@ -269,7 +287,8 @@ impl Engine {
         let start = Instant::now();
         let mut now = start;
         loop {
-            if now.saturating_duration_since(self.polled_at) >= POLL_INTERVAL {
+            let interval = if self.ready.is_empty() { IDLE_POLL_INTERVAL } else { POLL_INTERVAL };
+            if now.saturating_duration_since(self.polled_at) >= interval {
                 self.poll_sockets();
             }
             self.flush();
@@ -278,7 +297,7 @@ impl Engine {
             }
             match self.ready.pop_front()? {
                 LISTENER => self.accept_connection(),
-                RESOLVER => self.handle_resolutions(),
+                WAKER => self.handle_resolutions(),
                 DATAGRAMS => self.serve_datagrams(),
                 id => self.serve_connection(id),
             }
@@ -288,17 +307,32 @@ impl Engine {
 
     /// Moves all pending readiness from the kernel to `ready`.
     pub fn poll_sockets(&mut self) {
-        self.polled_at = Instant::now();
+        self.collect_readiness(Some(Duration::ZERO));
+    }
+
+    /// As `poll_sockets`, but without work it first blocks until there is some, or until `deadline`.
+    pub fn wait_for_work(&mut self, deadline: Instant) {
+        let may_sleep = !self.is_woken && deadline > Instant::now() && self.prepare_to_sleep(Some(deadline));
+        // A timeout of `epoll_wait` would start and cancel a kernel timer in each call.
+        self.collect_readiness((!may_sleep).then_some(Duration::ZERO));
+        self.is_woken = false;
+    }
+
+    fn collect_readiness(&mut self, mut timeout: Option<Duration>) {
         loop {
-            match self.poll.poll(&mut self.readiness_events, Some(Duration::ZERO)) {
+            match self.poll.poll(&mut self.readiness_events, timeout) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result.expect("epoll_wait on an open descriptor succeeds"),
             }
+            (self.polled_at, timeout) = (Instant::now(), Some(Duration::ZERO));
             for event in &self.readiness_events {
                 let id = event.token().0;
                 let was_scheduled = match id {
                     TIMER => true,
-                    RESOLVER => false,
+                    WAKER => {
+                        self.is_woken = true;
+                        self.ready.contains(&WAKER)
+                    }
                     DATAGRAMS => std::mem::replace(&mut self.is_datagram_socket_scheduled, true),
                     LISTENER => std::mem::replace(&mut self.is_listener_scheduled, true),
                     _ => {
@@ -342,14 +376,14 @@ impl Engine {
         }
     }
 
-    /// Arms the timer descriptor and returns true, unless there is work left.
-    pub fn prepare_to_sleep(&mut self) -> bool {
-        if !self.ready.is_empty() {
+    /// Arms the timer descriptor, at the latest for `deadline`, and returns true, unless there is work left.
+    pub fn prepare_to_sleep(&mut self, deadline: Option<Instant>) -> bool {
+        if !(self.ready.is_empty() && self.events.is_empty() && self.peers_to_write.is_empty()) {
             return false;
         }
         let datagram_deadline = self.datagrams.as_ref().and_then(|datagrams| datagrams.get_deadline());
-        if let Some(time) =
-            self.timers.first().map(|&(time, _)| time).into_iter().chain(datagram_deadline).min()
+        let deadlines = [self.timers.first().map(|&(time, _)| time), datagram_deadline, deadline];
+        if let Some(time) = deadlines.into_iter().flatten().min()
             && self.timer_armed_for.replace(time) != Some(time)
         {
             // A zero timeout would disarm the timer.

@@ -11,3 +11,4 @@ mod names;
 mod partition;
 mod relay;
 mod shaping;
+mod waiting;
