@@ -366,6 +366,11 @@ impl Message {
         max_block_bytes + MAX_OVERHEAD_BYTES
     }
 
+    /// Whether the tag of the encoded message `bytes` is that of [`Message::Final`].
+    pub fn has_final_tag(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&Self::FINAL_TAG)
+    }
+
     /// Takes time linear in the length of `bytes`, which is limited for each kind, and hashes nothing.
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         let is_large = bytes.first().is_some_and(|&tag| tag <= Self::STRIPE_TAG);

@@ -15,6 +15,12 @@ impl Time {
         to_signed(self.wall_us) - to_signed(time_ms.saturating_mul(1000))
     }
 
+    /// How far the wall clock has jumped, in either direction, since `earlier`.
+    pub fn get_jump_us(self, earlier: Self) -> u64 {
+        let elapsed_us = self.monotonic_us.saturating_sub(earlier.monotonic_us);
+        self.wall_us.abs_diff(earlier.wall_us.saturating_add(elapsed_us))
+    }
+
     /// The monotonic time at which the wall clock shows `time_ms`, or 0 if that is earlier.
     pub fn to_monotonic_us(self, time_ms: u64) -> u64 {
         self.monotonic_us.saturating_add_signed(-self.get_age_us(time_ms))

@@ -48,8 +48,15 @@ pub struct Validator {
     readiness: Readiness,
     traces: Traces,
     deadline_us: u64,
+    /// The time of the last pass, if it had no effect and no input since then has needed another.
+    settled_at: Option<Time>,
     max_backlog: u64,
 }
+
+/// The longest time for which passes are skipped. Some state, such as a suspicion, expires without a timer.
+const MAX_SETTLED_US: u64 = 100_000;
+/// A larger jump of the wall clock causes a pass, which computes the deadlines of the slots again.
+const MAX_IGNORED_JUMP_US: u64 = 100;
 
 /// Each step reads the chain afresh, and any change starts the list again. So the order sets only the urgency.
 const STEPS: [fn(&mut Validator, &mut Timers); 8] = [
@@ -87,6 +94,7 @@ impl Validator {
             readiness: Readiness::new(config.clone(), &chain),
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
+            settled_at: None,
             max_backlog: 0,
             config,
             signer,
@@ -99,8 +107,12 @@ impl Validator {
 
     pub fn handle(&mut self, input: Input, now: Time) {
         self.router.set_time(now);
+        let settled_at = self.settled_at.take();
         match input {
-            Input::Message { sender, bytes } => self.handle_bytes(sender, &bytes),
+            Input::Message { sender, bytes } => {
+                let needs_pass = self.handle_bytes(sender, &bytes);
+                self.settled_at = settled_at.filter(|_| !needs_pass && !self.router.has_output());
+            }
             Input::Synced(sync_id) => self.log.handle_synced(sync_id),
             Input::JobFinished(result) => self.threshold.handle_job_result(result, &mut self.router),
             Input::Reachability { peer, is_reachable } => {
@@ -117,7 +129,12 @@ impl Validator {
     /// Runs steps until one has an effect. Returns `false` when nothing is left to do before the deadline.
     pub fn advance(&mut self, now: Time) -> bool {
         self.router.set_time(now);
-
+        if self.settled_at.is_some_and(|settled_at| {
+            now.monotonic_us < self.deadline_us.min(settled_at.monotonic_us + MAX_SETTLED_US)
+                && now.get_jump_us(settled_at) <= MAX_IGNORED_JUMP_US
+        }) {
+            return false;
+        }
         let (mut timers, revision) = (Timers::new(now), self.chain.get_revision());
         let has_effect = STEPS.iter().any(|step| {
             step(self, &mut timers);
@@ -127,7 +144,7 @@ impl Validator {
                 || self.chain.get_revision() != revision
                 || timers.get_deadline_us() <= now.monotonic_us
         });
-        self.deadline_us = timers.get_deadline_us();
+        (self.deadline_us, self.settled_at) = (timers.get_deadline_us(), (!has_effect).then_some(now));
         has_effect
     }
 
@@ -146,6 +163,7 @@ impl Validator {
 
     /// Accepts a client's transaction, whose size and expiry the caller has checked.
     pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
+        self.settled_at = None;
         match self.get_state() {
             State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.router),
             State::Syncing => Err(Refusal::Syncing),
@@ -189,13 +207,30 @@ impl Validator {
         Diagnostics { statistics, roles, traces: self.traces.to_vec() }
     }
 
-    fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) {
+    /// Returns whether a pass is needed. About half of all messages need none: the second copy of each certificate,
+    /// and the stripes between the first and the last.
+    fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) -> bool {
         let Self { config, verifier, chain, proposals, fetcher, queries, router, .. } = self;
-        if let Some(message) =
-            (Ingress { config, verifier, chain, proposals, fetcher, queries }).admit(sender, bytes, router)
-        {
+        let is_avoided =
+            |router: &Router| sender.as_usize() >= config.validator_count || router.health.is_avoided(sender);
+        let (was_avoided, revision) = (is_avoided(router), chain.get_revision());
+        let message =
+            Ingress { config, verifier, chain, proposals, fetcher, queries }.admit(sender, bytes, router);
+        let needs_pass = was_avoided
+            || is_avoided(router)
+            || match &message {
+                // The fetcher notes the arrival of a stored block, even if it is rejected.
+                None => Message::has_final_tag(bytes),
+                Some(Message::Certificate(certificate)) => chain.needs_certificate(&certificate.statement),
+                Some(Message::Stripe { proposal, .. }) => {
+                    !proposals.get_assembly(&proposal.header).is_some_and(|held| held.is_streaming())
+                }
+                Some(_) => true,
+            };
+        if let Some(message) = message {
             self.handle_message(sender, message);
         }
+        needs_pass || self.chain.get_revision() != revision
     }
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {

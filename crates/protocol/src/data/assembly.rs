@@ -112,6 +112,11 @@ impl Assembly {
         self.count_missing() == 0
     }
 
+    /// Whether one more stripe would only postpone the pull: it is not the last one, and no pull has been made.
+    pub fn is_streaming(&self) -> bool {
+        self.count_missing() > 1 && self.pull_peers.is_empty()
+    }
+
     /// Whether the block is incomplete here, and proven in `chain`.
     pub fn is_missed_by(&self, chain: &Chain) -> bool {
         let header = &self.proposal.header;
