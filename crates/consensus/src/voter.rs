@@ -18,7 +18,7 @@ use std::{
 };
 
 use tiercert_types::{
-    Block, DurableState, Epoch, Hash, Header, Height, MAX_BLOCK_EXPIRY_MS, Record, Slot, Statement,
+    Block, DurableState, Epoch, Hash, Header, Height, IdHasher, MAX_BLOCK_EXPIRY_MS, Record, Slot, Statement,
     TransactionIndex, View, Vote, VoteKind,
 };
 
@@ -103,7 +103,7 @@ pub fn validate_block(
     if header.slot > current_slot {
         return Err(ProposalError::Early);
     }
-    let mut ids: HashSet<_> =
+    let mut ids: HashSet<_, IdHasher> =
         tree.iter_branch(header.parent_hash).flat_map(|ancestor| &ancestor.transaction_ids).collect();
     ids.reserve(block.transaction_ids.len());
     let is_valid = block.iter_expiries().all(|(id, expires_at_ms)| {

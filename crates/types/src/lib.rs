@@ -36,4 +36,4 @@ pub use transaction::{
     ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
     compute_transaction_id,
 };
-pub use transaction_index::TransactionIndex;
+pub use transaction_index::{IdHasher, TransactionIndex};

@@ -6,6 +6,10 @@ use crate::{Block, Genesis, Hash, Height, MAX_BLOCK_EXPIRY_MS};
 
 const BUCKET_MS: u64 = 1000;
 
+/// The hasher of tables whose keys are transaction ids. It has a random seed, but is weaker than SipHash against keys
+/// with a chosen structure. Ids are SHA-256 digests, so nobody can give them one.
+pub type IdHasher = foldhash::fast::RandomState;
+
 /// The first 128 bits of an id. A collision can only reject the second transaction of a crafted pair.
 type IdPrefix = [u64; 2];
 
@@ -15,7 +19,7 @@ type IdPrefix = [u64; 2];
 /// eviction drops a whole group. Eviction follows slot time, never the local clock.
 #[derive(Default)]
 pub struct TransactionIndex {
-    buckets: BTreeMap<u64, HashMap<IdPrefix, Height>>,
+    buckets: BTreeMap<u64, HashMap<IdPrefix, Height, IdHasher>>,
     /// The slot time of each inserted block after the horizon, and of the last one at or before it.
     slot_times_ms: BTreeMap<Height, u64>,
 }
@@ -38,9 +42,13 @@ impl TransactionIndex {
     ///
     /// Every block must be inserted, also an empty one. A repaired block may be inserted late.
     pub fn insert_block(&mut self, block: &Block, slot_time_ms: u64) {
-        for (id, expires_at_ms) in block.iter_expiries() {
-            let bucket = self.buckets.entry(expires_at_ms / BUCKET_MS).or_default();
-            bucket.insert(get_prefix(id), block.header.get_height());
+        let mut entries = Vec::from_iter(block.iter_expiries().map(|(id, expiry)| (expiry / BUCKET_MS, id)));
+        entries.sort_by_key(|(key, _)| *key);
+        // One group at a time: its table grows at most once, and the cache misses of its insertions overlap.
+        for group in entries.chunk_by(|first, second| first.0 == second.0) {
+            let bucket = self.buckets.entry(group[0].0).or_default();
+            bucket.reserve(group.len());
+            bucket.extend(group.iter().map(|(_, id)| (get_prefix(id), block.header.get_height())));
         }
         self.slot_times_ms.insert(block.header.get_height(), slot_time_ms);
         let horizon_ms = self.get_horizon_ms();

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 
-use tiercert_types::{Block, Hash, Slot, ValidatorIndex, View};
+use tiercert_types::{Block, Hash, IdHasher, Slot, ValidatorIndex, View};
 
 use super::{
     forwarding::send_in_batches,
@@ -24,7 +24,7 @@ const MAX_LOOKAHEAD_VIEWS: u64 = 32;
 /// The time between two views is the least among this many final blocks.
 const PERIOD_SAMPLE_COUNT: usize = 4;
 
-pub fn collect_pending_ids(chain: &Chain, block_hash: Hash) -> HashSet<&Hash> {
+pub fn collect_pending_ids(chain: &Chain, block_hash: Hash) -> HashSet<&Hash, IdHasher> {
     chain.get_tree().iter_branch(block_hash).flat_map(|block| &block.transaction_ids).collect()
 }
 

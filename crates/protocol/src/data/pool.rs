@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tiercert_types::{ClientId, Hash, Transaction, ValidatorIndex, View};
+use tiercert_types::{ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
 use super::admission::Backlog;
 use crate::overlay::retry::Retry;
@@ -96,7 +96,7 @@ pub struct Pool {
     /// The limit on the entries of all peers together.
     max_remote_bytes: usize,
     entries: BTreeMap<EntryId, Entry>,
-    entry_ids: HashMap<Hash, EntryId>,
+    entry_ids: HashMap<Hash, EntryId, IdHasher>,
     accounts: BTreeMap<ValidatorIndex, Account>,
     /// The encoded bytes of the local entries, by client and in all.
     client_bytes: BTreeMap<u64, usize>,
@@ -266,7 +266,7 @@ impl Pool {
         let removed = self.entries.iter().filter(|(_, entry)| !is_kept(entry)).map(|(&entry_id, _)| entry_id);
         removed.collect::<Vec<_>>().into_iter().for_each(|entry_id| drop(self.remove_entry(entry_id)));
         if self.entries.is_empty() {
-            self.entry_ids = HashMap::new();
+            self.entry_ids = HashMap::default();
         }
     }
 
