@@ -12,8 +12,8 @@ use crate::control::{Control, MIN_CONTROL_HEADER};
 const HEADER_BYTES: usize = 4;
 /// Set in the length of a batch.
 const BATCH_FLAG: u32 = 1 << 31;
-/// A message of at least this size takes the receive buffer with it. A smaller one is copied, so that a caller
-/// who retains it does not retain a much larger buffer.
+/// A message of at least this size takes the receive buffer with it. A smaller one does so only if it fills most of
+/// the buffer, so that a caller who retains it does not retain a much larger one.
 const MIN_MOVED_BYTES: usize = 4 * MAX_READ_BYTES;
 /// The plaintext of one write, which is also the most that a blocked connection holds encrypted.
 const BATCH_BYTES: usize = 64 << 10;
@@ -157,7 +157,7 @@ impl Session {
     fn take_message(&mut self, length: usize) -> Option<Bytes> {
         let start = self.consumed_bytes + HEADER_BYTES;
         let payload = self.received.get(start..start + length)?;
-        if length < MIN_MOVED_BYTES {
+        if length < MIN_MOVED_BYTES && 3 * length < 2 * self.received.capacity() {
             self.consumed_bytes = start + length;
             return Some(Bytes::copy_from_slice(payload));
         }

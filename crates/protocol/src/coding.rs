@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use reed_solomon_erasure::galois_8::ReedSolomon;
-use tiercert_types::{Hash, Parameters};
+use tiercert_types::{ByteArray, Hash, Parameters};
 
 pub const MAX_DATA_STRIPE_COUNT: usize = 16;
 /// A region has one relay for each.
@@ -42,8 +42,13 @@ fn choose_data_count(body_bytes: usize, parameters: &Parameters) -> usize {
 }
 
 impl StripeLayout {
+    /// BLAKE3 hashes the chunks of one stripe in vector lanes, which SHA-256 cannot. No client sees these hashes.
+    pub fn hash_stripe(stripe: &[u8]) -> Hash {
+        ByteArray(blake3::hash(stripe).into())
+    }
+
     pub fn new(body: &[u8], data_count: usize, stripes: &[Bytes]) -> Self {
-        let hashes = stripes.iter().map(|stripe| Hash::compute(&[stripe])).collect();
+        let hashes = stripes.iter().map(|stripe| Self::hash_stripe(stripe)).collect();
         Self { body_bytes: body.len() as u32, data_count: data_count as u8, hashes }
     }
 
@@ -94,7 +99,7 @@ impl StripeLayout {
     }
 
     pub fn matches_stripe(&self, index: usize, stripe: &[u8]) -> bool {
-        stripe.len() == self.get_stripe_bytes() && Hash::compute(&[stripe]) == self.hashes[index]
+        stripe.len() == self.get_stripe_bytes() && Self::hash_stripe(stripe) == self.hashes[index]
     }
 
     /// Returns the body from at least `data_count` authentic `stripes`. It also fills in the stripes that are spread, as slices

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tiercert_protocol::{Hop, Message, Proposal, StripeLayout};
-use tiercert_types::{Block, Hash, Parameters, Transaction};
+use tiercert_types::{Block, Parameters, Transaction};
 
 use super::Adversary;
 
@@ -44,7 +44,7 @@ impl Adversary {
         let (mut proposal, bytes) =
             (Proposal::clone(proposal), bytes.iter().map(|byte| !byte).collect::<Vec<_>>());
         if bytes.is_empty() || self.rng.random() {
-            proposal.layout.hashes[usize::from(*index)] = Hash::compute(&[&bytes]);
+            proposal.layout.hashes[usize::from(*index)] = StripeLayout::hash_stripe(&bytes);
             proposal.transits.clear();
         }
         let sender = self.draw_sender();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tiercert_protocol::Proposal;
-use tiercert_types::{Block, Certificate, Hash, Header, Statement, ValidatorIndex};
+use tiercert_types::{Block, Certificate, Header, Statement, ValidatorIndex};
 
 use super::{Checker, Property};
 use crate::metadata::{MAX_EVIDENCE_AGE, Metadata, REDRAW_LEAD_VIEWS};
@@ -27,8 +27,10 @@ impl Checker {
         (index, bytes): (u8, &[u8]),
     ) {
         let is_signed = self.last_proposal.as_ref() == Some(proposal) || self.record_proposal(proposal);
-        let is_authentic =
-            || proposal.layout.hashes.get(usize::from(index)) == Some(&Hash::compute(&[bytes]));
+        let is_authentic = || {
+            proposal.layout.hashes.get(usize::from(index))
+                == Some(&tiercert_protocol::StripeLayout::hash_stripe(bytes))
+        };
         if !(self.byzantine.contains(sender) || (is_signed && is_authentic())) {
             let detail =
                 format!("validator {sender} passes on the forged stripe {index} of {:?}", proposal.header);
