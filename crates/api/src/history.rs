@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Finality, Hash, Height, Level, merkle};
+use tiercert_types::{Block, Finality, Hash, Height, Level, merkle};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -23,6 +23,10 @@ const CACHED_TREE_COUNT: usize = 4;
 const MAX_CACHED_LEAF_COUNT: usize = 256 << 10;
 /// The largest tree that is built on the HTTP thread: a fraction of a millisecond of hashing.
 const MAX_INLINE_LEAF_COUNT: usize = 1024;
+/// This many paths of the newest requested block are computed from the block itself, which costs less than a tree.
+const MAX_DIRECT_PATH_COUNT: usize = 24;
+/// The most ids that are scanned on the HTTP thread for one such path.
+const MAX_SCANNED_LEAF_COUNT: usize = 32 << 10;
 
 struct ProofTree {
     tree: merkle::Tree,
@@ -52,6 +56,8 @@ pub(crate) struct History {
     tree_jobs: JobQueue,
     /// The least recently used tree is first.
     trees: Mutex<VecDeque<(Height, Arc<OnceCell<ProofTree>>)>>,
+    /// The newest height for which a path was requested, and the number of those requests.
+    direct_paths: Mutex<(Height, usize)>,
 }
 
 impl History {
@@ -63,6 +69,7 @@ impl History {
             finality_jobs: JobQueue::new(),
             tree_jobs: JobQueue::new(),
             trees: Mutex::default(),
+            direct_paths: Mutex::default(),
         }
     }
 
@@ -97,12 +104,29 @@ impl History {
 
     /// Returns the index and the audit path of `id` in the block at `height`.
     pub async fn get_audit_path(&self, height: Height, id: &Hash) -> Result<(u32, Vec<Hash>)> {
-        let cell = self.get_tree_cell(height);
-        let tree = cell.get_or_try_init(|| self.build_tree(height)).await?;
-        self.evict_large_trees();
-        tree.find_path(id).ok_or_else(|| {
+        let block = self.ledger.get_recent_block(height);
+        let path = match block.filter(|block| self.admit_direct_path(block)) {
+            Some(block) => block.find_audit_path(id),
+            None => {
+                let cell = self.get_tree_cell(height);
+                let tree = cell.get_or_try_init(|| self.build_tree(height)).await?;
+                self.evict_large_trees();
+                tree.find_path(id)
+            }
+        };
+        path.ok_or_else(|| {
             ErrorCode::NotFound.with_message(format!("the block at height {height} has no transaction {id}"))
         })
+    }
+
+    fn admit_direct_path(&self, block: &Block) -> bool {
+        let (height, (newest_height, request_count)) =
+            (block.header.get_height(), &mut *self.direct_paths.lock());
+        if height > *newest_height {
+            (*newest_height, *request_count) = (height, 0);
+        }
+        *request_count += 1;
+        *request_count <= MAX_DIRECT_PATH_COUNT && block.transaction_ids.len() <= MAX_SCANNED_LEAF_COUNT
     }
 
     fn get_tree_cell(&self, height: Height) -> Arc<OnceCell<ProofTree>> {

@@ -4,7 +4,7 @@
 //! - `saved height <= full height <= preliminary height`, and none of them decreases.
 //! - Every published height is in memory or readable from storage.
 //! - No lock is held across I/O, hashing or serialization. A publication wakes at most one task on the HTTP
-//!   thread, whatever the number of clients, and none if no stream or wait is open.
+//!   thread, whatever the number of clients, and none if no stream or wait is open for its level.
 
 use std::{
     collections::VecDeque,
@@ -102,8 +102,8 @@ pub(crate) struct ListenerGuard {
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) reader: Reader,
-    /// Each [`ListenerGuard`] holds one more reference.
-    listeners: Arc<()>,
+    /// For each level. Each [`ListenerGuard`] holds one more reference.
+    listeners: [Arc<()>; 3],
     /// For each level, signalled when its height or the state changes, or `ready_until` needs a new timer.
     published: [Notify; 3],
     pub(crate) clock: Clock,
@@ -130,7 +130,7 @@ impl Ledger {
         Arc::new(Self {
             genesis,
             reader,
-            listeners: Arc::default(),
+            listeners: Default::default(),
             published: Default::default(),
             latencies: Latencies::new(&clock),
             clock,
@@ -272,12 +272,12 @@ impl Ledger {
         self.notify_listeners(level);
     }
 
-    fn has_listeners(&self) -> bool {
-        Arc::strong_count(&self.listeners) > 1
+    fn has_listeners(&self, level: Level) -> bool {
+        Arc::strong_count(&self.listeners[level as usize]) > 1
     }
 
     fn notify_listeners(&self, level: Level) {
-        if self.has_listeners() {
+        if self.has_listeners(level) {
             self.published[level as usize].notify_one();
         }
     }
@@ -287,11 +287,14 @@ impl Ledger {
     }
 
     /// A listener must be added before it reads the progress, whose lock then orders it before any publication.
-    pub(crate) fn add_listener(&self) -> ListenerGuard {
-        let (is_first, guard) = (!self.has_listeners(), ListenerGuard { _reference: self.listeners.clone() });
+    pub(crate) fn add_listener(&self, level: Level) -> ListenerGuard {
+        let (is_first, guard) = (
+            !self.has_listeners(level),
+            ListenerGuard { _reference: self.listeners[level as usize].clone() },
+        );
         if is_first {
-            // Starts the timers of `wait_for_change`.
-            self.notify_all_levels();
+            // Starts the timer of `wait_for_change`.
+            self.notify_listeners(level);
         }
         guard
     }
@@ -301,7 +304,7 @@ impl Ledger {
     pub(crate) async fn wait_for_change(&self, level: Level, reported_expiry: &mut Option<Instant>) {
         let (published, ready_until) =
             (self.published[level as usize].notified(), self.chain.lock().ready_until);
-        if self.has_listeners() && *reported_expiry != Some(ready_until) {
+        if self.has_listeners(level) && *reported_expiry != Some(ready_until) {
             *reported_expiry = timeout_at(ready_until.into(), published).await.err().map(|_| ready_until);
         } else {
             published.await;

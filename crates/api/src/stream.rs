@@ -68,7 +68,7 @@ pub(crate) fn encode_error_event(error: &ApiError) -> Bytes {
 impl Subscriber {
     /// Starts at `first_height`, or else at the latest height. A validator that is not ready only replays.
     pub fn new(api: Arc<ApiState>, level: Level, first_height: Option<Height>) -> Result<Self> {
-        let guards = (api.streams.reserve(1)?, api.ledger.add_listener());
+        let guards = (api.streams.reserve(1)?, api.ledger.add_listener(level));
         let (changes, progress) = (api.waits.subscribe_stream(level), api.ledger.get_progress());
         let latest_height = progress.get_height(level);
         let next_height = first_height.unwrap_or(latest_height).max(Height(1));

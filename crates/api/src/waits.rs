@@ -1,7 +1,7 @@
 //! Waiting for a transaction's inclusion and for a level to reach a height.
 //!
 //! A waiter subscribes, then checks the ledger, then sleeps, so it misses no publication. It holds a
-//! [`crate::ledger::ListenerGuard`] throughout, without which publications are not relayed. Each block costs one
+//! [`crate::ledger::ListenerGuard`] for its level, without which publications are not relayed. Each block costs one
 //! pass over its ids and one over the waiters, and wakes only the waiters whose outcome it decides.
 
 use std::{collections::HashMap, sync::Arc};
@@ -122,6 +122,7 @@ impl Waits {
 
     /// Returns the height of the block that holds `id`, once there is one.
     pub async fn wait_for_inclusion(&self, id: Hash, expires_at_ms: Option<u64>) -> Result<Height> {
+        let _listener = self.ledger.add_listener(Level::Preliminary);
         let registration = self.register_waiter(id, expires_at_ms);
         loop {
             let decided = registration.decided.notified();
@@ -144,6 +145,7 @@ impl Waits {
     }
 
     pub async fn wait_for_height(&self, height: Height, level: Level) -> Result<()> {
+        let _listener = self.ledger.add_listener(level);
         let mut changes = self.wait_signals[level as usize].subscribe();
         loop {
             let progress = self.ledger.get_progress();

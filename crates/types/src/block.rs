@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, merkle,
+    Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, merkle::UpperTree,
     transaction::encode_id_message,
 };
 
@@ -71,7 +71,6 @@ pub enum BlockError {
 
 /// A block whose metadata and body match its header. Every constructor, decoding included, ensures that.
 #[derive(Clone, PartialEq, Eq)]
-#[non_exhaustive]
 pub struct Block {
     pub header: Header,
     pub hash: Hash,
@@ -80,6 +79,7 @@ pub struct Block {
     /// The encoded transactions.
     pub body: Bytes,
     pub transaction_ids: Vec<Hash>,
+    upper_tree: UpperTree,
 }
 
 /// Splits the first transaction off `body`, as its payload and its big-endian `expires_at_ms`. An error leaves `body`
@@ -117,9 +117,10 @@ impl Block {
         let transaction_ids =
             Hash::compute_all(entries.map(|(entry, expiry)| encode_id_message(&entry.payload, expiry)));
         header.transaction_count = transaction_ids.len() as u32;
-        header.transactions_root = merkle::compute_root(&transaction_ids);
+        let upper_tree = UpperTree::new(&transaction_ids);
+        header.transactions_root = upper_tree.get_root();
         header.metadata_hash = Hash::compute(&[&metadata]);
-        Self { hash: header.compute_hash(), header, metadata, body: body.into(), transaction_ids }
+        Self { hash: header.compute_hash(), header, metadata, body: body.into(), transaction_ids, upper_tree }
     }
 
     /// Checks `metadata` and `body` against `header`.
@@ -132,12 +133,19 @@ impl Block {
         if !remaining.is_empty() {
             return Err(BlockError::MalformedBody(transaction_ids.len()));
         }
+        let upper_tree = UpperTree::new(&transaction_ids);
         if transaction_ids.len() != header.transaction_count as usize
-            || merkle::compute_root(&transaction_ids) != header.transactions_root
+            || upper_tree.get_root() != header.transactions_root
         {
             return Err(BlockError::BodyMismatch);
         }
-        Ok(Self { hash: header.compute_hash(), header, metadata, body, transaction_ids })
+        Ok(Self { hash: header.compute_hash(), header, metadata, body, transaction_ids, upper_tree })
+    }
+
+    /// Returns the index and the audit path of `id`, with one scan of the ids and 31 hashes.
+    pub fn find_audit_path(&self, id: &Hash) -> Option<(u32, Vec<Hash>)> {
+        let index = self.transaction_ids.iter().position(|other| other == id)?;
+        Some((index as u32, self.upper_tree.compute_path(&self.transaction_ids, index)))
     }
 
     /// Iterates over `(payload, expires_at_ms)` without copying.
@@ -210,6 +218,11 @@ mod tests {
                 (&block.transaction_ids, block.header.transactions_root),
                 (&ids, compute_expected_root(&ids))
             );
+            let tree = crate::merkle::Tree::new(&ids);
+            for (index, id) in ids.iter().enumerate() {
+                assert_eq!(block.find_audit_path(id), Some((index as u32, tree.get_path(index))));
+            }
+            assert_eq!(block.find_audit_path(&Hash::default()), None);
             let decode = |body| Block::from_parts(block.header.clone(), Bytes::new(), body);
             assert_eq!(decode(block.body.clone()).as_ref(), Ok(&block));
             for length in [1, 8, 12] {

@@ -19,6 +19,7 @@ fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
 }
 
 /// All levels of a tree, from which any number of audit paths can be read without hashing.
+#[derive(Clone, PartialEq, Eq)]
 pub struct Tree {
     levels: Vec<Vec<Hash>>,
 }
@@ -40,6 +41,31 @@ impl Tree {
     pub fn get_path(&self, index: usize) -> Vec<Hash> {
         let siblings = self.levels.iter().enumerate().map(|(depth, level)| level.get((index >> depth) ^ 1));
         siblings.flatten().copied().collect()
+    }
+}
+
+/// The levels of a tree above its subtrees of [`SUBTREE_LEAF_COUNT`] leaves: 4 bytes for each leaf.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct UpperTree(Tree);
+
+const SUBTREE_LEAF_COUNT: usize = 16;
+
+impl UpperTree {
+    pub fn new(ids: &[Hash]) -> Self {
+        let mut tree = Tree::new(ids);
+        tree.levels.drain(..(SUBTREE_LEAF_COUNT.ilog2() as usize).min(tree.levels.len() - 1));
+        Self(tree)
+    }
+
+    pub fn get_root(&self) -> Hash {
+        self.0.get_root()
+    }
+
+    /// Returns the audit path of the leaf at `index` among `ids`, from which this tree was built.
+    pub fn compute_path(&self, ids: &[Hash], index: usize) -> Vec<Hash> {
+        let subtree = ids.chunks(SUBTREE_LEAF_COUNT).nth(index / SUBTREE_LEAF_COUNT).unwrap_or_default();
+        [Tree::new(subtree).get_path(index % SUBTREE_LEAF_COUNT), self.0.get_path(index / SUBTREE_LEAF_COUNT)]
+            .concat()
     }
 }
 

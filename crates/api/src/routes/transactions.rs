@@ -19,7 +19,7 @@ use crate::{
     budget::Reservation,
     command::Command,
     error::{ErrorCode, Result},
-    ledger::{ListenerGuard, Lookup},
+    ledger::Lookup,
     state::ApiState,
 };
 
@@ -81,7 +81,7 @@ struct Wait<'a> {
     expires_at_ms: Option<u64>,
     timeout_ms: u64,
     deadline: Instant,
-    guards: Option<(Reservation, ListenerGuard)>,
+    slot: Option<Reservation>,
 }
 
 impl<'a> Wait<'a> {
@@ -89,13 +89,13 @@ impl<'a> Wait<'a> {
         let timeout_ms =
             timeout_ms.unwrap_or(api.ledger.clock.inclusion_timeout_ms).min(api.limits.max_wait_timeout_ms);
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        Self { api, id, expires_at_ms, timeout_ms, deadline, guards: None }
+        Self { api, id, expires_at_ms, timeout_ms, deadline, slot: None }
     }
 
     /// Counts this wait against `max_waits`, which must precede any waiting.
     fn reserve_slot(&mut self) -> Result<()> {
-        if self.guards.is_none() {
-            self.guards = Some((self.api.open_waits.reserve(1)?, self.api.ledger.add_listener()));
+        if self.slot.is_none() {
+            self.slot = Some(self.api.open_waits.reserve(1)?);
         }
         Ok(())
     }
