@@ -115,11 +115,19 @@ impl Forwarder {
             .map(|(peer, _)| peer)
             .collect();
         let (own_index, now_us) = (router.get_config().index, timers.now.monotonic_us);
-        if gone.is_empty() && (pool.get_bytes(own_index) == 0 || !timers.poll(self.scan_at_us)) {
+        let timeout_us = RetryKind::Transaction.get_interval_us(0, &router.get_timeouts());
+        let oldest_us = pool.get_oldest_local().map(|oldest| oldest.received_at_us);
+        let is_scan_due = !gone.is_empty() || (oldest_us.is_some() && self.scan_at_us <= now_us);
+        if is_scan_due {
+            self.scan_at_us = now_us + SCAN_INTERVAL_US;
+        }
+        // Until the oldest transaction can time out, a scan is worth no wake-up of its own.
+        if let Some(oldest_us) = oldest_us {
+            timers.wake_at(self.scan_at_us.max(oldest_us + timeout_us));
+        }
+        if !is_scan_due {
             return;
         }
-        self.scan_at_us = timers.start(SCAN_INTERVAL_US);
-        let timeout_us = RetryKind::Transaction.get_interval_us(0, &router.get_timeouts());
         let min_age_us = if is_congested { CONGESTED_TIMEOUT_FACTOR * timeout_us } else { 0 };
         // The scans batch the repetitions, so an entry's own deadline requests no pass.
         let mut entry_timers = Timers::new(timers.now);
