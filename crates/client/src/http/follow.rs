@@ -15,7 +15,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tiercert_types::{Finality, Hash, Level, Slot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream};
 use crate::Height;
@@ -86,6 +86,7 @@ impl Client {
             parent_slot: None,
             endpoint_index: self.endpoints.preferred_index.load(Ordering::Relaxed),
             stream: None,
+            endpoint_ahead: None,
             failure_count: 0,
         };
         Follower(
@@ -102,6 +103,8 @@ struct Cursor {
     parent_slot: Option<Slot>,
     endpoint_index: usize,
     stream: Option<EventStream>,
+    /// The endpoint that delivered the last object before the stream did, and the stream's deadline for that object.
+    endpoint_ahead: Option<(usize, Instant)>,
     /// Failures since the last delivered object.
     failure_count: usize,
 }
@@ -112,49 +115,57 @@ impl Cursor {
         if self.failure_count > 0 && self.failure_count.is_multiple_of(endpoint_count) {
             sleep(RECONNECT_DELAY).await;
         }
-        let stream = self.stream.take();
-        let (result, next_index) = tokio::select! {
-            biased;
-            result = self.read_finality(stream) => (result, (self.endpoint_index + 1) % endpoint_count),
-            index = self.find_endpoint_ahead() => (Err(Failure::Stalled), index),
-        };
-        match result {
-            Ok((finality, stream)) => {
-                self.accept_finality(&finality)?;
-                self.stream = Some(stream);
-                Ok(FollowEvent::Finality(Box::new(Served {
-                    value: finality,
-                    endpoint_index: self.endpoint_index,
-                })))
-            }
-            Err(failure) => {
-                let error = self.client.endpoints.create_error(self.endpoint_index, failure);
-                self.endpoint_index = next_index;
-                self.client.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
-                self.failure_count += 1;
-                Ok(FollowEvent::Failover(error))
+        let mut stream = self.stream.take();
+        if let Some((index, deadline)) = self.endpoint_ahead.take() {
+            let height = self.next_height.map(|height| height - 1);
+            if !matches!(timeout_at(deadline, self.read_finality(&mut stream, height)).await, Ok(Ok(_))) {
+                return Ok(self.fail_over(Failure::Stalled, index));
             }
         }
+        let (result, endpoint_index) = tokio::select! {
+            biased;
+            result = self.read_finality(&mut stream, self.next_height) => (result, self.endpoint_index),
+            (finality, index) = self.probe_endpoints() => (Ok(finality), index),
+        };
+        let finality = match result {
+            Ok(finality) => finality,
+            Err(failure) => return Ok(self.fail_over(failure, (self.endpoint_index + 1) % endpoint_count)),
+        };
+        self.accept_finality(&finality)?;
+        self.stream = stream;
+        if endpoint_index != self.endpoint_index {
+            let grace_period = STALL_GRACE_PERIOD + 2 * self.client.endpoints.timing.extra_delay;
+            self.endpoint_ahead = Some((endpoint_index, Instant::now() + grace_period));
+        }
+        Ok(FollowEvent::Finality(Box::new(Served { value: finality, endpoint_index })))
     }
 
-    async fn read_finality(&self, stream: Option<EventStream>) -> Result<(Finality, EventStream), Failure> {
-        let mut stream = match stream {
+    fn fail_over(&mut self, failure: Failure, next_index: usize) -> FollowEvent {
+        let error = self.client.endpoints.create_error(self.endpoint_index, failure);
+        self.endpoint_index = next_index;
+        self.client.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
+        self.failure_count += 1;
+        FollowEvent::Failover(error)
+    }
+
+    /// Reads the object at `height`, after opening `stream` if necessary. Cancel-safe.
+    async fn read_finality(
+        &self,
+        stream: &mut Option<EventStream>,
+        height: Option<Height>,
+    ) -> Result<Finality, Failure> {
+        let stream = match stream {
             Some(stream) => stream,
             None => {
-                let start =
-                    self.next_height.map(|height| format!("&from_height={height}")).unwrap_or_default();
+                let start = height.map(|height| format!("&from_height={height}")).unwrap_or_default();
                 let path = format!("/v1/finality/stream?level={}{start}", self.level);
                 let request = self.client.endpoints.list[self.endpoint_index].get(&path);
-                EventStream::open(
-                    request,
-                    self.get_open_timeout(),
-                    self.client.get_options().heartbeat_timeout,
-                )
-                .await?
+                let heartbeat_timeout = self.client.get_options().heartbeat_timeout;
+                stream.insert(EventStream::open(request, self.get_open_timeout(), heartbeat_timeout).await?)
             }
         };
         let finality = stream.read_finality().await?;
-        Ok((self.client.check_finality(finality, self.next_height, self.level)?, stream))
+        self.client.check_finality(finality, height, self.level)
     }
 
     fn get_open_timeout(&self) -> Duration {
@@ -174,8 +185,8 @@ impl Cursor {
 
     /// Completes once the stream lags and another endpoint proves the next height. A halted chain or a
     /// future height therefore causes no failover.
-    async fn find_endpoint_ahead(&self) -> usize {
-        let (timing, endpoint_count) = (self.client.endpoints.timing, self.client.endpoints.get_count());
+    async fn probe_endpoints(&self) -> (Finality, usize) {
+        let endpoint_count = self.client.endpoints.get_count();
         sleep(self.compute_probe_delay()).await;
         let indices = (self.endpoint_index + 1..endpoint_count).chain(0..self.endpoint_index).cycle();
         // Probes overlap, because the other endpoints may have fallen silent together with this one.
@@ -185,12 +196,11 @@ impl Cursor {
         });
         let probes = probes.map(|index| async move {
             let probe = self.client.fetch_finality(index, self.next_height, self.level);
-            matches!(timeout(self.get_open_timeout(), probe).await, Ok(Ok(_))).then_some(index)
+            Some((timeout(self.get_open_timeout(), probe).await.ok()?.ok()?, index))
         });
         let mut successes = pin!(probes.buffer_unordered(MAX_PROBE_COUNT).filter_map(future::ready));
-        let Some(index) = successes.next().await else { return future::pending().await };
-        sleep(STALL_GRACE_PERIOD + 2 * timing.extra_delay).await;
-        index
+        let Some(success) = successes.next().await else { return future::pending().await };
+        success
     }
 
     fn accept_finality(&mut self, finality: &Finality) -> Result<(), Error> {
