@@ -22,6 +22,9 @@ use crate::{
 /// How long the first repairer waits for a relay after it has restored the relay's stripe.
 const REPAIR_DELAY_US: u64 = 4_000;
 
+/// A region behind a transit region loses stripes in both. From this many failed relays on, its parity may not suffice.
+const MASS_LOSS_STRIPE_COUNT: usize = 2;
+
 const MIN_MEASURED_STRIPE_COUNT: usize = 8;
 /// The most requests of one peer that are answered for one block.
 const MAX_REQUEST_COUNT: u8 = 4;
@@ -241,10 +244,12 @@ impl Assembly {
                 .repair_at_us
                 .is_some_and(|repair_at_us| overdue.peek().is_some() && timers.poll(repair_at_us))
         {
-            overdue
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|index| self.forward(index, Hop::Region, router));
+            let overdue: Vec<_> = overdue.collect();
+            overdue.iter().for_each(|&index| self.forward(index, Hop::Region, router));
+            if overdue.len() >= MASS_LOSS_STRIPE_COUNT {
+                let repairers = tree::list_served_repairers(&self.proposal, router);
+                overdue.iter().for_each(|&index| self.send(repairers.clone(), index, Hop::Direct, router));
+            }
         }
     }
 

@@ -131,6 +131,13 @@ pub fn list_next_hops(
     hops
 }
 
+/// Returns the repairers of the regions that get the stripes through this validator's region.
+pub fn list_served_repairers(proposal: &VerifiedProposal, router: &Router) -> Vec<ValidatorIndex> {
+    let roles = router.get_roles(proposal.header.get_view());
+    let destinations = proposal.iter_destinations(router.get_config().region);
+    destinations.flat_map(|region| roles.iter_repairers(region)).collect()
+}
+
 /// Returns the peers that a relay or a repairer asks for missing stripes in its `attempt`, or none if any will do.
 pub fn list_sources(
     proposal: &VerifiedProposal,
