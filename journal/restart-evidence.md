@@ -14,8 +14,8 @@ now logged like the others, at the cost of a sync. A store vote already followed
 not explain is exact evidence, and every certificate is checked for it before the chain takes it. Votes up to the root's view are pruned, and
 those up to a recorded floor may be absent, so neither counts.
 
-A log of 0.1.0 can lack a vote of rule 5 for a block that was not yet stored. Just after the upgrade, such a validator takes the first path once.
-If more than f did so together, no t running peers would be left, so the changelog asks for a healthy cluster.
+A log of 0.1.0 can lack a vote of rule 5 for a block that was not yet stored. If more than f validators took that for an old disk just after the
+upgrade, no t running peers would be left. So while the root has the metadata of 0.1.0, commit votes up to 32 heights above the tip are no evidence.
 
 ## The t-1 answers must be simultaneous
 

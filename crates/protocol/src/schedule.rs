@@ -22,8 +22,6 @@ const MAX_DEBT: u64 = 16;
 /// The most aggregates that prove the validators that one block makes active, and their highest age.
 pub const MAX_EVIDENCE_COUNT: usize = 3;
 const MAX_EVIDENCE_AGE: u64 = 8;
-/// Roles last this long, unless they are drawn anew.
-pub const TERM_VIEWS: u64 = 256;
 /// How many views ahead connections are opened for a role.
 pub const CONNECT_AHEAD_VIEWS: u64 = 5;
 const MAX_NEAR_POSITIONS: usize = (CONNECT_AHEAD_VIEWS + MAX_DEBT) as usize;
@@ -68,8 +66,8 @@ impl Redraws {
         view.distance_from(self.first_view)
     }
 
-    pub fn get_term(self, view: View) -> u64 {
-        view.0 / TERM_VIEWS + self.count - u64::from(view < self.first_view)
+    pub fn get_term(self, view: View, topology: &Topology) -> u64 {
+        view.0 / topology.get_term_views() + self.count - u64::from(view < self.first_view)
     }
 }
 

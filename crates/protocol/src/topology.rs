@@ -113,6 +113,12 @@ impl Topology {
         }
     }
 
+    /// How long roles last, unless they are drawn anew. A change opens connections at every validator and slows about
+    /// ten rounds, by more in a larger set.
+    pub fn get_term_views(&self) -> u64 {
+        (4 * self.validator_count as u64).max(256)
+    }
+
     pub fn get_shard(&self, validator: ValidatorIndex) -> usize {
         self.placements[validator].shard as usize
     }

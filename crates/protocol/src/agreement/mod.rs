@@ -187,13 +187,14 @@ impl Agreement {
         proposals: &Proposals,
         chain: &mut Chain,
         log: &mut Log,
-        router: &Router,
+        router: &mut Router,
         timers: &mut Timers,
     ) {
         while self.sync_ids.pop_front_if(|sync_id| log.is_synced(*sync_id)).is_some() {
             self.dispatch(Event::Synced, chain, log);
         }
         let (view, now_us, is_voting) = (chain.get_view(), timers.now.monotonic_us, self.is_voting(chain));
+        self.pacemaker.observe_proposals(proposals, router);
         if self.pacemaker.enter_view(view, now_us) {
             self.view_state = ViewState::default();
         }
@@ -311,7 +312,7 @@ impl Agreement {
             chain,
             router,
         )) {
-            self.pacemaker.record_timeout(chain, router);
+            self.pacemaker.record_timeout(proposals.get_arrival(view), chain, router);
             self.dispatch(Event::Timeout(view), chain, log);
         }
     }

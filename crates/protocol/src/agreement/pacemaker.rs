@@ -2,7 +2,11 @@
 
 use tiercert_types::View;
 
-use crate::{chain::Chain, data::Arrival, overlay::router::Router};
+use crate::{
+    chain::Chain,
+    data::{Arrival, Proposals},
+    overlay::router::Router,
+};
 
 const MAX_BACKOFF_LEVEL: u64 = 6;
 const MAX_SUSPICION_VIEWS: u64 = 12;
@@ -14,6 +18,8 @@ pub struct Pacemaker {
     started_at_us: u64,
     /// Grows with each timeout, and shrinks with each final block.
     backoff_level: u64,
+    /// The last view that timed out without any part of a proposal, and whether its proposer was suspected.
+    empty_view: Option<(View, bool)>,
     pub timeout_count: u64,
 }
 
@@ -31,12 +37,32 @@ impl Pacemaker {
         self.started_at_us = now_us;
     }
 
-    /// A silent proposer shows no slow network.
-    pub fn record_timeout(&mut self, chain: &Chain, router: &Router) {
+    /// A proposer that sends nothing shows no slow network, so the timeouts grow only if its proposal arrives after
+    /// all, or when many views have failed.
+    pub fn record_timeout(&mut self, arrival: Arrival, chain: &Chain, router: &Router) {
         self.timeout_count += 1;
-        if !self.is_proposer_silent(chain, router) {
-            self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+        if arrival == Arrival::Nothing && self.is_near_root(chain) {
+            self.empty_view = Some((self.view, self.is_proposer_silent(chain, router)));
+        } else {
+            self.raise_backoff();
         }
+    }
+
+    /// Faulty aggregators can forge an absence, but cannot keep the proposal from arriving that disproves it.
+    pub fn observe_proposals(&mut self, proposals: &Proposals, router: &mut Router) {
+        match self.empty_view.take_if(|(view, _)| proposals.get_arrival(*view) > Arrival::Nothing) {
+            Some((_, true)) => router.health.distrust_absences(),
+            Some((_, false)) => self.raise_backoff(),
+            None => {}
+        }
+    }
+
+    fn raise_backoff(&mut self) {
+        self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+    }
+
+    fn is_near_root(&self, chain: &Chain) -> bool {
+        self.view <= chain.get_tree().get_root().header.get_view() + MAX_SUSPICION_VIEWS
     }
 
     pub fn record_final_block(&mut self) {
@@ -55,8 +81,10 @@ impl Pacemaker {
     /// Whether the view's proposer is known to be silent. The suspicion may be false, or forged by aggregators, so
     /// it counts only for some views after a final block.
     fn is_proposer_silent(&self, chain: &Chain, router: &Router) -> bool {
-        self.view <= chain.get_tree().get_root().header.get_view() + MAX_SUSPICION_VIEWS
-            && router.health.is_silent(chain.get_latest().get_proposer(router.get_config(), self.view))
+        self.is_near_root(chain)
+            && router
+                .health
+                .is_silent_proposer(chain.get_latest().get_proposer(router.get_config(), self.view))
     }
 
     /// The arrivals are those of the previous and the current view.

@@ -206,7 +206,7 @@ impl Capacity {
     ) {
         let (config, now, timeouts) = (router.get_config(), router.get_time(), router.get_timeouts());
         // The failure explains the delay, and the quorum that is left may be farther away than the baseline knows.
-        if router.health.has_silent_validators() {
+        if router.health.is_failing_over() {
             self.prepare_baseline = Baseline::default();
             return;
         }

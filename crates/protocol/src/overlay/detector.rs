@@ -14,12 +14,18 @@ const MEMORY_US: u64 = 6_000_000;
 const MIN_FAILURE_FRACTION: usize = 125;
 const MAX_USUAL_FRACTION: usize = 60;
 const MIN_FAILURE_COUNT: usize = 3;
+/// For how long an absence counts only from its second certificate on, after many absent validators were merely late.
+const CAUTION_US: u64 = 120_000_000;
 
 pub struct FailureDetector {
     latest_signers: Bitmap,
     /// During a mass failure, those that were absent from the latest certificate with their shard.
     silent: Bitmap,
-
+    /// Those that were absent with their shard, and have not signed since.
+    unconfirmed: Bitmap,
+    /// How many of them made the latest certificate look like a mass failure, or 0.
+    alarm_count: usize,
+    caution_expiry_us: u64,
     /// The moving average of the absent fraction.
     usual_fraction: usize,
     failure_expiry_us: u64,
@@ -27,12 +33,19 @@ pub struct FailureDetector {
     hedge_expiry_us: u64,
 }
 
+fn is_many(absent_count: usize, expected_count: usize) -> bool {
+    absent_count >= MIN_FAILURE_COUNT && 1000 * absent_count >= MIN_FAILURE_FRACTION * expected_count
+}
+
 impl FailureDetector {
     pub fn new(validator_count: usize) -> Self {
         let empty = Bitmap::new(validator_count);
         Self {
             latest_signers: empty.clone(),
-            silent: empty,
+            silent: empty.clone(),
+            unconfirmed: empty,
+            alarm_count: 0,
+            caution_expiry_us: 0,
             usual_fraction: 0,
             failure_expiry_us: 0,
             skip_expiry_us: 0,
@@ -75,11 +88,10 @@ impl FailureDetector {
             self.failure_expiry_us = 0;
         }
         absent.subtract(&self.silent);
-        let new_count = absent.count();
-        let fraction = 1000 * new_count / expected_count.max(1);
-        let is_new_failure = new_count >= MIN_FAILURE_COUNT
-            && fraction >= MIN_FAILURE_FRACTION
-            && self.usual_fraction <= MAX_USUAL_FRACTION;
+        self.confirm_absences(&mut absent, expected_count, signers, now_us);
+        let fraction = 1000 * absent.count() / expected_count.max(1);
+        let is_new_failure =
+            is_many(absent.count(), expected_count) && self.usual_fraction <= MAX_USUAL_FRACTION;
         self.usual_fraction = (7 * self.usual_fraction + fraction) / 8;
         if is_new_failure {
             self.failure_expiry_us = now_us + MEMORY_US;
@@ -90,6 +102,27 @@ impl FailureDetector {
         }
 
         is_new_failure
+    }
+
+    /// On crowded hosts a certificate often forms before a shard's last votes arrive. Once that has happened, this
+    /// removes from `absent` those that were not absent before.
+    fn confirm_absences(
+        &mut self,
+        absent: &mut Bitmap,
+        expected_count: usize,
+        signers: &Bitmap,
+        now_us: u64,
+    ) {
+        let (previous_count, newly_absent) = (self.unconfirmed.count(), absent.clone());
+        self.unconfirmed.subtract(signers);
+        if self.alarm_count > 0 && 2 * (previous_count - self.unconfirmed.count()) >= self.alarm_count {
+            self.caution_expiry_us = now_us + CAUTION_US;
+        }
+        self.alarm_count = if is_many(absent.count(), expected_count) { absent.count() } else { 0 };
+        if now_us < self.caution_expiry_us {
+            absent.intersect_with(&self.unconfirmed);
+        }
+        self.unconfirmed.union_with(&newly_absent);
     }
 
     pub fn has_mass_failure(&self, now_us: u64) -> bool {
@@ -147,6 +180,18 @@ mod tests {
         assert_eq!(list_silent(&detector), Vec::from_iter((0..96).step_by(8)));
         assert!(!observe_signers(&mut detector, |index| index != 8));
         assert!(list_silent(&detector).is_empty());
+    }
+
+    #[test]
+    fn after_a_false_alarm_a_failure_needs_two_certificates() {
+        let mut detector = FailureDetector::new(96);
+        assert!(observe_signers(&mut detector, |index| index % 6 != 0));
+        for round in 0..20 {
+            assert!(!observe_signers(&mut detector, |_| true));
+            assert!(!observe_signers(&mut detector, |index| (index + round) % 6 != 0));
+        }
+        assert!(!observe_signers(&mut detector, |_| true));
+        assert_eq!([0; 2].map(|_| observe_signers(&mut detector, |index| index % 4 != 0)), [false, true]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What is known of each peer, and limits on the work that it can cause. Nobody is excluded for good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tiercert_types::{Bitmap, ValidatorIndex, development::Statistics};
 
@@ -10,6 +10,14 @@ use super::{detector::FailureDetector, retry::TokenBucket};
 const FAULT_SUSPICION_US: u64 = 120_000_000;
 /// Likewise for a peer that was late or relayed invalid votes, which a correct one can do.
 const BRIEF_SUSPICION_US: u64 = 4_000_000;
+/// How long after many validators failed the roles have changed, and their new holders are connected.
+const FAILOVER_US: u64 = 5_000_000;
+/// The least time between two failovers, since faulty peers can disconnect at will.
+const FAILOVER_INTERVAL_US: u64 = 30_000_000;
+/// This many peers that become unreachable within [`FAILOVER_US`] are many.
+const MASS_DISCONNECTION_COUNT: usize = 3;
+/// For how long absence from a certificate has no effect on proposers, after one such absence has proved false.
+const DISTRUST_US: u64 = 600_000_000;
 /// The interval and the burst of the invalid inputs, beyond which a peer is ignored.
 const FAILURE_LIMIT: (u64, u64) = (200_000, 24);
 /// Likewise for requests whose answer is expensive.
@@ -29,6 +37,10 @@ struct Peer {
 pub struct PeerHealth {
     now_us: u64,
     unreachable: Bitmap,
+    /// When the last peers became unreachable, the latest first.
+    disconnection_times_us: VecDeque<u64>,
+    failover_at_us: Option<u64>,
+    distrust_until_us: u64,
     pub(super) detector: FailureDetector,
     /// Only the peers that have failed or made a request.
     peers: BTreeMap<ValidatorIndex, Peer>,
@@ -39,6 +51,9 @@ impl PeerHealth {
         Self {
             now_us: 0,
             unreachable: Bitmap::new(validator_count),
+            disconnection_times_us: VecDeque::new(),
+            failover_at_us: None,
+            distrust_until_us: 0,
             detector: FailureDetector::new(validator_count),
             peers: BTreeMap::new(),
         }
@@ -49,7 +64,25 @@ impl PeerHealth {
     }
 
     pub fn set_reachable(&mut self, peer: ValidatorIndex, is_reachable: bool) {
+        if !is_reachable && !self.is_unreachable(peer) {
+            let times_us = &mut self.disconnection_times_us;
+            times_us.truncate(MASS_DISCONNECTION_COUNT - 1);
+            times_us.push_front(self.now_us);
+            if times_us
+                .get(MASS_DISCONNECTION_COUNT - 1)
+                .is_some_and(|time_us| time_us + FAILOVER_US > self.now_us)
+                && self.failover_at_us.is_none_or(|time_us| time_us + FAILOVER_INTERVAL_US <= self.now_us)
+            {
+                self.failover_at_us = Some(self.now_us);
+            }
+        }
         if is_reachable { self.unreachable.remove(peer) } else { self.unreachable.insert(peer) }
+    }
+
+    /// Whether many validators have failed so recently that views are slow for that reason. Absence from certificates
+    /// does not count, because blocks that are too large cause it too.
+    pub fn is_failing_over(&self) -> bool {
+        self.failover_at_us.is_some_and(|time_us| self.now_us < time_us + FAILOVER_US)
     }
 
     pub fn is_unreachable(&self, peer: ValidatorIndex) -> bool {
@@ -105,6 +138,19 @@ impl PeerHealth {
     /// Whether `peer` has not voted since many validators fell silent.
     pub fn is_silent(&self, peer: ValidatorIndex) -> bool {
         self.detector.is_silent(peer, self.now_us)
+    }
+
+    pub fn distrust_absences(&mut self) {
+        self.distrust_until_us = self.now_us + DISTRUST_US;
+    }
+
+    /// Whether absence from a certificate may cost a validator its turn.
+    pub fn trusts_absences(&self) -> bool {
+        self.distrust_until_us <= self.now_us
+    }
+
+    pub fn is_silent_proposer(&self, peer: ValidatorIndex) -> bool {
+        self.trusts_absences() && self.is_silent(peer)
     }
 
     /// Whether the certificates show many silent validators that may still hold roles.

@@ -39,7 +39,7 @@ use crate::{
     config::Config,
     keys::{Signer, Verifier},
     message::{FullProof, Message, Progress},
-    schedule::{CONNECT_AHEAD_VIEWS, Metadata, Parent, TERM_VIEWS},
+    schedule::{CONNECT_AHEAD_VIEWS, Metadata, Parent},
     time::Timers,
 };
 
@@ -105,7 +105,7 @@ impl Overlay {
     /// The roles that carry `statement`, or the current ones if its view is distant.
     fn get_roles(statement: &Statement, chain: &Chain, router: &Router) -> Arc<Roles> {
         let view = chain.get_statement_view(statement);
-        let is_near = view.0.abs_diff(chain.get_view().0) < TERM_VIEWS;
+        let is_near = view.0.abs_diff(chain.get_view().0) < router.get_config().topology.get_term_views();
         router.get_roles(if is_near { view } else { chain.get_view() })
     }
 
@@ -333,6 +333,7 @@ impl Overlay {
         let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
             .map(|view| router.get_roles(view))
             .to_vec();
+        role_sets.extend(router.predict_roles(view, &chain.get_latest().metadata.report));
         role_sets.dedup_by(|first, second| Arc::ptr_eq(first, second));
         let mut peers = BTreeSet::new();
         for roles in role_sets {

@@ -48,7 +48,10 @@ pub fn build_metadata(
     router: &Router,
 ) -> (Metadata, Vec<Certificate>) {
     let (config, view, tree) = (router.get_config(), header.get_view(), chain.get_tree());
-    let skip_signers = tree.get_skip_proof(view - 1).map(|proof| &proof.aggregate.signers);
+    let skip_signers = tree
+        .get_skip_proof(view - 1)
+        .map(|proof| &proof.aggregate.signers)
+        .filter(|_| router.health.trusts_absences());
     let proof = tree.get_skip_proof(view - 1).or(tree.get_prepare_proof(view - 1));
     // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
     let fallback = || skip_signers.unwrap_or(&parent.metadata.report).clone();
@@ -75,7 +78,7 @@ pub fn build_metadata(
     if report.count() < config.threshold {
         report.union_with(proof.map_or(&parent.metadata.report, |proof| &proof.aggregate.signers));
     }
-    let proposers = skip_signers.unwrap_or(&report).clone();
+    let proposers = skip_signers.filter(|_| router.health.has_mass_failure()).unwrap_or(&report).clone();
     if !(report.is_subset(&proven) && proposers.is_subset(&proven)) {
         evidence.extend(proof.map(|proof| Certificate::clone(proof)));
     }

@@ -341,7 +341,12 @@ impl RoleCache {
     pub fn get(&self, view: View) -> Arc<Roles> {
         let entry = self.active_sets.range(..=view).next_back().or(self.active_sets.first_key_value());
         let (_, active) = entry.expect("active_sets is never empty");
-        let term = self.redraws.get_term(view);
+        self.draw(view, active)
+    }
+
+    /// The roles of `view`, if `active` are the active validators.
+    pub fn draw(&self, view: View, active: &Bitmap) -> Arc<Roles> {
+        let term = self.redraws.get_term(view, &self.topology);
         let mut computed = self.computed.borrow_mut();
         if let Some(roles) = computed.iter().find(|roles| roles.term == term && roles.active == *active) {
             return roles.clone();

@@ -84,6 +84,14 @@ impl Router {
         self.roles.get_current()
     }
 
+    /// The roles of `view` once they are drawn from `report` without the silent validators, if many are then replaced.
+    pub fn predict_roles(&self, view: View, report: &Bitmap) -> Option<Arc<Roles>> {
+        let running = report.iter_validators().filter(|&validator| !self.health.is_silent(validator));
+        let (active, validator_count) = (&self.roles.get(view).active, self.config.validator_count);
+        let running = Bitmap::from_indices(validator_count, running);
+        (running.count() + validator_count / 16 < active.count()).then(|| self.roles.draw(view, &running))
+    }
+
     /// Makes `view` the current view, with the roles of the `latest` prepared block.
     pub fn update_roles(&mut self, view: View, latest: &Metadata) {
         self.roles.update(view, latest.get_active(), latest.redraws);

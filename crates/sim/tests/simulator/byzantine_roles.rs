@@ -117,11 +117,10 @@ fn reminders_do_not_multiply_the_votes() {
     });
 }
 
-/// If the Byzantine proposers also withhold, a suspected proposer that follows one gets no time at all. Suspicions
-/// count for 12 views after a final block, and a view without a proposal lasts at most 3.5 s.
+/// If the Byzantine proposers also withhold, the first forged absence gives up to f of them a turn in a row.
 #[test]
 fn finality_continues_although_certificates_omit_the_next_proposers() {
-    for (proposals, limit_ms) in [(ProposalTactic::Correct, 1500), (ProposalTactic::Withheld, 12 * 3500)] {
+    for (proposals, limit_ms) in [(ProposalTactic::Correct, 1500), (ProposalTactic::Withheld, 6000)] {
         run_trials(SEED_COUNT, |trial| {
             let tactics = Tactics { omits_voters: true, proposals, ..Tactics::default() };
             let (mut simulation, correct) = start_attack(trial, FAULT_BOUND, tactics)?;

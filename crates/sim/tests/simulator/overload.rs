@@ -21,7 +21,7 @@ const STEP_US: u64 = 2 * MILLISECOND;
 
 /// `OVERLOAD_SEEDS` raises it.
 fn get_seed_count() -> u64 {
-    std::env::var("OVERLOAD_SEEDS").map_or(2, |count| count.parse().expect("OVERLOAD_SEEDS is a number"))
+    std::env::var("OVERLOAD_SEEDS").map_or(4, |count| count.parse().expect("OVERLOAD_SEEDS is a number"))
 }
 
 /// One client, whose transactions each go to a random one of `entries`.
