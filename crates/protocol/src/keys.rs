@@ -1,7 +1,8 @@
 //! The only code that creates a [`Verified`] value, and the only code that signs.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
+use parking_lot::Mutex;
 use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
 use tiercert_crypto::{Aggregation, Claim, Scheme, Share};
 use tiercert_types::{
@@ -143,24 +144,59 @@ impl Verifier {
     }
 }
 
-/// Signs only what the voter has permitted, and answers that cannot conflict.
+/// The latest signatures of one kind, each with its statement.
+struct SignatureCache<T>(Mutex<VecDeque<(Statement, T)>>);
+
+impl<T: Clone> SignatureCache<T> {
+    const CAPACITY: usize = 8;
+
+    fn new() -> Arc<Self> {
+        Arc::new(Self(Mutex::default()))
+    }
+
+    fn get_or_sign(&self, statement: Statement, sign: impl FnOnce(&Statement) -> T) -> T {
+        let mut entries = self.0.lock();
+        if let Some((_, signature)) = entries.iter().find(|(other, _)| *other == statement) {
+            return signature.clone();
+        }
+        let signature = sign(&statement);
+        entries.truncate(Self::CAPACITY - 1);
+        entries.push_front((statement, signature.clone()));
+        signature
+    }
+}
+
+/// Returns signatures only for what the voter has permitted, and for answers that cannot conflict.
 #[derive(Clone)]
 pub struct Signer {
     chain_id: Hash,
     scheme: Arc<dyn Scheme>,
+    votes: Arc<SignatureCache<Signature>>,
+    shares: Arc<SignatureCache<Share>>,
 }
 
 impl Signer {
     pub fn new(chain_id: Hash, scheme: Arc<dyn Scheme>) -> Self {
-        Self { chain_id, scheme }
+        Self { chain_id, scheme, votes: SignatureCache::new(), shares: SignatureCache::new() }
     }
 
     pub fn sign_vote(&self, permit: VotePermit) -> Signature {
-        self.scheme.sign_vote(&permit.get_statement())
+        self.votes.get_or_sign(permit.get_statement(), |statement| self.scheme.sign_vote(statement))
     }
 
     pub fn sign_share(&self, permit: SharePermit) -> Share {
-        self.scheme.sign_share(&permit.get_block().to_statement())
+        self.shares
+            .get_or_sign(permit.get_block().to_statement(), |statement| self.scheme.sign_share(statement))
+    }
+
+    /// Does the work of [`Signer::sign_vote`] ahead of the permit, and returns nothing.
+    pub fn presign_vote(&self, statement: Statement) {
+        self.votes.get_or_sign(statement, |statement| self.scheme.sign_vote(statement));
+    }
+
+    /// Likewise for [`Signer::sign_share`].
+    pub fn presign_share(&self, id: BlockId) {
+        self.shares.get_or_sign(id.to_statement(), |statement| self.scheme.sign_share(statement));
     }
 
     pub fn sign_proposal(&self, permit: ProposalPermit, proposal: &mut VerifiedProposal) {

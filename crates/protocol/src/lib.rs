@@ -25,6 +25,7 @@ mod keys;
 mod log;
 mod message;
 mod overlay;
+mod presigning;
 mod readiness;
 mod recovery;
 mod schedule;

@@ -22,6 +22,7 @@ use crate::{
     log::Log,
     message::{Condition, FullProof, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
     overlay::{Overlay, router::Router},
+    presigning::Presigning,
     readiness::Readiness,
     recovery::{ClusterStatus, PeerQueries, Responder},
     sync::{Fetcher, ViewStatus, serve_blocks},
@@ -33,6 +34,7 @@ use crate::{
 pub struct Validator {
     config: Arc<Config>,
     signer: Signer,
+    presigning: Presigning,
     verifier: Verifier,
     router: Router,
     log: Log,
@@ -59,7 +61,7 @@ const MAX_SETTLED_US: u64 = 100_000;
 const MAX_IGNORED_JUMP_US: u64 = 100;
 
 /// Each step reads the chain afresh, and any change starts the list again. So the order sets only the urgency.
-const STEPS: [fn(&mut Validator, &mut Timers); 8] = [
+const STEPS: [fn(&mut Validator, &mut Timers); 9] = [
     Validator::advance_chain,
     Validator::advance_agreement,
     Validator::advance_overlay,
@@ -68,6 +70,7 @@ const STEPS: [fn(&mut Validator, &mut Timers); 8] = [
     Validator::advance_sync,
     Validator::advance_recovery,
     Validator::advance_readiness,
+    Validator::advance_presigning,
 ];
 
 impl Validator {
@@ -86,6 +89,7 @@ impl Validator {
             agreement: Agreement::restore(config.clone(), verifier.clone(), &durable_state, &chain, &mut log),
             overlay: Overlay::new(config.clone(), signer.clone(), verifier.clone()),
             threshold: Threshold::new(config.clone(), signer.clone(), verifier.clone()),
+            presigning: Presigning::default(),
             proposals: Proposals::default(),
             transactions: Transactions::new(config.clone()),
             fetcher: Fetcher::default(),
@@ -525,6 +529,10 @@ impl Validator {
             self.agreement.handle_recovery(event, &mut self.chain, &mut self.log);
             timers.start(0);
         }
+    }
+
+    fn advance_presigning(&mut self, timers: &mut Timers) {
+        self.presigning.poll(self.agreement.get_valid_block(&self.chain), &self.signer, &self.router, timers);
     }
 
     fn advance_readiness(&mut self, timers: &mut Timers) {
