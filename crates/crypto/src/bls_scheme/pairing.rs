@@ -3,14 +3,17 @@
 use std::{
     borrow::Cow,
     ops::{Div, Mul},
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
 };
 
 use blst::{blst_fp, blst_fp6, blst_fp12};
 use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
 
-use super::{bulk::multiply_rows, ifma::Ifma};
+use super::{
+    bulk::multiply_rows,
+    ifma::{Ifma, Lines},
+};
 use crate::{
     curve::{CURVE_PARAMETER, conjugate},
     equation::{Equation, fold_equations},
@@ -18,21 +21,35 @@ use crate::{
 
 const LINE_COUNT: usize = 68;
 
-static NEGATED_GENERATOR: LazyLock<KeyLines> = LazyLock::new(|| KeyLines::new(&-G2Affine::generator()));
+static NEGATED_GENERATOR: LazyLock<Key> = LazyLock::new(|| Key::new(-G2Affine::generator()));
 
-/// The line coefficients of the Miller loop of one G2 point (19 KiB). The identity has none.
+/// Returns the line coefficients of the Miller loop of `key`, which is not the identity.
+pub fn compute_lines_portably(key: &G2Affine) -> Vec<blst_fp6> {
+    let mut lines = vec![blst_fp6::default(); LINE_COUNT];
+    // SAFETY: `lines` has the 68 elements that the function writes.
+    unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), key.as_ref()) };
+    lines
+}
+
+/// A G2 point, which keeps its lines (19 or 27 KiB) from their first use on.
 #[derive(Clone)]
-pub struct KeyLines(pub Vec<blst_fp6>);
+struct Key {
+    point: G2Affine,
+    portable_lines: OnceLock<Vec<blst_fp6>>,
+    vector_lines: OnceLock<Lines>,
+}
 
-impl KeyLines {
-    pub fn new(key: &G2Affine) -> Self {
-        if key.is_identity().into() {
-            return Self(Vec::new());
-        }
-        let mut lines = vec![blst_fp6::default(); LINE_COUNT];
-        // SAFETY: `lines` has the 68 elements that the function writes.
-        unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), key.as_ref()) };
-        Self(lines)
+impl Key {
+    fn new(point: G2Affine) -> Self {
+        Self { point, portable_lines: OnceLock::new(), vector_lines: OnceLock::new() }
+    }
+
+    fn get_portable_lines(&self) -> &[blst_fp6] {
+        self.portable_lines.get_or_init(|| compute_lines_portably(&self.point))
+    }
+
+    fn get_vector_lines(&self, ifma: Ifma) -> &Lines {
+        self.vector_lines.get_or_init(|| ifma.compute_lines(&self.point))
     }
 }
 
@@ -71,15 +88,19 @@ pub struct Residual(blst_fp12);
 
 impl Residual {
     pub fn compute(signature: &G1Affine, message: &G1Affine, key: &G2Affine) -> Self {
-        Self::multiply_pairings(&[(*signature, &*NEGATED_GENERATOR), (*message, &KeyLines::new(key))])
+        Self::multiply_pairings(&[(*signature, &*NEGATED_GENERATOR), (*message, &Key::new(*key))])
     }
 
-    fn multiply_pairings(pairs: &[(G1Affine, &KeyLines)]) -> Self {
-        let mut pairs: Vec<_> = pairs.iter().map(|(point, lines)| (*point, &lines.0[..])).collect();
-        pairs.retain(|(point, lines)| !lines.is_empty() && bool::from(!point.is_identity()));
+    fn multiply_pairings(pairs: &[(G1Affine, &Key)]) -> Self {
+        let pairs =
+            pairs.iter().filter(|(point, key)| (!point.is_identity() & !key.point.is_identity()).into());
         Self(match Ifma::detect() {
-            Some(ifma) => ifma.multiply_pairings(&pairs),
-            None => multiply_pairings_portably(&pairs),
+            Some(ifma) => ifma.multiply_pairings(&Vec::from_iter(
+                pairs.map(|(point, key)| (*point, key.get_vector_lines(ifma))),
+            )),
+            None => multiply_pairings_portably(&Vec::from_iter(
+                pairs.map(|(point, key)| (*point, key.get_portable_lines())),
+            )),
         })
     }
 
@@ -111,30 +132,24 @@ impl Div for Residual {
 
 /// Verifies equations with the lines of the generator and of the group key precomputed.
 pub struct EquationChecker {
-    group_key: G2Affine,
-    group_key_lines: KeyLines,
+    group_key: Key,
 }
 
 impl EquationChecker {
     pub fn new(group_key: G2Affine) -> Self {
-        Self { group_key, group_key_lines: KeyLines::new(&group_key) }
+        Self { group_key: Key::new(group_key) }
     }
 
-    fn get_lines(&self, key: &G2Affine) -> Cow<'_, KeyLines> {
-        if *key == self.group_key {
-            Cow::Borrowed(&self.group_key_lines)
-        } else if *key == -G2Affine::generator() {
-            Cow::Borrowed(&NEGATED_GENERATOR)
-        } else {
-            Cow::Owned(KeyLines::new(key))
-        }
+    fn get_key(&self, point: G2Affine) -> Cow<'_, Key> {
+        let fixed_key = [&self.group_key, &*NEGATED_GENERATOR].into_iter().find(|key| key.point == point);
+        fixed_key.map_or_else(|| Cow::Owned(Key::new(point)), Cow::Borrowed)
     }
 
     /// Has the result of [`crate::equation::verify_equations`].
     pub fn verify_equations(&self, equations: &[Equation]) -> bool {
         let pairs = fold_equations(equations, |points, weights| multiply_rows(points, weights, 1));
-        let lines: Vec<_> = pairs.iter().map(|(_, key)| self.get_lines(key)).collect();
-        let pairs: Vec<_> = pairs.iter().zip(&lines).map(|((point, _), lines)| (*point, &**lines)).collect();
+        let keys: Vec<_> = pairs.iter().map(|(_, key)| self.get_key(*key)).collect();
+        let pairs: Vec<_> = pairs.iter().zip(&keys).map(|((point, _), key)| (*point, &**key)).collect();
         Residual::multiply_pairings(&pairs).is_one()
     }
 }

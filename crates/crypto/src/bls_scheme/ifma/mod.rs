@@ -5,6 +5,7 @@
 
 mod buckets;
 mod field;
+mod lines;
 mod pairing;
 mod point;
 #[cfg(test)]
@@ -12,13 +13,13 @@ mod tests;
 
 use std::sync::LazyLock;
 
-use blst::{blst_fp6, blst_fp12};
-use blstrs::{G1Affine, G1Projective};
+use blst::blst_fp12;
+use blstrs::{G1Affine, G1Projective, G2Affine};
 use tiercert_types::Signature;
 
 use crate::curve::Scalars;
 
-pub use field::LANE_COUNT;
+pub use self::{field::LANE_COUNT, lines::Lines};
 
 /// Proof that the processor has the instructions.
 #[derive(Clone, Copy)]
@@ -68,8 +69,14 @@ impl Ifma {
         unsafe { buckets::multiply_points(points, scalars) }
     }
 
+    /// `key` is in the subgroup and is not the identity.
+    pub fn compute_lines(self, key: &G2Affine) -> Lines {
+        // SAFETY: as above.
+        unsafe { Lines::new(key) }
+    }
+
     /// Returns the Miller loop of all `pairs` of a point and lines, raised to the final exponent.
-    pub fn multiply_pairings(self, pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+    pub fn multiply_pairings(self, pairs: &[(G1Affine, &Lines)]) -> blst_fp12 {
         // SAFETY: as above.
         unsafe { pairing::exponentiate_finally(pairing::run_miller_loop(pairs)) }
     }

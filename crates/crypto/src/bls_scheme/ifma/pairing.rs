@@ -5,10 +5,13 @@
 
 use std::arch::x86_64::*;
 
-use blst::{blst_fp, blst_fp6, blst_fp12};
+use blst::{blst_fp, blst_fp12};
 use blstrs::G1Affine;
 
-use super::field::{Element, LANE_COUNT, Operand, Product, create_vector};
+use super::{
+    field::{Element, LANE_COUNT, Operand, Product, create_vector},
+    lines::{LineBatch, Lines},
+};
 use crate::curve::{CURVE_PARAMETER, conjugate};
 
 const DEGREE: usize = 6;
@@ -53,6 +56,12 @@ impl Complex {
             value.fp6[power % 2].fp2[power / 2].fp = [real[power], imaginary[power]];
         }
         value
+    }
+
+    /// In the cyclotomic subgroup, the conjugate is the inverse.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn conjugate(&self) -> Self {
+        Self { real: self.real.negate(!EVEN_LANES), imaginary: self.imaginary.negate(!EVEN_LANES) }
     }
 
     #[inline]
@@ -189,22 +198,24 @@ impl Complex {
     }
 }
 
-/// Evaluates up to eight `lines`, one per lane, at the point (-2x, 2y) that `blst` expects. The loading scales each
-/// line by a constant of Fp, which the final exponentiation removes.
+/// Evaluates `lines` at the point (-2x, 2y).
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn evaluate_lines(lines: &[blst_fp6], x: &Operand, y: &Operand) -> [Factor; 3] {
-    [(0, None), (1, Some(x)), (2, Some(y))].map(|(index, coordinate)| {
-        let [real, imaginary] = [0, 1].map(|part| {
-            let values =
-                Element::load_scaled(lines.iter().take(LANE_COUNT).map(|line| line.fp2[index].fp[part]));
-            coordinate.map_or(values, |coordinate| values.carry().multiply(coordinate))
-        });
-        Complex { real, imaginary }.to_factor()
-    })
+fn evaluate_lines(
+    [constant, quadratic, cubic]: &LineBatch,
+    x: &Operand,
+    y: &Operand,
+    factors: &mut [Factor; 3],
+) {
+    factors[0] = Complex { real: constant[0], imaginary: constant[1] }.to_factor();
+    for (factor, ([real, imaginary], coordinate)) in factors[1..].iter_mut().zip([(quadratic, x), (cubic, y)])
+    {
+        let (real, imaginary) = (real.carry().multiply(coordinate), imaginary.carry().multiply(coordinate));
+        *factor = Complex { real, imaginary }.to_factor();
+    }
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub fn run_miller_loop(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+pub fn run_miller_loop(pairs: &[(G1Affine, &Lines)]) -> blst_fp12 {
     let load_doubled = |coordinate: blst_fp| Element::load([coordinate; LANE_COUNT]).shift_left::<1>();
     let prepare_point = |point: &G1Affine| {
         (load_doubled(point.as_ref().x).negate(u8::MAX).carry(), load_doubled(point.as_ref().y).carry())
@@ -217,7 +228,7 @@ pub fn run_miller_loop(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
         for _ in 0..=CURVE_PARAMETER >> bit & 1 {
             for (((_, lines), (x, y)), evaluated) in pairs.iter().zip(&points).zip(&mut evaluated) {
                 if line_index % LANE_COUNT == 0 {
-                    *evaluated = evaluate_lines(&lines[line_index..], x, y);
+                    evaluate_lines(&lines.0[line_index / LANE_COUNT], x, y, evaluated);
                 }
                 product = product.multiply_by_line(evaluated, line_index % LANE_COUNT);
             }
@@ -229,9 +240,9 @@ pub fn run_miller_loop(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
 
 /// Raises a value of the cyclotomic subgroup to the power z, which is negative.
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn raise_to_curve_parameter(value: &blst_fp12) -> blst_fp12 {
-    let mut power = Complex::load(value);
-    let (base, mut unreduced_count) = (power.to_factor(), 0);
+fn raise_to_curve_parameter(value: &Complex) -> Complex {
+    let (mut power, base, mut unreduced_count) = (*value, value.to_factor(), 0);
+    // The second bit is set, so `value` is squared only once before a reduction.
     for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
         (power, unreduced_count) = (power.square_cyclotomic(), unreduced_count + 1);
         if CURVE_PARAMETER >> bit & 1 == 1 {
@@ -241,32 +252,35 @@ fn raise_to_curve_parameter(value: &blst_fp12) -> blst_fp12 {
                 (Complex { real: power.real.reduce(), imaginary: power.imaginary.reduce() }, 0);
         }
     }
-    conjugate(power.store())
+    power.conjugate()
 }
 
 /// Raises to the power `p^count`.
-fn apply_frobenius(value: &blst_fp12, count: usize) -> blst_fp12 {
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn apply_frobenius(value: &Complex, count: usize) -> Complex {
     let mut image = blst_fp12::default();
     // SAFETY: the pointers are valid, and the callers pass 1 or 2, which the function supports.
-    unsafe { blst::blst_fp12_frobenius_map(&mut image, value, count) };
-    image
+    unsafe { blst::blst_fp12_frobenius_map(&mut image, &value.store(), count) };
+    Complex::load(&image)
 }
 
 /// Raises to the power `(p^6 - 1) (p^2 + 1) ((z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3)`, as `blst` does.
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub fn exponentiate_finally(value: blst_fp12) -> blst_fp12 {
+    let multiply = |left: &Complex, right: &Complex| left.multiply(&right.to_factor());
     let mut inverse = blst_fp12::default();
     // SAFETY: the pointers are valid.
     unsafe { blst::blst_fp12_inverse(&mut inverse, &value) };
-    let unitary = conjugate(value) * inverse;
-    let base = apply_frobenius(&unitary, 2) * unitary;
+    let unitary = multiply(&Complex::load(&conjugate(value)), &Complex::load(&inverse));
+    let base = multiply(&apply_frobenius(&unitary, 2), &unitary);
     let mut power = base;
     for _ in 0..2 {
-        power = raise_to_curve_parameter(&power) * conjugate(power);
+        power = multiply(&raise_to_curve_parameter(&power), &power.conjugate());
     }
-    power = raise_to_curve_parameter(&power) * apply_frobenius(&power, 1);
-    power = raise_to_curve_parameter(&raise_to_curve_parameter(&power))
-        * apply_frobenius(&power, 2)
-        * conjugate(power);
-    power * base * base * base
+    power = multiply(&raise_to_curve_parameter(&power), &apply_frobenius(&power, 1));
+    power = multiply(
+        &raise_to_curve_parameter(&raise_to_curve_parameter(&power)),
+        &multiply(&apply_frobenius(&power, 2), &power.conjugate()),
+    );
+    multiply(&power, &multiply(&base.square_cyclotomic(), &base)).store()
 }

@@ -1,7 +1,7 @@
 //! The interface of the `ifma` module on other architectures, where no value of [`Ifma`] exists.
 
-use blst::{blst_fp6, blst_fp12};
-use blstrs::{G1Affine, G1Projective};
+use blst::blst_fp12;
+use blstrs::{G1Affine, G1Projective, G2Affine};
 use tiercert_types::Signature;
 
 use crate::curve::Scalars;
@@ -10,6 +10,9 @@ pub const LANE_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 pub enum Ifma {}
+
+#[derive(Clone)]
+pub enum Lines {}
 
 impl Ifma {
     pub fn detect() -> Option<Self> {
@@ -32,7 +35,11 @@ impl Ifma {
         match self {}
     }
 
-    pub fn multiply_pairings(self, _: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+    pub fn compute_lines(self, _: &G2Affine) -> Lines {
+        match self {}
+    }
+
+    pub fn multiply_pairings(self, _: &[(G1Affine, &Lines)]) -> blst_fp12 {
         match self {}
     }
 }

@@ -12,11 +12,11 @@ use rand_chacha::ChaCha8Rng;
 
 use self::inputs::*;
 use super::{
-    Ifma, LANE_COUNT,
+    Ifma, LANE_COUNT, Lines,
     field::{Element, MODULUS},
 };
 use crate::{
-    bls_scheme::pairing::{KeyLines, multiply_pairings_portably},
+    bls_scheme::pairing::{compute_lines_portably, multiply_pairings_portably},
     curve::{BulkPoint, Scalars, conjugate, decompress_point, encode_signature, is_valid_signature},
 };
 
@@ -166,19 +166,26 @@ fn the_pairing_product_matches_blst() {
         let points = draw_colliding_points(&mut generator, &edge_points, pair_count);
         let candidates = [G2Affine::generator(), G2Projective::random(&mut generator).into()];
         let keys = Vec::from_iter(points.iter().map(|_| candidates[generator.random_range(0..2)]));
-        let lines = Vec::from_iter(keys.iter().map(KeyLines::new));
-        let pairs = Vec::from_iter(points.iter().zip(&lines).map(|(point, lines)| (*point, &lines.0[..])));
+        let lines = Vec::from_iter(keys.iter().map(compute_lines_portably));
+        let pairs = Vec::from_iter(points.iter().zip(&lines).map(|(point, lines)| (*point, &lines[..])));
+        let vector_lines = Vec::from_iter(keys.iter().map(|key| ifma.compute_lines(key)));
+        let vector_pairs = Vec::from_iter(points.iter().copied().zip(&vector_lines));
         let (raw_keys, raw_points): (Vec<_>, Vec<_>) =
             keys.iter().zip(&points).map(|(key, point)| (*key.as_ref(), *point.as_ref())).unzip();
         let expected = conjugate(blst_fp12::miller_loop_n(&raw_keys, &raw_points).final_exp());
-        assert_eq!([ifma.multiply_pairings(&pairs), multiply_pairings_portably(&pairs)], [expected; 2]);
+        assert_eq!(
+            [ifma.multiply_pairings(&vector_pairs), multiply_pairings_portably(&pairs)],
+            [expected; 2]
+        );
 
         // No key has these lines, but they take the field operations to their bounds.
-        let mut edge_lines = vec![blst_fp6::default(); lines[0].0.len()];
+        let mut edge_lines = vec![blst_fp6::default(); lines[0].len()];
         for part in edge_lines.iter_mut().flat_map(|line| &mut line.fp2).flat_map(|term| &mut term.fp) {
             *part = create_edge_element(&mut generator);
         }
-        let pairs = [(points[0], &edge_lines[..])];
-        assert_eq!(ifma.multiply_pairings(&pairs), multiply_pairings_portably(&pairs));
+        assert_eq!(
+            ifma.multiply_pairings(&[(points[0], &Lines::load(&edge_lines))]),
+            multiply_pairings_portably(&[(points[0], &edge_lines)])
+        );
     }
 }
