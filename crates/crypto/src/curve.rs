@@ -17,6 +17,23 @@ pub fn conjugate(mut value: blst_fp12) -> blst_fp12 {
     value
 }
 
+/// Returns zero for zero.
+pub fn invert(value: &blst_fp12) -> blst_fp12 {
+    let mut inverse = blst_fp12::default();
+    // SAFETY: the pointers are valid.
+    unsafe { blst::blst_fp12_inverse(&mut inverse, value) };
+    inverse
+}
+
+/// Raises to the power `p^count`, for a `count` of 1 to 3.
+pub fn apply_frobenius(value: &blst_fp12, count: usize) -> blst_fp12 {
+    assert!((1..=3).contains(&count), "count is {count}, but must be 1 to 3");
+    let mut image = blst_fp12::default();
+    // SAFETY: the pointers are valid, and `count` is within the function's tables.
+    unsafe { blst::blst_fp12_frobenius_map(&mut image, value, count) };
+    image
+}
+
 /// Decodes a point of the curve, which may be the identity or outside the subgroup.
 pub fn decompress_point(signature: &Signature) -> Option<G1Affine> {
     G1Affine::from_compressed_unchecked(&signature.0).into()

@@ -13,6 +13,15 @@ pub struct Share(pub Vec<Signature>);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CheckedShare(pub Vec<ByteArray<96>>);
 
+/// Untrusted values that shorten the verification of one signature, and never change its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hint {
+    /// A point that becomes the signature when its cofactor is cleared.
+    pub preimage: ByteArray<96>,
+    /// A root of the value of the Miller loop.
+    pub root: ByteArray<288>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CheckMethod {
     /// One pairing check for the batch, and a search if that fails.
@@ -41,6 +50,15 @@ pub enum Claim<'a> {
     Group(&'a Statement, &'a Signature),
 }
 
+impl Claim<'_> {
+    pub fn get_signature(&self) -> Signature {
+        match self {
+            Self::Aggregate(_, aggregate) => aggregate.signature,
+            Self::Group(_, signature) => **signature,
+        }
+    }
+}
+
 /// Every method accepts arbitrary bytes, lengths and bitmaps from peers, and never panics on them.
 pub trait Scheme: Send + Sync {
     fn sign_vote(&self, statement: &Statement) -> Signature;
@@ -54,6 +72,12 @@ pub trait Scheme: Send + Sync {
 
     /// Whether all `claims` hold. Several claims cost less together than apart.
     fn verify(&self, claims: &[Claim<'_>]) -> bool;
+
+    /// Whether `claim` holds, whatever `hint` is. With the result of [`Scheme::compute_hint`] it costs less.
+    fn verify_with_hint(&self, claim: Claim<'_>, hint: Option<&Hint>) -> bool;
+
+    /// Costs more than a verification. Returns `None` for a malformed `claim`, and a useless hint for a false one.
+    fn compute_hint(&self, claim: Claim<'_>) -> Option<Hint>;
 
     /// Adds `parts`, whose signer sets are disjoint, verifies the sum, and searches it if that fails.
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation;

@@ -123,7 +123,7 @@ impl Verifier {
         })
     }
 
-    fn build_equation(&self, claim: &Claim<'_>, signature: G1Affine) -> Option<Equation> {
+    pub(crate) fn build_equation(&self, claim: &Claim<'_>, signature: G1Affine) -> Option<Equation> {
         Some(match claim {
             Claim::Group(statement, _) => self.group.build_equation(statement, signature),
             Claim::Aggregate(statement, aggregate) => Equation {
@@ -141,11 +141,7 @@ impl Verifier {
         claims: &[Claim<'_>],
         decode: impl FnOnce(&[Signature]) -> Vec<Option<G1Affine>>,
     ) -> Option<Vec<Equation>> {
-        let get_signature = |claim: &Claim<'_>| match claim {
-            Claim::Group(_, signature) => **signature,
-            Claim::Aggregate(_, aggregate) => aggregate.signature,
-        };
-        let signatures = decode(&claims.iter().map(get_signature).collect::<Vec<_>>());
+        let signatures = decode(&claims.iter().map(Claim::get_signature).collect::<Vec<_>>());
         claims
             .iter()
             .zip(signatures)

@@ -84,11 +84,13 @@ impl FaultInjector {
         let changes_all = equivocate || withhold;
         let changes_control =
             changes_all || forge_probability + stale_probability > 0.0 || corrupt_combine || inflate_activity;
+        // The hint of the validator's latest message, which stays with it even if its signature is forged.
+        let mut hint = None;
         loop {
             while let Some((recipients, mut message)) = self.pending.pop_front() {
                 if !(withhold && is_withheld(&message, self.index)) {
                     self.forger.apply(&self.faults, &mut message);
-                    let (bytes, is_bulk) = (message.encode(), message.is_bulk());
+                    let (bytes, is_bulk) = (message.encode_with_hint(hint.as_ref()), message.is_bulk());
                     let is_loopback = recipients == [self.index];
                     return Some(if is_loopback {
                         Output::Loopback(bytes)
@@ -106,7 +108,8 @@ impl FaultInjector {
                 Output::Loopback(bytes) if changes_control => (vec![self.index], bytes),
                 output => return Some(output),
             };
-            let message = Message::decode(&bytes).expect("the validator's own message decodes");
+            let message;
+            (message, hint) = Message::decode_with_hint(&bytes).expect("the validator's own message decodes");
             if equivocate {
                 self.pending.extend(self.equivocator.rewrite_message(recipients, message));
             } else {

@@ -61,7 +61,10 @@ impl Ingress<'_> {
             return None;
         }
         router.health.set_reachable(sender, true);
-        let result = Message::decode(bytes).map_err(|_| Invalid).and_then(|message| {
+        let result = Message::decode_with_hint(bytes).map_err(|_| Invalid).and_then(|(message, hint)| {
+            if let Some((signature, hint)) = message.get_hinted_signature().zip(hint) {
+                self.verifier.record_hint(signature, hint);
+            }
             require(!is_expensive_request(&message) || router.health.admit_request(sender), Unneeded)?;
             require(self.is_well_formed(sender, &message), Invalid)?;
             if let Message::Final { proof, .. } = &message {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
-use tiercert_crypto::{Aggregation, Claim, Scheme, Share};
+use tiercert_crypto::{Aggregation, Claim, Hint, Scheme, Share};
 use tiercert_types::{
     Aggregate, Certificate, DurableState, FullCertificate, Hash, Signature, Statement, TransportSignature,
     ValidatorIndex,
@@ -14,6 +14,9 @@ use crate::{
     config::Config,
     message::{Answer, Attestation, FullProof, VerifiedProposal},
 };
+
+/// In a smaller set, computing a hint costs more than all its recipients save.
+const MIN_VALIDATORS_FOR_HINTS: usize = 32;
 
 /// Accepts values that were verified in another form.
 struct Derived;
@@ -58,11 +61,14 @@ impl From<&DurableState> for LoggedCertificates {
 pub struct Verifier {
     config: Arc<Config>,
     scheme: Arc<dyn Scheme>,
+    /// The hint of the latest message that had one, with the signature that it accompanied.
+    received_hint: Arc<Mutex<Option<(Signature, Hint)>>>,
 }
 
 impl Verify<Certificate> for Verifier {
     fn verify(&self, Certificate { statement, aggregate }: &Certificate) -> bool {
-        self.has_quorum(statement, aggregate) && self.scheme.verify(&[Claim::Aggregate(statement, aggregate)])
+        let (claim, hint) = (Claim::Aggregate(statement, aggregate), self.find_hint(&aggregate.signature));
+        self.has_quorum(statement, aggregate) && self.scheme.verify_with_hint(claim, hint.as_ref())
     }
 }
 
@@ -76,7 +82,24 @@ impl Verify<FullProof> for Verifier {
 
 impl Verifier {
     pub fn new(config: Arc<Config>, scheme: Arc<dyn Scheme>) -> Self {
-        Self { config, scheme }
+        Self { config, scheme, received_hint: Arc::default() }
+    }
+
+    /// Keeps `hint` until the next call, to verify `signature` and to pass it on.
+    pub fn record_hint(&self, signature: Signature, hint: Hint) {
+        *self.received_hint.lock() = Some((signature, hint));
+    }
+
+    fn find_hint(&self, signature: &Signature) -> Option<Hint> {
+        self.received_hint.lock().filter(|(other, _)| other == signature).map(|(_, hint)| hint)
+    }
+
+    /// Returns the hint with which to pass on `claim`: a new one if this validator is the `sender`, or the received one.
+    pub fn select_hint(&self, claim: Claim<'_>, sender: ValidatorIndex) -> Option<Hint> {
+        if sender == self.config.index && self.config.validator_count >= MIN_VALIDATORS_FOR_HINTS {
+            return self.scheme.compute_hint(claim);
+        }
+        self.find_hint(&claim.get_signature())
     }
 
     fn has_quorum(&self, statement: &Statement, aggregate: &Aggregate) -> bool {
@@ -97,8 +120,8 @@ impl Verifier {
     ) -> Option<Verified<FullProof>> {
         let statement = &preliminary.statement;
         let block_id = BlockId::from_statement(statement)?;
-        let is_valid =
-            self.has_contributors(&full) && self.scheme.verify(&[Claim::Group(statement, &full.signature)]);
+        let (claim, hint) = (Claim::Group(statement, &full.signature), self.find_hint(&full.signature));
+        let is_valid = self.has_contributors(&full) && self.scheme.verify_with_hint(claim, hint.as_ref());
         is_valid.then(|| derive(FullProof { preliminary: preliminary.aggregate.clone(), full, block_id }))
     }
 

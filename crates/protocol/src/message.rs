@@ -1,4 +1,4 @@
-//! The messages between validators. The wire encoding is Borsh.
+//! The messages between validators. The wire encoding is Borsh. A certificate may be followed by a [`Hint`].
 //!
 //! ```text
 //! bytes --decode--> Message --ingress--> VerifiedMessage --encode--> bytes
@@ -12,7 +12,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
-use tiercert_crypto::{CheckedShare, Share};
+use tiercert_crypto::{CheckedShare, Hint, Share};
 use tiercert_types::{
     Aggregate, Bitmap, Block, Certificate, FinalBlock, FullCertificate, Hash, Header, Height,
     MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
@@ -348,6 +348,14 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
         encode(self).into()
     }
 
+    /// Ignores `hint` unless the message is a [`Message::Certificate`] or a [`Message::Full`].
+    pub fn encode_with_hint(&self, hint: Option<&Hint>) -> Bytes {
+        match (self, hint) {
+            (Self::Certificate(_) | Self::Full(_), Some(hint)) => encode(&(self, hint)).into(),
+            _ => self.encode(),
+        }
+    }
+
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Final { .. } | Self::Block(_) | Self::Stripe { .. } | Self::Transactions { .. })
@@ -373,6 +381,19 @@ impl Message {
 
     /// Takes time linear in the length of `bytes`, which is limited for each kind, and hashes nothing.
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        Self::decode_with_hint(bytes).map(|(message, _)| message)
+    }
+
+    /// The signature whose hint may follow the message.
+    pub fn get_hinted_signature(&self) -> Option<Signature> {
+        match self {
+            Self::Certificate(certificate) => Some(certificate.aggregate.signature),
+            Self::Full(proof) => Some(proof.full.signature),
+            _ => None,
+        }
+    }
+
+    pub fn decode_with_hint(mut bytes: &[u8]) -> io::Result<(Self, Option<Hint>)> {
         let is_large = bytes.first().is_some_and(|&tag| tag <= Self::STRIPE_TAG);
         let max_size = if is_large { Self::MAX_SIZE } else { MAX_OVERHEAD_BYTES };
         if bytes.len() > max_size {
@@ -380,7 +401,11 @@ impl Message {
                 format!("the message has {} bytes, and the limit of its kind is {max_size}", bytes.len());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        borsh::from_slice(bytes)
+        let message = Self::deserialize(&mut bytes)?;
+        match message.get_hinted_signature() {
+            Some(_) if !bytes.is_empty() => Ok((message, Some(borsh::from_slice(bytes)?))),
+            _ => borsh::from_slice(bytes).map(|()| (message, None)),
+        }
     }
 
     /// Turns an encoded [`FinalBlock`] into an encoded [`Message::Final`], without decoding its body.
@@ -393,6 +418,8 @@ impl Message {
 
 #[cfg(test)]
 mod tests {
+    use tiercert_types::ByteArray;
+
     use super::*;
 
     #[test]
@@ -410,6 +437,22 @@ mod tests {
         let expected =
             Message::Final { block: BlockParts::from(&*stored.block), proof: FullProof::from(&stored) };
         assert_eq!(Message::decode(&Message::encode_stored(&encode(&stored)).unwrap()).unwrap(), expected);
+    }
+
+    #[test]
+    fn only_a_certificate_may_be_followed_by_a_hint() {
+        let hint = Hint { preimage: ByteArray([1; _]), root: ByteArray([2; _]) };
+        let aggregate = Aggregate { signers: Bitmap::full(4), signature: Default::default() };
+        let votes = Certificate { statement: Statement::Skip { view: View(1) }, aggregate };
+        let (certificate, activity): (Message, Message) =
+            (Message::Certificate(votes.clone()), Message::Activity(votes));
+        let bytes = certificate.encode_with_hint(Some(&hint));
+        assert_eq!(Message::decode_with_hint(&bytes).unwrap(), (certificate, Some(hint)));
+        for invalid in
+            [bytes[..bytes.len() - 1].to_vec(), [&bytes[..], &[0]].concat(), encode(&(activity, hint))]
+        {
+            assert!(Message::decode(&invalid).is_err());
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use rand::{Rng, RngExt};
-use tiercert_crypto::{Aggregation, CheckMethod, CheckedShare, Claim, Scheme, Share};
+use tiercert_crypto::{Aggregation, CheckMethod, CheckedShare, Claim, Hint, Scheme, Share};
 use tiercert_types::{
     Aggregate, Bitmap, ByteArray, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
 };
@@ -172,6 +172,14 @@ impl Scheme for MockScheme {
                 decode_point(signature) == Some(multiply(self.secrets.group, hash_statement(statement)))
             }
         })
+    }
+
+    fn verify_with_hint(&self, claim: Claim<'_>, _: Option<&Hint>) -> bool {
+        self.verify(&[claim])
+    }
+
+    fn compute_hint(&self, _: Claim<'_>) -> Option<Hint> {
+        Some(Hint { preimage: ByteArray([0; _]), root: ByteArray([0; _]) })
     }
 
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {

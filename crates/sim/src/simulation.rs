@@ -100,6 +100,8 @@ pub struct Simulation {
     pub network: Network,
     /// Everything that correct validators delivered, in order.
     pub deliveries: Vec<Delivery>,
+    /// The number of messages that were sent with a hint, counted for each recipient.
+    pub hint_count: usize,
     /// Receives the time, the sender, the recipients and the content of every message of a process.
     #[expect(clippy::type_complexity)]
     pub observer: Option<Box<dyn FnMut(u64, ProcessId, &[ValidatorIndex], &Message)>>,
@@ -138,6 +140,7 @@ impl Simulation {
             processes: indices.map(build_process).collect(),
             network: Network::new(&regions, &config.delays_ms),
             deliveries: Vec::new(),
+            hint_count: 0,
             observer: None,
             checker: Checker::new(&config, keys.clone()),
             adversary: Adversary::new(&config, keys.clone(), rng.random()),
@@ -395,8 +398,9 @@ impl Simulation {
         let Process { index: sender, ref disk, .. } = self.processes[process];
 
         (self.now_us, process, recipients, &bytes).hash(&mut self.trace);
-        let message =
-            Message::decode(&bytes).expect("a process sends only messages that its peers can decode");
+        let (message, hint) = Message::decode_with_hint(&bytes)
+            .expect("a process sends only messages that its peers can decode");
+        self.hint_count += hint.map_or(0, |_| recipients.len());
         if let Some(observer) = &mut self.observer {
             observer(self.now_us, process, recipients, &message);
         }

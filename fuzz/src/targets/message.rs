@@ -13,6 +13,11 @@ impl Target for MessageTarget {
     }
 
     fn run_input(&self, input: &[u8]) -> bool {
-        Message::decode(input).inspect(|message| assert_eq!(message.encode(), input, "{message:?}")).is_ok()
+        let decoded = Message::decode_with_hint(input);
+        decoded
+            .inspect(|(message, hint)| {
+                assert_eq!(message.encode_with_hint(hint.as_ref()), input, "{message:?}")
+            })
+            .is_ok()
     }
 }

@@ -5,6 +5,7 @@
 
 mod aggregation;
 mod bulk;
+mod hint;
 #[cfg_attr(not(target_arch = "x86_64"), path = "ifma/unsupported.rs")]
 mod ifma;
 mod pairing;
@@ -28,7 +29,7 @@ use self::{
     share_check::{DecodedShare, ShareChecker},
 };
 use crate::{
-    Aggregation, CheckMethod, CheckedShare, Claim, Error, MAX_SHARE_WIDTH, Scheme, Share, ShareSecret,
+    Aggregation, CheckMethod, CheckedShare, Claim, Error, Hint, MAX_SHARE_WIDTH, Scheme, Share, ShareSecret,
     TransportSecret, Verifier, VoteSecret,
     curve::{BulkPoint, Scalars, decode_uncompressed, decompress_point, encode_signature},
     lagrange::Interpolator,
@@ -223,6 +224,23 @@ impl Scheme for BlsScheme {
     fn verify(&self, claims: &[Claim<'_>]) -> bool {
         let equations = self.verifier.build_equations(claims, decode_signatures);
         equations.is_some_and(|equations| self.equation_checker.verify_equations(&equations))
+    }
+
+    fn verify_with_hint(&self, claim: Claim<'_>, hint: Option<&Hint>) -> bool {
+        let decoded =
+            hint.and_then(|hint| Some((hint::decode_signature(&claim.get_signature(), hint)?, hint)));
+        let Some((signature, hint)) = decoded else { return self.verify(&[claim]) };
+        self.verifier.build_equation(&claim, signature).is_some_and(|equation| {
+            let value = self.equation_checker.run_miller_loop(&equation, Some(&hint::decode_root(hint)));
+            // The root leaves the result of the final exponentiation unchanged.
+            hint::is_trivial(&value) || Residual::from_miller_value(value).is_one()
+        })
+    }
+
+    fn compute_hint(&self, claim: Claim<'_>) -> Option<Hint> {
+        let signature = decompress_point(&claim.get_signature())?;
+        let equation = self.verifier.build_equation(&claim, signature)?;
+        Some(hint::compute_hint(&signature, &self.equation_checker.run_miller_loop(&equation, None)))
     }
 
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {

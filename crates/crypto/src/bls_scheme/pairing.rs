@@ -15,7 +15,7 @@ use super::{
     ifma::{Ifma, Lines},
 };
 use crate::{
-    curve::{CURVE_PARAMETER, conjugate},
+    curve::{CURVE_PARAMETER, apply_frobenius, conjugate},
     equation::{Equation, fold_equations},
 };
 
@@ -53,16 +53,21 @@ impl Key {
     }
 }
 
-/// Returns the inverse of the product of the pairings: the conjugation for the negative z is omitted.
-pub fn multiply_pairings_portably(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp12 {
+/// Returns the Miller value of `pairs` times `root^(-z)`. The conjugation for the negative z is omitted, which inverts
+/// the product of the pairings.
+pub fn run_miller_loop_portably(pairs: &[(G1Affine, &[blst_fp6])], root: Option<&blst_fp12>) -> blst_fp12 {
     // The lines of `blst` are evaluated at (-2x, 2y).
     let scale_point = |point: &G1Affine| [-(point.x() + point.x()), point.y() + point.y()].map(blst_fp::from);
     let pairs: Vec<_> = pairs.iter().map(|(point, lines)| (scale_point(point), lines)).collect();
-    let (mut product, mut line_index) = (blst_fp12::default(), 0);
+    let (mut product, mut line_index) = (root.copied().unwrap_or_default(), 0);
     let product_pointer = &raw mut product;
     for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
         // SAFETY: the pointers are valid, and `blst` allows the output to alias an input.
         unsafe { blst::blst_fp12_sqr(product_pointer, product_pointer) };
+        if let Some(root) = root.filter(|_| CURVE_PARAMETER >> bit & 1 == 1) {
+            // SAFETY: as above.
+            unsafe { blst::blst_fp12_mul(product_pointer, product_pointer, root) };
+        }
         for _ in 0..=CURVE_PARAMETER >> bit & 1 {
             for (coordinates, lines) in &pairs {
                 let mut line = lines[line_index];
@@ -78,7 +83,23 @@ pub fn multiply_pairings_portably(pairs: &[(G1Affine, &[blst_fp6])]) -> blst_fp1
             line_index += 1;
         }
     }
-    product.final_exp()
+    product
+}
+
+/// Returns the Miller value of `pairs`, times `root^(p - z)` if there is one.
+fn run_miller_loop(pairs: &[(G1Affine, &Key)], root: Option<&blst_fp12>) -> blst_fp12 {
+    let pairs = pairs.iter().filter(|(point, key)| (!point.is_identity() & !key.point.is_identity()).into());
+    let value = match Ifma::detect() {
+        Some(ifma) => ifma.run_miller_loop(
+            &Vec::from_iter(pairs.map(|(point, key)| (*point, key.get_vector_lines(ifma)))),
+            root,
+        ),
+        None => run_miller_loop_portably(
+            &Vec::from_iter(pairs.map(|(point, key)| (*point, key.get_portable_lines()))),
+            root,
+        ),
+    };
+    root.map_or(value, |root| value * apply_frobenius(root, 1))
 }
 
 /// The quotient `e(message, key) / e(signature, generator)`, in the target group. It is one exactly if the
@@ -92,16 +113,11 @@ impl Residual {
     }
 
     fn multiply_pairings(pairs: &[(G1Affine, &Key)]) -> Self {
-        let pairs =
-            pairs.iter().filter(|(point, key)| (!point.is_identity() & !key.point.is_identity()).into());
-        Self(match Ifma::detect() {
-            Some(ifma) => ifma.multiply_pairings(&Vec::from_iter(
-                pairs.map(|(point, key)| (*point, key.get_vector_lines(ifma))),
-            )),
-            None => multiply_pairings_portably(&Vec::from_iter(
-                pairs.map(|(point, key)| (*point, key.get_portable_lines())),
-            )),
-        })
+        Self::from_miller_value(run_miller_loop(pairs, None))
+    }
+
+    pub fn from_miller_value(value: blst_fp12) -> Self {
+        Self(Ifma::detect().map_or_else(|| value.final_exp(), |ifma| ifma.exponentiate_finally(value)))
     }
 
     pub fn is_one(&self) -> bool {
@@ -143,6 +159,12 @@ impl EquationChecker {
     fn get_key(&self, point: G2Affine) -> Cow<'_, Key> {
         let fixed_key = [&self.group_key, &*NEGATED_GENERATOR].into_iter().find(|key| key.point == point);
         fixed_key.map_or_else(|| Cow::Owned(Key::new(point)), Cow::Borrowed)
+    }
+
+    /// Returns the Miller value of `equation`, times `root^(p - z)` if there is one.
+    pub fn run_miller_loop(&self, equation: &Equation, root: Option<&blst_fp12>) -> blst_fp12 {
+        let key = self.get_key(equation.key);
+        run_miller_loop(&[(equation.signature, &NEGATED_GENERATOR), (equation.message, &key)], root)
     }
 
     /// Has the result of [`crate::equation::verify_equations`].

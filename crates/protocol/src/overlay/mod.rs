@@ -25,6 +25,7 @@ use std::{
 };
 
 use tiercert_consensus::{Verified, VotePermit};
+use tiercert_crypto::Claim;
 use tiercert_types::{
     Certificate, Header, Signature, Statement, ValidatorIndex, View,
     development::{RoleAssignment, Statistics},
@@ -50,6 +51,7 @@ const SUBSCRIPTION_US: u64 = 3_500_000;
 
 pub struct Overlay {
     config: Arc<Config>,
+    verifier: Verifier,
     own_votes: OwnVotes,
     aggregation: Aggregation,
     activity: Activity,
@@ -67,7 +69,8 @@ impl Overlay {
             config,
             own_votes: OwnVotes::new(signer),
             aggregation: Aggregation::new(verifier.clone()),
-            activity: Activity::new(verifier),
+            activity: Activity::new(verifier.clone()),
+            verifier,
             rounds: RoundHistory::default(),
             subscribers: BTreeMap::new(),
             view: View::ZERO,
@@ -251,7 +254,9 @@ impl Overlay {
         recipients
             .extend(self.aggregation.take_senders(statement).into_iter().filter(|sender| !is_served(sender)));
         recipients.retain(|recipient| ![sender, self.config.index].contains(recipient));
-        router.send(recipients, Message::Certificate(certificate.clone()));
+        router.send_with_hint(recipients, Message::Certificate(certificate.clone()), || {
+            self.verifier.select_hint(Claim::Aggregate(statement, &certificate.aggregate), sender)
+        });
 
         let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
         if let Some(sent_at_us) = self.own_votes.get_first_sent_at_us(statement).filter(|_| is_primary) {
@@ -267,11 +272,13 @@ impl Overlay {
         chain: &Chain,
         router: &mut Router,
     ) {
-        let roles = Self::get_roles(&proof.block_id.to_statement(), chain, router);
+        let statement = proof.block_id.to_statement();
+        let roles = Self::get_roles(&statement, chain, router);
         let recipients = self.list_recipients(sender, &roles, router).into_iter().chain(waiters);
-        router.send(
+        router.send_with_hint(
             recipients.filter(|recipient| ![sender, self.config.index].contains(recipient)),
             Message::Full(proof.clone()),
+            || self.verifier.select_hint(Claim::Group(&statement, &proof.full.signature), sender),
         );
     }
 

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use tiercert_crypto::Hint;
 use tiercert_types::{Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
 
 use super::{
@@ -127,6 +128,16 @@ impl Router {
     }
 
     pub fn send(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: VerifiedMessage) {
+        self.send_with_hint(recipients, message, || None);
+    }
+
+    /// Calls `select_hint` only if there are `recipients`.
+    pub fn send_with_hint(
+        &mut self,
+        recipients: impl IntoIterator<Item = ValidatorIndex>,
+        message: VerifiedMessage,
+        select_hint: impl FnOnce() -> Option<Hint>,
+    ) {
         let (mut seen, mut peers) = (Bitmap::new(self.config.validator_count), Vec::new());
         for recipient in recipients {
             if !seen.contains(recipient) && recipient != self.config.index {
@@ -137,7 +148,7 @@ impl Router {
         if seen.is_empty() {
             return;
         }
-        let bytes = message.encode();
+        let bytes = message.encode_with_hint(select_hint().as_ref());
 
         if !peers.is_empty() {
             self.outputs.push_back(Output::Send {

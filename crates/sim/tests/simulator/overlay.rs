@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_protocol::{Hop, Message, ShareRoute};
-use tiercert_sim::{Config, SECOND, Traffic};
+use tiercert_sim::{Config, SECOND, Simulation, Traffic};
 use tiercert_types::{Level, State, development::Faults, get_threshold};
 
 use crate::support::*;
@@ -208,6 +208,29 @@ fn small_cluster_merges_without_a_hedge_once_a_crash_is_reported() -> TestResult
             }
         }
         simulation.wait_for_new_block(&running, Level::Full, 2 * SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn certificates_of_a_large_set_travel_with_their_hints() -> TestResult {
+    for (validator_count, uses_bls) in [(31, false), (96, false), (32, true)] {
+        let mut simulation = Simulation::new(Config { uses_bls, ..Config::new(validator_count) });
+        // A fault injector encodes each message again.
+        for process in 0..validator_count {
+            simulation.set_faults(process, Faults { stale_probability: 1e-9, ..Faults::default() });
+        }
+        simulation.wait_for_new_block(&[0], Level::Saved, 10 * SECOND)?;
+        let messages = record_messages(&mut simulation, |_, message| message.get_hinted_signature());
+        simulation.hint_count = 0;
+        simulation.run_for(SECOND)?;
+        // Two blocks, with four certificates from each of two combiners.
+        let expected = if validator_count < 32 { 0..1 } else { 14 * validator_count..usize::MAX };
+        assert!(
+            !messages.borrow().is_empty() && expected.contains(&simulation.hint_count),
+            "{}",
+            simulation.hint_count
+        );
     }
     Ok(())
 }

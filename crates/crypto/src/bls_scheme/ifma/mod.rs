@@ -75,9 +75,20 @@ impl Ifma {
         unsafe { Lines::new(key) }
     }
 
-    /// Returns the Miller loop of all `pairs` of a point and lines, raised to the final exponent.
-    pub fn multiply_pairings(self, pairs: &[(G1Affine, &Lines)]) -> blst_fp12 {
+    /// See [`super::pairing::run_miller_loop_portably`]. The results differ by a factor in Fp2.
+    pub fn run_miller_loop(self, pairs: &[(G1Affine, &Lines)], root: Option<&blst_fp12>) -> blst_fp12 {
         // SAFETY: as above.
-        unsafe { pairing::exponentiate_finally(pairing::run_miller_loop(pairs)) }
+        unsafe { pairing::run_miller_loop(pairs, root) }
+    }
+
+    pub fn exponentiate_finally(self, value: blst_fp12) -> blst_fp12 {
+        // SAFETY: as above.
+        unsafe { pairing::exponentiate_finally(value) }
+    }
+
+    /// See [`super::hint::multiply_powers_portably`].
+    pub fn multiply_powers(self, table: &[blst_fp12], digits: &[usize]) -> blst_fp12 {
+        // SAFETY: as above.
+        unsafe { pairing::multiply_powers(table, digits) }
     }
 }

@@ -12,7 +12,7 @@ use super::{
     field::{Element, LANE_COUNT, Operand, Product, create_vector},
     lines::{LineBatch, Lines},
 };
-use crate::curve::{CURVE_PARAMETER, conjugate};
+use crate::curve::{CURVE_PARAMETER, apply_frobenius, conjugate, invert};
 
 const DEGREE: usize = 6;
 const EVEN_LANES: u8 = 0b0101_0101;
@@ -215,16 +215,20 @@ fn evaluate_lines(
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub fn run_miller_loop(pairs: &[(G1Affine, &Lines)]) -> blst_fp12 {
+pub fn run_miller_loop(pairs: &[(G1Affine, &Lines)], root: Option<&blst_fp12>) -> blst_fp12 {
     let load_doubled = |coordinate: blst_fp| Element::load([coordinate; LANE_COUNT]).shift_left::<1>();
     let prepare_point = |point: &G1Affine| {
         (load_doubled(point.as_ref().x).negate(u8::MAX).carry(), load_doubled(point.as_ref().y).carry())
     };
     let points: Vec<_> = pairs.iter().map(|(point, _)| prepare_point(point)).collect();
     let mut evaluated = vec![[[Operand::ZERO; 3]; 3]; pairs.len()];
-    let (mut product, mut line_index) = (Complex::load(&blst_fp12::default()), 0);
+    let (mut product, mut line_index) = (Complex::load(&root.copied().unwrap_or_default()), 0);
+    let root = root.map(|_| product.to_factor());
     for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
         product = product.square();
+        if let Some(root) = root.as_ref().filter(|_| CURVE_PARAMETER >> bit & 1 == 1) {
+            product = product.multiply(root);
+        }
         for _ in 0..=CURVE_PARAMETER >> bit & 1 {
             for (((_, lines), (x, y)), evaluated) in pairs.iter().zip(&points).zip(&mut evaluated) {
                 if line_index % LANE_COUNT == 0 {
@@ -238,40 +242,44 @@ pub fn run_miller_loop(pairs: &[(G1Affine, &Lines)]) -> blst_fp12 {
     product.store()
 }
 
-/// Raises a value of the cyclotomic subgroup to the power z, which is negative.
+/// For each of `factors`, squares `power` and multiplies it by the factor if there is one. All are in the cyclotomic
+/// subgroup. Unless `power` comes from a reduction, the first factor must be present.
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn raise_to_curve_parameter(value: &Complex) -> Complex {
-    let (mut power, base, mut unreduced_count) = (*value, value.to_factor(), 0);
-    // The second bit is set, so `value` is squared only once before a reduction.
-    for bit in (0..CURVE_PARAMETER.ilog2()).rev() {
+fn square_and_multiply<'a>(mut power: Complex, factors: impl Iterator<Item = Option<&'a Factor>>) -> Complex {
+    let mut unreduced_count = 0;
+    for factor in factors {
         (power, unreduced_count) = (power.square_cyclotomic(), unreduced_count + 1);
-        if CURVE_PARAMETER >> bit & 1 == 1 {
-            (power, unreduced_count) = (power.multiply(&base), 0);
+        if let Some(factor) = factor {
+            (power, unreduced_count) = (power.multiply(factor), 0);
         } else if unreduced_count == MAX_UNREDUCED_SQUARINGS {
             (power, unreduced_count) =
                 (Complex { real: power.real.reduce(), imaginary: power.imaginary.reduce() }, 0);
         }
     }
-    power.conjugate()
+    power
 }
 
-/// Raises to the power `p^count`.
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn apply_frobenius(value: &Complex, count: usize) -> Complex {
-    let mut image = blst_fp12::default();
-    // SAFETY: the pointers are valid, and the callers pass 1 or 2, which the function supports.
-    unsafe { blst::blst_fp12_frobenius_map(&mut image, &value.store(), count) };
-    Complex::load(&image)
+pub fn multiply_powers(table: &[blst_fp12], digits: &[usize]) -> blst_fp12 {
+    let table = Vec::from_iter(table.iter().map(|entry| Complex::load(entry).to_factor()));
+    let factors = digits.iter().map(|&digit| (digit != 0).then(|| &table[digit]));
+    square_and_multiply(Complex::load(&blst_fp12::default()), factors).store()
+}
+
+/// Raises a value of the cyclotomic subgroup to the power z, which is negative.
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn raise_to_curve_parameter(value: &Complex) -> Complex {
+    let (base, bits) = (value.to_factor(), (0..CURVE_PARAMETER.ilog2()).rev());
+    square_and_multiply(*value, bits.map(|bit| (CURVE_PARAMETER >> bit & 1 == 1).then_some(&base)))
+        .conjugate()
 }
 
 /// Raises to the power `(p^6 - 1) (p^2 + 1) ((z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3)`, as `blst` does.
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub fn exponentiate_finally(value: blst_fp12) -> blst_fp12 {
     let multiply = |left: &Complex, right: &Complex| left.multiply(&right.to_factor());
-    let mut inverse = blst_fp12::default();
-    // SAFETY: the pointers are valid.
-    unsafe { blst::blst_fp12_inverse(&mut inverse, &value) };
-    let unitary = multiply(&Complex::load(&conjugate(value)), &Complex::load(&inverse));
+    let apply_frobenius = |value: &Complex, count| Complex::load(&apply_frobenius(&value.store(), count));
+    let unitary = multiply(&Complex::load(&conjugate(value)), &Complex::load(&invert(&value)));
     let base = multiply(&apply_frobenius(&unitary, 2), &unitary);
     let mut power = base;
     for _ in 0..2 {

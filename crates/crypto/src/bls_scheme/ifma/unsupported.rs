@@ -39,7 +39,15 @@ impl Ifma {
         match self {}
     }
 
-    pub fn multiply_pairings(self, _: &[(G1Affine, &Lines)]) -> blst_fp12 {
+    pub fn run_miller_loop(self, _: &[(G1Affine, &Lines)], _: Option<&blst_fp12>) -> blst_fp12 {
+        match self {}
+    }
+
+    pub fn exponentiate_finally(self, _: blst_fp12) -> blst_fp12 {
+        match self {}
+    }
+
+    pub fn multiply_powers(self, _: &[blst_fp12], _: &[usize]) -> blst_fp12 {
         match self {}
     }
 }

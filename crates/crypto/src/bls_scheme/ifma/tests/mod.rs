@@ -9,6 +9,7 @@ use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 use group::{CurveAffine, Group};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tiercert_types::ByteArray;
 
 use self::inputs::*;
 use super::{
@@ -16,8 +17,13 @@ use super::{
     field::{Element, MODULUS},
 };
 use crate::{
-    bls_scheme::pairing::{compute_lines_portably, multiply_pairings_portably},
-    curve::{BulkPoint, Scalars, conjugate, decompress_point, encode_signature, is_valid_signature},
+    Hint,
+    bls_scheme::hint::{decode_root, decode_signature, multiply_powers_portably},
+    bls_scheme::pairing::{compute_lines_portably, run_miller_loop_portably},
+    curve::{
+        BulkPoint, CURVE_PARAMETER, Scalars, conjugate, decompress_point, encode_signature,
+        is_valid_signature,
+    },
 };
 
 /// Reports a skip on standard error itself, because the test harness hides what `eprintln!` prints.
@@ -161,7 +167,13 @@ fn the_pairing_product_matches_blst() {
     let mut generator = ChaCha8Rng::seed_from_u64(6);
     let mut edge_points = create_edge_points(&mut generator);
     edge_points.retain(|point| (!point.is_identity()).into());
-    assert_eq!(ifma.multiply_pairings(&[]), blst_fp12::default());
+    let multiply_in_lanes = |pairs: &[(G1Affine, &Lines)], root: Option<&blst_fp12>| {
+        ifma.exponentiate_finally(ifma.run_miller_loop(pairs, root))
+    };
+    let multiply_portably = |pairs: &[(G1Affine, &[blst_fp6])], root: Option<&blst_fp12>| {
+        run_miller_loop_portably(pairs, root).final_exp()
+    };
+    assert_eq!(multiply_in_lanes(&[], None), blst_fp12::default());
     for pair_count in (1..=4).cycle().take(300) {
         let points = draw_colliding_points(&mut generator, &edge_points, pair_count);
         let candidates = [G2Affine::generator(), G2Projective::random(&mut generator).into()];
@@ -173,19 +185,45 @@ fn the_pairing_product_matches_blst() {
         let (raw_keys, raw_points): (Vec<_>, Vec<_>) =
             keys.iter().zip(&points).map(|(key, point)| (*key.as_ref(), *point.as_ref())).unzip();
         let expected = conjugate(blst_fp12::miller_loop_n(&raw_keys, &raw_points).final_exp());
-        assert_eq!(
-            [ifma.multiply_pairings(&vector_pairs), multiply_pairings_portably(&pairs)],
-            [expected; 2]
-        );
+        assert_eq!([multiply_in_lanes(&vector_pairs, None), multiply_portably(&pairs, None)], [expected; 2]);
 
         // No key has these lines, but they take the field operations to their bounds.
         let mut edge_lines = vec![blst_fp6::default(); lines[0].len()];
         for part in edge_lines.iter_mut().flat_map(|line| &mut line.fp2).flat_map(|term| &mut term.fp) {
             *part = create_edge_element(&mut generator);
         }
+        let root = Some(blst_fp12 { fp6: [edge_lines[0], edge_lines[1]] }).filter(|_| generator.random());
         assert_eq!(
-            ifma.multiply_pairings(&[(points[0], &Lines::load(&edge_lines))]),
-            multiply_pairings_portably(&[(points[0], &edge_lines)])
+            multiply_in_lanes(&[(points[0], &Lines::load(&edge_lines))], root.as_ref()),
+            multiply_portably(&[(points[0], &edge_lines)], root.as_ref())
         );
+    }
+}
+
+#[test]
+fn the_product_of_powers_matches_blst() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(8);
+    let create_entry = |_| {
+        decode_root(&Hint { preimage: ByteArray([0; _]), root: ByteArray(generator.random()) }).final_exp()
+    };
+    let table = Vec::from_iter((0..16).map(create_entry));
+    for zero_fraction in [0.0, 0.5, 0.9, 0.99, 1.0] {
+        let draw_digit =
+            |_| if generator.random_bool(zero_fraction) { 0 } else { generator.random_range(1..16) };
+        let digits = Vec::from_iter((0..384).map(draw_digit));
+        assert_eq!(ifma.multiply_powers(&table, &digits), multiply_powers_portably(&table, &digits));
+    }
+}
+
+/// It needs no vector instructions, but the edge points are here.
+#[test]
+fn required_a_hint_yields_only_points_of_the_subgroup() {
+    for preimage in create_edge_points(&mut ChaCha8Rng::seed_from_u64(9)) {
+        let hint = Hint { preimage: ByteArray(preimage.to_uncompressed()), root: ByteArray([0; _]) };
+        let image = G1Affine::from(multiply_by_bytes(preimage.into(), &(CURVE_PARAMETER + 1).to_le_bytes()));
+        assert!(bool::from(image.is_torsion_free()));
+        assert_eq!(decode_signature(&encode_signature(image), &hint), Some(image).filter(is_valid_signature));
+        assert_eq!(decode_signature(&encode_signature(preimage), &hint), None);
     }
 }
