@@ -68,6 +68,24 @@ fn measure_primitives() {
         print_cost(&format!("verify, {count} random signers"), |_| assert!(scheme.verify(&[claim])));
         print_cost("the same with the group signature", |_| assert!(scheme.verify(&[claim, group_claim])));
     }
+    // Like a certificate of a cluster: whole shards, with 4% of their votes missing.
+    let aggregate = chain.sign_aggregate(&STATEMENT, (0..700u32).filter(|index| index % 27 != 5));
+    print_cost("verify, 674 signers in runs", |_| {
+        assert!(scheme.verify(&[Claim::Aggregate(&STATEMENT, &aggregate)]))
+    });
+    for (name, claim) in
+        [("674 signers in runs", Claim::Aggregate(&STATEMENT, &aggregate)), ("group signature", group_claim)]
+    {
+        let hint = scheme.compute_hint(claim);
+        print_cost(&format!("compute_hint, {name}"), |_| scheme.compute_hint(claim));
+        print_cost(&format!("verify_with_hint, {name}"), |_| {
+            assert!(scheme.verify_with_hint(claim, hint.as_ref()))
+        });
+    }
+    let mut votes: Vec<_> = (0..32u32).map(|index| chain.sign_aggregate(&STATEMENT, [index])).collect();
+    print_cost("aggregate, 32 votes", |_| scheme.aggregate(&STATEMENT, &Vec::from_iter(&votes)));
+    votes[20].signature = group_signature;
+    print_cost("the same with one invalid vote", |_| scheme.aggregate(&STATEMENT, &Vec::from_iter(&votes)));
     let shards: Vec<_> =
         (0..33).map(|shard| chain.sign_aggregate(&STATEMENT, shard * 30..shard * 30 + 29)).collect();
     print_cost("aggregate, 33 shards", |_| scheme.aggregate(&STATEMENT, &shards.iter().collect::<Vec<_>>()));

@@ -3,12 +3,13 @@
 //! The parts carry no random coefficients: errors that cancel leave a valid sum, which is all that is claimed.
 //! For the same reason only the sum gets a subgroup check, unless it fails that check.
 
-use blstrs::G1Affine;
-use group::CurveAffine;
+use blstrs::{G1Affine, G2Projective};
+use group::{CurveAffine, Group};
 use tiercert_types::{Aggregate, Bitmap};
 
 use super::{
     bulk::decompress_points,
+    pairing::Residual,
     search::{Batch, SearchMethod, Weights},
 };
 use crate::{
@@ -33,10 +34,25 @@ impl PartBatch {
         }
     }
 
-    /// Rejects the parts that spoil the pairing check. Returns the remaining sum if it is a valid signature.
-    fn compute_valid_sum(&mut self, method: SearchMethod) -> Option<G1Affine> {
-        self.reject_items(&self.items.find_invalid(method));
+    /// Returns the sum if it is in the subgroup and is not the identity.
+    fn compute_sum(&self) -> Option<G1Affine> {
         Some(Weights::Equal.add_points(&self.items.signatures).into()).filter(is_valid_signature)
+    }
+
+    /// Rejects the invalid parts, and returns the sum of the others. `residual` is that of all parts, if it is known.
+    fn remove_invalid(&mut self, method: SearchMethod, residual: Option<Residual>) -> Option<G1Affine> {
+        self.reject_items(&match residual {
+            Some(residual) => self.items.search_items(method, residual),
+            None => self.items.find_invalid(method),
+        });
+        self.compute_sum().or_else(|| {
+            let is_outside_subgroup =
+                |&index: &usize| !is_valid_signature(&self.items.signatures[index].into());
+            let indices: Vec<usize> = (0..self.part_indices.len()).filter(is_outside_subgroup).collect();
+            self.reject_items(&indices);
+            self.reject_items(&self.items.find_invalid(method));
+            self.compute_sum()
+        })
     }
 }
 
@@ -53,22 +69,30 @@ pub fn aggregate_parts(
     let signatures = decompress_points(&parts.iter().map(|part| part.signature).collect::<Vec<_>>());
     for (index, (part, signature)) in parts.iter().zip(signatures).enumerate() {
         let signature = signature.filter(|point| bool::from(!point.is_identity()));
-        match signature.zip(vote_keys.add_keys(&part.signers)) {
+        let is_well_formed = part.signers.is_valid_for(vote_keys.get_count()) && !part.signers.is_empty();
+        match signature.filter(|_| is_well_formed) {
             None => batch.invalid_parts.push(index),
-            Some((signature, key)) if part.signers.is_disjoint(&signers) => {
+            Some(signature) if part.signers.is_disjoint(&signers) => {
                 signers.union_with(&part.signers);
                 batch.part_indices.push(index);
                 batch.items.signatures.push(signature.into());
-                batch.items.keys.push(key);
             }
             Some(_) => {}
         }
     }
-    let sum = batch.compute_valid_sum(method).or_else(|| {
-        let is_outside_subgroup = |&index: &usize| !is_valid_signature(&batch.items.signatures[index].into());
-        let indices: Vec<usize> = (0..batch.part_indices.len()).filter(is_outside_subgroup).collect();
-        batch.reject_items(&indices);
-        batch.compute_valid_sum(method)
+    // The key of all signers costs far less than the key of each part, which only a search needs.
+    let key = vote_keys.add_keys(&signers).filter(|_| method != SearchMethod::OneByOne);
+    let total = G1Affine::from(Weights::Equal.add_points(&batch.items.signatures));
+    let residual = key.map(|key| Residual::compute(&total, &message, &key.into()));
+    let sum = Some(total)
+        .filter(|total| residual.is_some_and(|residual| residual.is_one()) && is_valid_signature(total));
+    let sum = sum.or_else(|| {
+        let keys =
+            Vec::from_iter(batch.part_indices.iter().map(|&index| vote_keys.add_keys(&parts[index].signers)));
+        batch.items.keys = keys.iter().map(|key| key.unwrap_or(G2Projective::identity())).collect();
+        // If a key of the genesis does not decode, `residual` is unknown too.
+        batch.reject_items(&Vec::from_iter((0..keys.len()).filter(|&index| keys[index].is_none())));
+        batch.remove_invalid(method, residual)
     });
     let aggregate = sum.map(|sum| {
         let mut signers = Bitmap::new(vote_keys.get_count());

@@ -70,8 +70,13 @@ impl Batch {
                 .filter(|&index| !self.compute_residual(index..index + 1, Weights::Equal).is_one())
                 .collect();
         }
+        self.search_items(method, self.compute_residual(all, Weights::Equal))
+    }
+
+    /// As [`Batch::find_invalid`], given the `residual` of all items.
+    pub fn search_items(&self, method: SearchMethod, residual: Residual) -> Vec<usize> {
         let mut search = Search { batch: self, method, invalid: Vec::new() };
-        search.search_range(all.clone(), self.compute_residual(all, Weights::Equal), None);
+        search.search_range(0..self.signatures.len(), residual, None);
         search.invalid
     }
 }
