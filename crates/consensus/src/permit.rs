@@ -1,4 +1,4 @@
-//! Permissions to sign. Only the voter creates them, and the holder of the keys signs nothing without one.
+//! Permissions to sign. Only the voter creates them, and the holder of the keys releases no signature without one.
 
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@
 //! 4. On a timeout it votes to skip the view, unless it has cast a commit vote in it.
 //! 5. A validator that knows a block to be final casts the commit vote for it, whatever it did in that view.
 //!
-//! A vote is durable before it is signed, with the blocks and proofs that allowed it. A store vote is signed
+//! A vote is durable before it is permitted, with the blocks and proofs that allowed it. A store vote is permitted
 //! once the blocks up to its height are durable.
 
 use std::{
