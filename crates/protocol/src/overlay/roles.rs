@@ -56,6 +56,7 @@ impl CellRoles {
 pub struct Roles {
     topology: Arc<Topology>,
     term: u64,
+    orders: Arc<Orders>,
     pub active: Bitmap,
     pub regions: Vec<RegionRoles>,
     pub shards: Vec<ShardRoles>,
@@ -119,9 +120,20 @@ fn shuffle(members: &[ValidatorIndex], term: u64) -> Vec<ValidatorIndex> {
     members
 }
 
-impl Roles {
-    fn new(topology: Arc<Topology>, term: u64, active: Bitmap) -> Self {
-        let is_active = |validator: &ValidatorIndex| active.contains(*validator);
+/// The order in which the members of each region, shard and cell fill its roles. It depends only on the term, so a
+/// change of the active set need not sort all validators again.
+struct Orders {
+    regions: Vec<Vec<ValidatorIndex>>,
+    shards: Vec<Vec<ValidatorIndex>>,
+    cells: Vec<Vec<ValidatorIndex>>,
+}
+
+fn count_regional_roles(topology: &Topology) -> usize {
+    topology.redundancy + STANDBY_AGGREGATOR_COUNT + MAX_STRIPE_COUNT + MERGER_COUNT
+}
+
+impl Orders {
+    fn new(topology: &Topology, term: u64) -> Self {
         // Each level avoids the holders of the levels above, which bounds what one validator does for a block.
         let mut holders = Bitmap::new(topology.validator_count);
         let mut draw_order = |members: &[ValidatorIndex], holder_count: usize| {
@@ -135,11 +147,29 @@ impl Roles {
             order
         };
 
+        Self {
+            regions: topology
+                .regions
+                .iter()
+                .map(|members| draw_order(members, count_regional_roles(topology)))
+                .collect(),
+            shards: topology
+                .shards
+                .iter()
+                .map(|shard| draw_order(&shard.members, topology.redundancy))
+                .collect(),
+            cells: topology.cells.iter().map(|cell| draw_order(&cell.members, 0)).collect(),
+        }
+    }
+}
+
+impl Roles {
+    fn new(topology: Arc<Topology>, (term, orders): (u64, Arc<Orders>), active: Bitmap) -> Self {
+        let is_active = |validator: &ValidatorIndex| active.contains(*validator);
         let aggregator_count = topology.redundancy + STANDBY_AGGREGATOR_COUNT;
         let min_merger_count = if topology.validator_count >= LARGE_SET_SIZE { 8 } else { 2 };
-        let regions = topology.regions.iter().map(|members| {
-            let holder_count = aggregator_count + MAX_STRIPE_COUNT + MERGER_COUNT;
-            let mut aggregators = assign(&draw_order(members, holder_count), holder_count, &active);
+        let regions = orders.regions.iter().map(|order| {
+            let mut aggregators = assign(order, count_regional_roles(&topology), &active);
             let mergers = aggregators.split_off(aggregator_count + MAX_STRIPE_COUNT);
             let relays = aggregators.split_off(aggregator_count);
             // A region with too few validators borrows mergers, so that the merge is always split.
@@ -151,22 +181,24 @@ impl Roles {
             }
         });
         let regions = regions.collect();
-        let shards = topology.shards.iter().map(|shard| {
-            let order = draw_order(&shard.members, topology.redundancy);
-            let combiners = assign(&order, topology.redundancy, &active);
-            let standby = order.iter().copied().filter(is_active).chain(order.iter().copied());
-            ShardRoles { combiners: extend_distinct(&combiners, standby, order.len()) }
+        let shards = orders.shards.iter().map(|order| {
+            let mut combiners = extend_distinct(&assign(order, topology.redundancy, &active), [], 0);
+            let mut standby =
+                Vec::from_iter(order.iter().copied().filter(|member| !combiners.contains(member)));
+            standby.sort_by_key(|member| !is_active(member));
+            combiners.extend(standby);
+            ShardRoles { combiners }
         });
         let shards = shards.collect();
-        let cells = topology.cells.iter().map(|cell| {
-            let (order, is_active) = (draw_order(&cell.members, 0), cell.members.iter().any(is_active));
+        let cells = orders.cells.iter().map(|order| {
+            let is_active = order.iter().any(is_active);
             CellRoles {
-                relays: if is_active { assign(&order, MAX_DATA_STRIPE_COUNT, &active) } else { order },
+                relays: if is_active { assign(order, MAX_DATA_STRIPE_COUNT, &active) } else { order.clone() },
                 is_active,
             }
         });
         let cells = cells.collect();
-        Self { topology, term, active, regions, shards, cells }
+        Self { topology, term, orders, active, regions, shards, cells }
     }
 
     pub fn iter_cells(&self, region: usize) -> impl Iterator<Item = &CellRoles> {
@@ -351,8 +383,10 @@ impl RoleCache {
         if let Some(roles) = computed.iter().find(|roles| roles.term == term && roles.active == *active) {
             return roles.clone();
         }
+        let orders = computed.iter().find(|roles| roles.term == term).map(|roles| roles.orders.clone());
+        let orders = orders.unwrap_or_else(|| Arc::new(Orders::new(&self.topology, term)));
         computed.truncate(Self::CAPACITY);
-        computed.push_front(Arc::new(Roles::new(self.topology.clone(), term, active.clone())));
+        computed.push_front(Arc::new(Roles::new(self.topology.clone(), (term, orders), active.clone())));
         computed[0].clone()
     }
 
