@@ -11,6 +11,7 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, ValidatorIndex};
 
 use crate::{
+    budget::Budget,
     chain::Chain,
     config::Config,
     data::{Proposals, is_scheduled},
@@ -19,7 +20,7 @@ use crate::{
         BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, ShareRoute, VerifiedMessage,
         VerifiedProposal,
     },
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
     recovery::PeerQueries,
     schedule::{MAX_EVIDENCE_COUNT, Metadata},
     sync::Fetcher,
@@ -42,6 +43,7 @@ fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
 /// The parts whose state decides what is needed.
 pub struct Ingress<'a> {
     pub config: &'a Config,
+    pub budget: &'a mut Budget,
     pub verifier: &'a Verifier,
     pub chain: &'a Chain,
     pub proposals: &'a Proposals,
@@ -55,27 +57,28 @@ impl Ingress<'_> {
         &mut self,
         sender: ValidatorIndex,
         bytes: &[u8],
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<VerifiedMessage> {
-        if sender.as_usize() >= self.config.validator_count || router.health.is_ignored(sender) {
+        let now_us = context.now.monotonic_us;
+        if self.budget.is_ignored(sender, now_us) {
             return None;
         }
-        router.health.set_reachable(sender, true);
         let result = Message::decode_with_hint(bytes).map_err(|_| Invalid).and_then(|(message, hint)| {
             if let Some((signature, hint)) = message.get_hinted_signature().zip(hint) {
                 self.verifier.record_hint(signature, hint);
             }
-            require(!is_expensive_request(&message) || router.health.admit_request(sender), Unneeded)?;
+            require(!is_expensive_request(&message) || self.budget.admit_request(sender, now_us), Unneeded)?;
             require(self.is_well_formed(sender, &message), Invalid)?;
             if let Message::Final { proof, .. } = &message {
-                self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, router);
+                self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, context);
             }
             self.verify(message)
         });
         match result {
             Ok(message) => return Some(message),
             Err(Unneeded) => {}
-            Err(Invalid) => router.health.blame_relay(sender),
+            Err(Invalid) => outbox.blame_relay(sender),
         }
         None
     }
@@ -295,6 +298,8 @@ fn is_expensive_request(message: &Message) -> bool {
             | BlockRequest { .. }
             | StripeRequest { .. }
             | Progress(_)
+            | Share { .. }
+            | MergeRequest { .. }
             | Probe { .. }
             | VoteReminder
             | RecoveryRequest { .. }

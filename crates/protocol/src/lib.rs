@@ -13,6 +13,7 @@
 #![forbid(unsafe_code)]
 
 mod agreement;
+mod budget;
 mod chain;
 mod coding;
 mod config;

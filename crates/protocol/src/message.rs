@@ -324,7 +324,7 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;
 
-/// The only type that the router sends.
+/// The only type that the outbox sends.
 ///
 /// ```
 /// # use {tiercert_consensus::Verified, tiercert_protocol::{Message, VerifiedMessage}, tiercert_types::Certificate};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tiercert_consensus::BlockId;
 use tiercert_types::{Block, Hash, Statement};
 
-use crate::{keys::Signer, overlay::router::Router, time::Timers};
+use crate::{keys::Signer, overlay::context::Context, time::Timers};
 
 /// The validators of a host spread their work over this many instants, so that they delay no message in transit.
 const PHASE_COUNT: u64 = 32;
@@ -25,14 +25,14 @@ impl Presigning {
         &mut self,
         valid_block: Option<&Arc<Block>>,
         signer: &Signer,
-        router: &Router,
+        context: &Context,
         timers: &mut Timers,
     ) {
         let Some(block) = valid_block else { return };
         if std::mem::replace(&mut self.block_hash, block.hash) != block.hash {
             signer.presign_vote(Statement::Prepare { view: block.header.get_view(), block_hash: block.hash });
             // Until `local_us` has passed, the prepare votes of this host's other validators are more urgent.
-            let (local_us, index) = (router.get_timeouts().local_us, u64::from(router.get_config().index.0));
+            let (local_us, index) = (context.timeouts.local_us, u64::from(context.config.index.0));
             self.start_at_us = Some(timers.start(local_us + local_us * (index % PHASE_COUNT) / PHASE_COUNT));
         } else if self.start_at_us.take_if(|start_at_us| timers.poll(*start_at_us)).is_some() {
             let id = BlockId::new(block);

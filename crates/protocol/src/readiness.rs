@@ -12,7 +12,7 @@ use tiercert_types::{Bitmap, Health, Height, NotReadyReason, ValidatorIndex, dev
 use crate::{
     chain::Chain,
     config::Config,
-    overlay::router::Router,
+    overlay::context::Context,
     recovery::PeerQueries,
     time::{Time, Timers},
     timeouts::Timeouts,
@@ -122,13 +122,13 @@ impl Readiness {
 
     /// Notes the proof of a new view. Only a prepare proof from a peer, `may_be_slow`, shows that views take long
     /// because hosts are overloaded: a validator that cannot send still forms a proof of its own after a partition.
-    pub fn record_proof(&mut self, may_be_slow: bool, router: &Router) {
-        self.quorum.record_proof(may_be_slow, router.get_time().monotonic_us, &router.get_timeouts());
+    pub fn record_proof(&mut self, may_be_slow: bool, context: &Context) {
+        self.quorum.record_proof(may_be_slow, context.now.monotonic_us, &context.timeouts);
     }
 
     /// The monotonic time until which the last new proof counts as recent, however old that proof is.
-    pub fn get_progress_expiry_us(&self, router: &Router) -> u64 {
-        self.quorum.get_silence_us(&router.get_timeouts())
+    pub fn get_progress_expiry_us(&self, context: &Context) -> u64 {
+        self.quorum.get_silence_us(&context.timeouts)
     }
 
     /// Whether only the bound on the cluster's time keeps the validator from being ready.
@@ -141,7 +141,7 @@ impl Readiness {
         is_voting: bool,
         queries: &PeerQueries,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
         timers: &mut Timers,
     ) {
         let root_time_ms = self.config.slots.get_time_ms(chain.get_tree().get_root().header.slot);
@@ -154,8 +154,8 @@ impl Readiness {
             }
         }
         let lead_us = queries.get_clock_lead_us(timers.now);
-        let reason = self.find_reason(is_voting, lead_us, chain, &router.get_timeouts(), timers);
-        self.update_up_validators(reason, queries.get_responsive_peers(), chain, router);
+        let reason = self.find_reason(is_voting, lead_us, chain, &context.timeouts, timers);
+        self.update_up_validators(reason, queries.get_responsive_peers(), chain, context);
         self.health.is_voting = is_voting;
         self.health.clock_error_ms = match reason {
             Some(NotReadyReason::WrongClock) => {
@@ -245,14 +245,14 @@ impl Readiness {
         reason: Option<NotReadyReason>,
         responsive_peers: Option<&Bitmap>,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
         let mut up_validators =
             responsive_peers.cloned().unwrap_or_else(|| chain.get_latest().metadata.get_active());
         if matches!(reason, Some(NotReadyReason::NoQuorum | NotReadyReason::Recovering))
             && responsive_peers.is_none()
         {
-            up_validators.subtract(router.health.get_unreachable());
+            up_validators.subtract(context.failures.get_unreachable());
         }
         up_validators.insert(self.config.index);
         if up_validators != self.up_validators {

@@ -71,6 +71,11 @@ impl Timeouts {
         }
     }
 
+    /// With long block intervals, a lost transaction must still be repeated before its expiry.
+    pub fn get_transaction_us(&self) -> u64 {
+        self.inclusion_us.min(self.view_us.max(10_000_000))
+    }
+
     /// By how much `hedge_us` is stretched.
     pub fn get_stretch_us(&self) -> u64 {
         self.hedge_us - get_base_hedge_us(self.delay_us)

@@ -13,6 +13,7 @@ use tiercert_types::{
 
 use crate::{
     agreement::{Agreement, Permit},
+    budget::Budget,
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
@@ -21,7 +22,11 @@ use crate::{
     keys::{Signer, Verifier, get_preliminary},
     log::Log,
     message::{Condition, FullProof, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
-    overlay::{Overlay, router::Router},
+    overlay::{
+        Overlay,
+        context::Context,
+        outbox::{Outbox, Report},
+    },
     presigning::Presigning,
     readiness::Readiness,
     recovery::{ClusterStatus, PeerQueries, Responder},
@@ -36,7 +41,9 @@ pub struct Validator {
     signer: Signer,
     presigning: Presigning,
     verifier: Verifier,
-    router: Router,
+    context: Context,
+    outbox: Outbox,
+    budget: Budget,
     log: Log,
     chain: Chain,
     agreement: Agreement,
@@ -61,7 +68,7 @@ const MAX_SETTLED_US: u64 = 100_000;
 const MAX_IGNORED_JUMP_US: u64 = 100;
 
 /// Each step reads the chain afresh, and any change starts the list again. So the order sets only the urgency.
-const STEPS: [fn(&mut Validator, &mut Timers); 9] = [
+const STEPS: [fn(&mut Validator); 9] = [
     Validator::advance_chain,
     Validator::advance_agreement,
     Validator::advance_overlay,
@@ -83,8 +90,8 @@ impl Validator {
         let chain =
             Chain::restore(config.clone(), &durable_state, transaction_index, Damage::new(unindexed_heights));
         let (mut rng, mut log) = (ChaCha8Rng::seed_from_u64(seed), Log::default());
-        let mut router = Router::new(config.clone(), rng.random());
-        router.set_time(now);
+        let mut context = Context::new(config.clone(), rng.random());
+        context.set_time(now);
         Self {
             agreement: Agreement::restore(config.clone(), verifier.clone(), &durable_state, &chain, &mut log),
             overlay: Overlay::new(config.clone(), signer.clone(), verifier.clone()),
@@ -100,27 +107,32 @@ impl Validator {
             deadline_us: now.monotonic_us,
             settled_at: None,
             max_backlog: 0,
+            outbox: Outbox::new(config.clone(), now),
+            budget: Budget::default(),
             config,
             signer,
             verifier,
-            router,
+            context,
             log,
             chain,
         }
     }
 
     pub fn handle(&mut self, input: Input, now: Time) {
-        self.router.set_time(now);
+        self.context.set_time(now);
         let settled_at = self.settled_at.take();
         match input {
+            Input::Message { sender, .. } if sender.as_usize() >= self.config.validator_count => {}
             Input::Message { sender, bytes } => {
-                let needs_pass = self.handle_bytes(sender, &bytes);
-                self.settled_at = settled_at.filter(|_| !needs_pass && !self.router.has_output());
+                let needs_pass = self.handle_bytes(sender, &bytes) | self.apply_reports();
+                self.settled_at = settled_at.filter(|_| !needs_pass && !self.outbox.has_output());
             }
             Input::Synced(sync_id) => self.log.handle_synced(sync_id),
-            Input::JobFinished(result) => self.threshold.handle_job_result(result, &mut self.router),
+            Input::JobFinished(result) => {
+                self.threshold.handle_job_result(result, &self.context, &mut self.outbox)
+            }
             Input::Reachability { peer, is_reachable } => {
-                self.router.health.set_reachable(peer, is_reachable)
+                self.context.failures.set_reachable(peer, is_reachable)
             }
             Input::DamagedHeights(heights) => self.chain.damage.set_heights(heights),
             Input::ResetMaxima => {
@@ -132,24 +144,53 @@ impl Validator {
 
     /// Runs steps until one has an effect. Returns `false` when nothing is left to do before the deadline.
     pub fn advance(&mut self, now: Time) -> bool {
-        self.router.set_time(now);
+        self.context.set_time(now);
         if self.settled_at.is_some_and(|settled_at| {
             now.monotonic_us < self.deadline_us.min(settled_at.monotonic_us + MAX_SETTLED_US)
                 && now.get_jump_us(settled_at) <= MAX_IGNORED_JUMP_US
         }) {
             return false;
         }
-        let (mut timers, revision) = (Timers::new(now), self.chain.get_revision());
+        let revision = self.chain.get_revision();
+        self.outbox.timers = Timers::new(now);
         let has_effect = STEPS.iter().any(|step| {
-            step(self, &mut timers);
-            self.log.has_output()
-                || self.router.has_output()
+            step(self);
+            self.apply_reports()
+                || self.log.has_output()
+                || self.outbox.has_output()
                 || self.threshold.has_job()
                 || self.chain.get_revision() != revision
-                || timers.get_deadline_us() <= now.monotonic_us
+                || self.outbox.timers.get_deadline_us() <= now.monotonic_us
         });
-        (self.deadline_us, self.settled_at) = (timers.get_deadline_us(), (!has_effect).then_some(now));
+        (self.deadline_us, self.settled_at) =
+            (self.outbox.timers.get_deadline_us(), (!has_effect).then_some(now));
         has_effect
+    }
+
+    /// Updates the failure state from what the parts have reported, and returns whether they had reported anything.
+    fn apply_reports(&mut self) -> bool {
+        let Self { context, outbox, budget, .. } = self;
+        let (reports, now_us) = (outbox.take_reports(), context.now.monotonic_us);
+        for &(peer, report) in &reports {
+            match report {
+                Report::Late => context.failures.report_late(peer),
+                Report::Suspected => context.failures.suspect(peer),
+                Report::InvalidSignature | Report::InvalidVote { .. } => context.failures.blame_signer(peer),
+                Report::InvalidRelay => context.failures.blame_relay(peer),
+                Report::FalseAbsence => context.failures.distrust_absences(),
+            }
+            if matches!(report, Report::InvalidSignature | Report::InvalidVote { .. } | Report::InvalidRelay)
+            {
+                budget.charge_invalid_input(peer, now_us);
+            }
+            if let Report::InvalidVote { statement, is_share } = report
+                && context.has_thin_margin()
+                && !budget.is_ignored(peer, now_us)
+            {
+                outbox.send([peer], Message::ResendRequest { statement, is_share });
+            }
+        }
+        !reports.is_empty()
     }
 
     pub fn take_output(&mut self) -> Option<Output> {
@@ -157,7 +198,7 @@ impl Validator {
             .take_output()
             .or_else(|| self.log.take_output())
             .or_else(|| self.threshold.take_job().map(Output::Job))
-            .or_else(|| self.router.take_output())
+            .or_else(|| self.outbox.take_output())
     }
 
     /// The monotonic time by which to advance again, valid after [`Validator::advance`] returned `false`.
@@ -169,7 +210,7 @@ impl Validator {
     pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
         self.settled_at = None;
         match self.get_state() {
-            State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.router),
+            State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.context),
             State::Syncing => Err(Refusal::Syncing),
             State::NoQuorum => Err(Refusal::NoQuorum),
         }
@@ -203,25 +244,23 @@ impl Validator {
             max_block_amplification: self.proposals.max_amplification,
             ..Statistics::default()
         };
-        self.router.health.fill_statistics(&mut statistics);
+        self.context.failures.fill_statistics(&mut statistics);
         self.overlay.fill_statistics(&mut statistics);
         self.threshold.fill_statistics(&mut statistics);
         self.readiness.fill_statistics(&mut statistics);
-        let roles = self.overlay.get_role_assignment(&self.chain, &self.router);
+        let roles = self.overlay.get_role_assignment(&self.chain, &self.context);
         Diagnostics { statistics, roles, traces: self.traces.to_vec() }
     }
 
     /// Returns whether a pass is needed. About half of all messages need none: the second copy of each certificate,
     /// and the stripes between the first and the last.
     fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) -> bool {
-        let Self { config, verifier, chain, proposals, fetcher, queries, router, .. } = self;
-        let is_avoided =
-            |router: &Router| sender.as_usize() >= config.validator_count || router.health.is_avoided(sender);
-        let (was_avoided, revision) = (is_avoided(router), chain.get_revision());
-        let message =
-            Ingress { config, verifier, chain, proposals, fetcher, queries }.admit(sender, bytes, router);
+        let Self { config, budget, verifier, chain, proposals, fetcher, queries, context, outbox, .. } = self;
+        let (was_avoided, revision) = (context.failures.is_avoided(sender), chain.get_revision());
+        context.failures.set_reachable(sender, true);
+        let message = Ingress { config, budget, verifier, chain, proposals, fetcher, queries }
+            .admit(sender, bytes, context, outbox);
         let needs_pass = was_avoided
-            || is_avoided(router)
             || match &message {
                 // The fetcher notes the arrival of a stored block, even if it is rejected.
                 None => Message::has_final_tag(bytes),
@@ -239,10 +278,10 @@ impl Validator {
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
         let condition = self.get_condition();
-        let Self { chain, router, overlay, threshold, proposals, responder, .. } = self;
+        let Self { chain, context, outbox, overlay, threshold, proposals, responder, .. } = self;
         match message {
             Message::Final { block, proof } => {
-                self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, router)
+                self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, context)
             }
             Message::Block(block) => _ = chain.insert_block(&block),
             Message::Stripe { proposal, index, bytes, hop } => {
@@ -252,83 +291,92 @@ impl Validator {
                     proposal,
                     (index, bytes, hop),
                     &self.chain,
-                    &mut self.router,
+                    &self.context,
+                    &mut self.outbox,
                 );
             }
             Message::FinalRequest { from_height, block_count } => {
                 if from_height.0 > 0 && from_height <= chain.get_full_height() {
-                    router.send([sender], Message::FinalAcknowledgement { from_height });
-                    router.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
+                    outbox.send([sender], Message::FinalAcknowledgement { from_height });
+                    outbox.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
                 }
             }
             Message::FinalAcknowledgement { from_height } => {
                 self.fetcher.handle_acknowledgement(sender, from_height)
             }
             Message::BlockRequest { block_hash, ancestor_count } => {
-                serve_blocks(sender, block_hash, ancestor_count, chain, router)
+                serve_blocks(sender, block_hash, ancestor_count, chain, outbox)
             }
             Message::StripeRequest { view, proposer, indices } => {
-                proposals.handle_request(sender, (view, proposer), &indices, router)
+                proposals.handle_request(sender, (view, proposer), &indices, context, outbox)
             }
             Message::Vote { statement, signature, is_direct: true, .. } => {
-                overlay.handle_direct_vote(sender, (statement, signature), chain, router)
+                overlay.handle_direct_vote(sender, (statement, signature), chain, context)
             }
             Message::Vote { statement, signature, attempt, .. } => {
-                overlay.handle_member_vote(sender, (statement, signature), attempt, chain, router)
+                overlay.handle_member_vote(sender, (statement, signature), attempt, chain, context, outbox)
             }
             Message::ResendRequest { statement, is_share: false } => {
-                overlay.handle_resend_request(sender, statement, router)
+                overlay.handle_resend_request(sender, statement, context, outbox)
             }
             Message::ResendRequest { statement, is_share: true } => {
-                threshold.handle_resend_request(sender, statement, router)
+                threshold.handle_resend_request(sender, statement, context, outbox)
             }
             Message::ShardVotes { votes, is_relayed } => {
-                overlay.handle_shard_votes(sender, votes, is_relayed, chain, router)
+                overlay.handle_shard_votes(sender, votes, is_relayed, chain, context, outbox)
             }
             Message::Certificate(certificate) => {
-                overlay.observe_certificate_sender(sender, router);
+                overlay.observe_certificate_sender(sender, context);
                 self.accept_certificate(&certificate, sender);
             }
-            Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, router),
+            Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
             Message::VoteReminder => {
-                if overlay.handle_reminder(sender, router)
+                if overlay.handle_reminder(sender, context)
                     && proposals.get_arrival(chain.get_view()) == Arrival::Nothing
                 {
                     self.fetcher.pull_view_from(sender);
                 }
             }
-            Message::Probe { sent_at_us } => router.send(
+            Message::Probe { sent_at_us } => outbox.send(
                 [sender],
-                Message::ProbeReply { sent_at_us, delays_us: router.delays.get_own_row_us() },
+                Message::ProbeReply { sent_at_us, delays_us: context.delays.get_own_row_us() },
             ),
             Message::ProbeReply { sent_at_us, delays_us } => {
-                let (region, now_us) =
-                    (self.config.topology.get_region(sender), router.get_time().monotonic_us);
-                router.delays.handle_reply((sender, region), (sent_at_us, now_us), delays_us)
+                let (region, now_us) = (self.config.topology.get_region(sender), context.now.monotonic_us);
+                if overlay.finish_probe(sender, sent_at_us) {
+                    context.delays.record_round_trip(region, now_us - sent_at_us, delays_us)
+                }
             }
             Message::Share { block_id, .. }
             | Message::CheckedShares { block_id, .. }
             | Message::HeldShares { block_id, .. }
             | Message::PartialSum { block_id, .. } => {
-                threshold.handle_message(sender, block_id, message, chain, router)
+                threshold.handle_message(sender, block_id, message, chain, context, outbox)
             }
             Message::MergeRequest { ref preliminary, .. } => {
                 self.accept_certificate(preliminary, sender);
                 if let Some(block_id) = BlockId::from_statement(&preliminary.statement) {
-                    self.threshold.handle_message(sender, block_id, message, &self.chain, &mut self.router);
+                    self.threshold.handle_message(
+                        sender,
+                        block_id,
+                        message,
+                        &self.chain,
+                        &self.context,
+                        &mut self.outbox,
+                    );
                 }
             }
             Message::Full(proof) => self.accept_full(proof, sender),
             Message::Transactions { transactions, origin, attempt, hop } => self
                 .transactions
-                .handle_transactions(sender, transactions, (origin, attempt, hop), chain, router),
+                .handle_transactions(sender, transactions, (origin, attempt, hop), chain, context),
             Message::Progress(progress) => {
                 chain
                     .collect_certificates(&progress)
                     .into_iter()
-                    .for_each(|message| router.send([sender], message));
+                    .for_each(|message| outbox.send([sender], message));
                 if (progress.view, progress.has_proposal) <= (chain.get_view(), false) {
-                    proposals.announce(sender, chain.get_view(), router);
+                    proposals.announce(sender, chain.get_view(), context, outbox);
                 }
             }
             Message::RecoveryRequest { nonce, is_delegated } => {
@@ -340,24 +388,25 @@ impl Validator {
                     condition,
                     overlay.iter_verified_votes(),
                     chain,
-                    router,
+                    context,
+                    outbox,
                 );
             }
             Message::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
             Message::AttestationRequest { challenge } => {
-                responder.send_attestation(sender, challenge, condition, chain, router)
+                responder.send_attestation(sender, challenge, condition, chain, context, outbox)
             }
             Message::Attestation { challenge, attestation } => {
                 responder.delegate.handle_attestation(sender, challenge, attestation)
             }
             Message::Attestations { nonces, attestations } => {
-                self.queries.handle_attestations(&nonces, &attestations, router)
+                self.queries.handle_attestations(&nonces, &attestations, context)
             }
         }
     }
 
     fn has_recent_progress(&self) -> bool {
-        self.readiness.get_progress_expiry_us(&self.router) > self.router.get_time().monotonic_us
+        self.readiness.get_progress_expiry_us(&self.context) > self.context.now.monotonic_us
     }
 
     fn get_condition(&self) -> Condition {
@@ -378,13 +427,13 @@ impl Validator {
                 && self.agreement.get_voter().lacks_vote(&votes.statement, self.chain.get_tree())
             {
                 if !self.verifier.verify_evidence(&votes) {
-                    return self.router.health.blame_relay(sender);
+                    return self.outbox.blame_relay(sender);
                 }
                 self.agreement.handle_own_vote(votes.statement, &mut self.chain, &mut self.log);
             }
         }
         response.certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-        self.queries.handle_response(sender, response.nonce, response.answer, &self.router);
+        self.queries.handle_response(sender, response.nonce, response.answer, &self.context);
     }
 
     /// Every certificate passes through here before the chain holds it, since any may show that the log is old.
@@ -405,33 +454,34 @@ impl Validator {
         }
         if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
             let may_be_slow = sender != self.config.index && matches!(statement, Statement::Prepare { .. });
-            self.readiness.record_proof(may_be_slow, &self.router);
+            self.readiness.record_proof(may_be_slow, &self.context);
         }
-        self.overlay.forward_certificate(certificate, sender, &self.chain, &mut self.router);
+        self.overlay.observe_certificate(certificate, sender, &mut self.context);
+        self.overlay.forward_certificate(certificate, sender, &self.chain, &self.context, &mut self.outbox);
         self.chain.insert_certificate(certificate.clone());
         self.update_roles();
         if let Statement::Prepare { block_hash, .. } = statement
             && let Some(block) = self.chain.get_block(&block_hash)
         {
-            self.traces.record_block(&block.header, |trace| &mut trace.prepared_us, self.router.get_time());
+            self.traces.record_block(&block.header, |trace| &mut trace.prepared_us, self.context.now);
         }
     }
 
     fn accept_full(&mut self, proof: Verified<FullProof>, sender: ValidatorIndex) {
         self.accept_certificate(&get_preliminary(&proof), sender);
         let waiters = self.threshold.get_waiters(proof.block_id);
-        self.overlay.forward_full(&proof, (sender, waiters), &self.chain, &mut self.router);
+        self.overlay.forward_full(&proof, (sender, waiters), &self.chain, &self.context, &mut self.outbox);
         self.chain.insert_full(proof);
     }
 
     fn update_roles(&mut self) {
-        self.router.update_roles(self.chain.get_view(), &self.chain.get_latest().metadata);
+        self.context.update_roles(self.chain.get_view(), &self.chain.get_latest().metadata);
     }
 
     /// Adds the blocks that have arrived, and delivers each level as far as it is complete.
-    fn advance_chain(&mut self, timers: &mut Timers) {
-        let now = timers.now;
-        self.proposals.assemble_blocks(&mut self.chain, &mut self.router);
+    fn advance_chain(&mut self) {
+        let now = self.context.now;
+        self.proposals.assemble_blocks(&mut self.chain, &self.context, &mut self.outbox);
         if let Some((block, proof)) = self.fetcher.take_next_block(&self.chain, &self.log) {
             self.check_own_vote(&get_preliminary(&proof));
             self.chain.insert_full(proof);
@@ -441,14 +491,14 @@ impl Validator {
         while let Some(height) = chain.find_next_preliminary() {
             self.agreement.handle_preliminary(height, chain, log);
             if let Some(block) = chain.deliver_preliminary() {
-                self.transactions.remove_final(&block, &self.router);
+                self.transactions.remove_final(&block, &self.context);
                 traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);
             }
         }
         while let Some(height) = chain.deliver_full(log) {
             traces.record_height(height, |trace| &mut trace.full_us, now);
             if let Some(header) = chain.get_delivered_header(height) {
-                self.overlay.record_full(header, &self.router);
+                self.overlay.record_full(header, &self.context);
             }
         }
         let previous_height = chain.get_saved_height();
@@ -461,81 +511,95 @@ impl Validator {
         self.update_roles();
     }
 
-    fn advance_agreement(&mut self, timers: &mut Timers) {
-        let Self { chain, router, overlay, traces, .. } = self;
-        self.agreement.poll(&self.proposals, chain, &mut self.log, router, timers);
+    fn advance_agreement(&mut self) {
+        let Self { chain, context, outbox, overlay, traces, .. } = self;
+        self.agreement.poll(&self.proposals, chain, &mut self.log, context, outbox);
         if let Some(block) = self.agreement.get_valid_block(chain) {
-            traces.record_block(&block.header, |trace| &mut trace.received_us, timers.now);
+            traces.record_block(&block.header, |trace| &mut trace.received_us, context.now);
         }
         while let Some(permit) = self.agreement.take_permit() {
-            timers.start(0);
+            outbox.timers.start(0);
             match permit {
                 Permit::Proposal(permit) => {
-                    let block = seal_block(&permit, &self.transactions, overlay, chain, router);
-                    self.proposals.publish(block, permit, &self.signer, chain, router);
+                    let block = seal_block(&permit, &self.transactions, overlay, chain, context);
+                    self.proposals.publish(block, permit, &self.signer, chain, context, outbox);
                 }
                 Permit::Vote(permit) => {
-                    overlay.cast_vote(permit, chain, router);
-                    traces.record_vote(&permit.get_statement(), chain, timers.now);
+                    overlay.cast_vote(permit, chain, context);
+                    traces.record_vote(&permit.get_statement(), chain, context.now);
                 }
                 Permit::Share(permit) => self.threshold.cast_share(permit),
             }
         }
     }
 
-    fn advance_overlay(&mut self, timers: &mut Timers) {
-        if let Some(certificate) = self.overlay.poll(&self.chain, &mut self.router, timers) {
+    fn advance_overlay(&mut self) {
+        if let Some(certificate) = self.overlay.poll(&self.chain, &self.context, &mut self.outbox) {
             self.accept_certificate(&certificate, self.config.index);
         }
     }
 
-    fn advance_threshold(&mut self, timers: &mut Timers) {
-        if let Some(proof) = self.threshold.poll(&self.chain, &mut self.router, timers) {
+    fn advance_threshold(&mut self) {
+        if let Some(proof) = self.threshold.poll(&self.chain, &self.context, &mut self.outbox) {
             self.accept_full(proof, self.config.index);
         }
     }
 
-    fn advance_data(&mut self, timers: &mut Timers) {
-        let Self { chain, router, .. } = self;
-        let proposal_time_us = self.agreement.get_proposal_time_us(chain, router);
-        self.transactions.capacity.observe_view(proposal_time_us, &self.proposals, chain, router);
-        self.transactions.poll(self.agreement.get_valid_block(chain), chain, router, timers);
-        self.proposals.poll(chain, router, timers);
-        self.overlay.prepare_next_views(chain, router, timers);
+    fn advance_data(&mut self) {
+        let Self { chain, context, outbox, .. } = self;
+        let proposal_time_us = self.agreement.get_proposal_time_us(chain, context);
+        self.transactions.capacity.observe_view(proposal_time_us, &self.proposals, chain, context);
+        self.transactions.poll(self.agreement.get_valid_block(chain), chain, context, outbox);
+        self.proposals.poll(chain, context, outbox);
+        self.overlay.prepare_next_views(chain, context, outbox);
     }
 
-    fn advance_sync(&mut self, timers: &mut Timers) {
+    fn advance_sync(&mut self) {
         let status = ViewStatus {
             has_proposal: self.proposals.get_arrival(self.chain.get_view()) != Arrival::Nothing,
             is_assembling: self.proposals.is_assembling(&self.chain),
-            proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.router),
+            proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.context),
             missing: self.agreement.get_missing(),
         };
-        if self.fetcher.poll(status, &self.chain, &self.log, &mut self.router, timers) {
+        if self.fetcher.poll(status, &self.chain, &self.log, &self.context, &mut self.outbox) {
             self.overlay.enable_standby();
         }
     }
 
-    fn advance_recovery(&mut self, timers: &mut Timers) {
-        self.responder.delegate.poll(&mut self.router, timers);
+    fn advance_recovery(&mut self) {
+        self.responder.delegate.poll(&self.context, &mut self.outbox);
         let cluster = ClusterStatus {
             highest_view: self.chain.get_tree().get_highest_view(),
-            has_recent_progress: !timers.poll(self.readiness.get_progress_expiry_us(&self.router)),
+            has_recent_progress: !self
+                .outbox
+                .timers
+                .poll(self.readiness.get_progress_expiry_us(&self.context)),
             has_started: self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
             needs_clock_bound: self.readiness.needs_clock_bound(),
         };
         let recovery = self.agreement.get_voter().get_recovery();
-        if let Some(event) = self.queries.poll(recovery, cluster, &mut self.router, timers) {
+        if let Some(event) = self.queries.poll(recovery, cluster, &self.context, &mut self.outbox) {
             self.agreement.handle_recovery(event, &mut self.chain, &mut self.log);
-            timers.start(0);
+            self.outbox.timers.start(0);
         }
     }
 
-    fn advance_presigning(&mut self, timers: &mut Timers) {
-        self.presigning.poll(self.agreement.get_valid_block(&self.chain), &self.signer, &self.router, timers);
+    fn advance_presigning(&mut self) {
+        self.presigning.poll(
+            self.agreement.get_valid_block(&self.chain),
+            &self.signer,
+            &self.context,
+            &mut self.outbox.timers,
+        );
     }
 
-    fn advance_readiness(&mut self, timers: &mut Timers) {
-        self.readiness.update(self.is_voting(), &self.queries, &self.chain, &self.router, timers);
+    fn advance_readiness(&mut self) {
+        self.readiness.update(
+            self.is_voting(),
+            &self.queries,
+            &self.chain,
+            &self.context,
+            &mut self.outbox.timers,
+        );
     }
 }

@@ -20,7 +20,7 @@ use crate::{
     interface::SyncId,
     keys::Verifier,
     log::Log,
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
     schedule::{Metadata, Parent},
     time::Timers,
 };
@@ -121,8 +121,8 @@ impl Agreement {
         self.view_state.missing
     }
 
-    pub fn get_proposal_time_us(&self, chain: &Chain, router: &Router) -> u64 {
-        self.pacemaker.get_proposal_time_us(chain, router)
+    pub fn get_proposal_time_us(&self, chain: &Chain, context: &Context) -> u64 {
+        self.pacemaker.get_proposal_time_us(chain, context)
     }
 
     pub fn get_timeout_count(&self) -> u64 {
@@ -187,14 +187,14 @@ impl Agreement {
         proposals: &Proposals,
         chain: &mut Chain,
         log: &mut Log,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         while self.sync_ids.pop_front_if(|sync_id| log.is_synced(*sync_id)).is_some() {
             self.dispatch(Event::Synced, chain, log);
         }
-        let (view, now_us, is_voting) = (chain.get_view(), timers.now.monotonic_us, self.is_voting(chain));
-        self.pacemaker.observe_proposals(proposals, router);
+        let (view, now_us, is_voting) = (chain.get_view(), context.now.monotonic_us, self.is_voting(chain));
+        self.pacemaker.observe_proposals(proposals, outbox);
         if self.pacemaker.enter_view(view, now_us) {
             self.view_state = ViewState::default();
         }
@@ -210,11 +210,11 @@ impl Agreement {
         }
         // What is urgent leaves before a proposal is validated.
         if log.has_output() || !self.permits.is_empty() {
-            return timers.wake_at(now_us);
+            return outbox.timers.wake_at(now_us);
         }
-        self.try_propose(view, chain, log, timers);
-        self.try_prepare(proposals, chain, log, timers);
-        self.try_skip(proposals, chain, log, router, timers);
+        self.try_propose(view, chain, log, &mut outbox.timers);
+        self.try_prepare(proposals, chain, log, &mut outbox.timers);
+        self.try_skip(proposals, chain, log, context, &mut outbox.timers);
         self.cast_store_votes(chain, log);
     }
 
@@ -295,13 +295,13 @@ impl Agreement {
         proposals: &Proposals,
         chain: &mut Chain,
         log: &mut Log,
-        router: &Router,
+        context: &Context,
         timers: &mut Timers,
     ) {
         if !self.voter.can_skip(chain.get_tree()) {
             return;
         }
-        let (view, latest_us) = (chain.get_view(), router.get_deadline_us(router.get_timeouts().proposal_us));
+        let (view, latest_us) = (chain.get_view(), context.get_deadline_us(context.timeouts.proposal_us));
         let may_get_vote = proposals.iter_blocks(view).any(|block| {
             !self.view_state.invalid_hashes.contains(&block.hash)
                 && timers.now.to_monotonic_us(self.config.slots.get_time_ms(block.header.slot)) <= latest_us
@@ -310,9 +310,9 @@ impl Agreement {
             [view - 1, view].map(|view| proposals.get_arrival(view)),
             may_get_vote,
             chain,
-            router,
+            context,
         )) {
-            self.pacemaker.record_timeout(proposals.get_arrival(view), chain, router);
+            self.pacemaker.record_timeout(proposals.get_arrival(view), chain, context);
             self.dispatch(Event::Timeout(view), chain, log);
         }
     }

@@ -5,7 +5,7 @@ use tiercert_types::View;
 use crate::{
     chain::Chain,
     data::{Arrival, Proposals},
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
 };
 
 const MAX_BACKOFF_LEVEL: u64 = 6;
@@ -39,19 +39,19 @@ impl Pacemaker {
 
     /// A proposer that sends nothing shows no slow network, so the timeouts grow only if its proposal arrives after
     /// all, or when many views have failed.
-    pub fn record_timeout(&mut self, arrival: Arrival, chain: &Chain, router: &Router) {
+    pub fn record_timeout(&mut self, arrival: Arrival, chain: &Chain, context: &Context) {
         self.timeout_count += 1;
         if arrival == Arrival::Nothing && self.is_near_root(chain) {
-            self.empty_view = Some((self.view, self.is_proposer_silent(chain, router)));
+            self.empty_view = Some((self.view, self.is_proposer_silent(chain, context)));
         } else {
             self.raise_backoff();
         }
     }
 
     /// Faulty aggregators can forge an absence, but cannot keep the proposal from arriving that disproves it.
-    pub fn observe_proposals(&mut self, proposals: &Proposals, router: &mut Router) {
+    pub fn observe_proposals(&mut self, proposals: &Proposals, outbox: &mut Outbox) {
         match self.empty_view.take_if(|(view, _)| proposals.get_arrival(*view) > Arrival::Nothing) {
-            Some((_, true)) => router.health.distrust_absences(),
+            Some((_, true)) => outbox.distrust_absences(),
             Some((_, false)) => self.raise_backoff(),
             None => {}
         }
@@ -70,21 +70,21 @@ impl Pacemaker {
     }
 
     /// The monotonic time from which a proposal for the current view is expected.
-    pub fn get_proposal_time_us(&self, chain: &Chain, router: &Router) -> u64 {
+    pub fn get_proposal_time_us(&self, chain: &Chain, context: &Context) -> u64 {
         let next_slot = chain.get_latest().block.header.slot + 1;
-        let slot_us = router.get_time().to_monotonic_us(router.get_config().slots.get_time_ms(next_slot));
+        let slot_us = context.now.to_monotonic_us(context.config.slots.get_time_ms(next_slot));
         // The cap keeps a clock that is far behind from postponing timeouts and pulls.
-        let latest_us = self.started_at_us + router.get_timeouts().block_interval_us;
+        let latest_us = self.started_at_us + context.timeouts.block_interval_us;
         if next_slot == 1 { slot_us } else { slot_us.min(latest_us) }.max(self.started_at_us)
     }
 
     /// Whether the view's proposer is known to be silent. The suspicion may be false, or forged by aggregators, so
     /// it counts only for some views after a final block.
-    fn is_proposer_silent(&self, chain: &Chain, router: &Router) -> bool {
+    fn is_proposer_silent(&self, chain: &Chain, context: &Context) -> bool {
         self.is_near_root(chain)
-            && router
-                .health
-                .is_silent_proposer(chain.get_latest().get_proposer(router.get_config(), self.view))
+            && context
+                .failures
+                .is_silent_proposer(chain.get_latest().get_proposer(&context.config, self.view))
     }
 
     /// The arrivals are those of the previous and the current view.
@@ -94,13 +94,13 @@ impl Pacemaker {
         [previous_arrival, arrival]: [Arrival; 2],
         may_get_vote: bool,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) -> u64 {
-        let (timeouts, proposal_time_us) = (router.get_timeouts(), self.get_proposal_time_us(chain, router));
+        let (timeouts, proposal_time_us) = (context.timeouts, self.get_proposal_time_us(chain, context));
         let timeout_us = match arrival {
             // Skip votes take several paths, so a voter that a skip proof lacks is not merely late, unless it waited
             // for a proposal that had arrived. Otherwise a proposer that is falsely suspected gets the time to be heard.
-            Arrival::Nothing if self.is_proposer_silent(chain, router) => {
+            Arrival::Nothing if self.is_proposer_silent(chain, context) => {
                 let follows_skip = chain.get_tree().get_skip_proof(self.view - 1).is_some();
                 if follows_skip && previous_arrival == Arrival::Nothing {
                     0

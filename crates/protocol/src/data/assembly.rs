@@ -13,10 +13,10 @@ use crate::{
     chain::Chain,
     message::{Hop, Message, VerifiedProposal},
     overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
+        backoff::{Backoff, RetryKind},
+        context::Context,
+        outbox::Outbox,
     },
-    time::Timers,
 };
 
 /// How long the first repairer waits for a relay after it has restored the relay's stripe.
@@ -48,7 +48,7 @@ pub struct Assembly {
     first_sender: Option<ValidatorIndex>,
     /// The longest pause between two stripes that causes no pull.
     pull_timeout_us: u64,
-    pull: Retry,
+    pull: Backoff,
     /// The number of pulls from peers nearer to the proposer.
     source_index: usize,
     pull_peers: BTreeSet<ValidatorIndex>,
@@ -72,7 +72,7 @@ impl Assembly {
             waiters: BTreeSet::new(),
             first_sender: None,
             pull_timeout_us,
-            pull: Retry::default(),
+            pull: Backoff::default(),
             source_index: 0,
             pull_peers: BTreeSet::new(),
             request_counts: BTreeMap::new(),
@@ -87,13 +87,14 @@ impl Assembly {
     pub fn publish(
         proposal: Arc<VerifiedProposal>,
         (block, stripes): (Block, Vec<Bytes>),
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Self {
         let mut assembly = Self::new(proposal, 0);
         assembly.stripes = stripes.into_iter().map(Some).collect();
         assembly.block = Some(Arc::new(block));
-        for (index, relays) in tree::list_first_hops(&assembly.proposal, router) {
-            assembly.send(relays, index, Hop::Region, router);
+        for (index, relays) in tree::list_first_hops(&assembly.proposal, context) {
+            assembly.send(relays, index, Hop::Region, context, outbox);
         }
         assembly
     }
@@ -137,10 +138,10 @@ impl Assembly {
         &mut self,
         sender: ValidatorIndex,
         (index, bytes, hop): (usize, Bytes, Hop),
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> bool {
-        let (was_complete, config, state) =
-            (self.is_complete(), router.get_config(), &mut self.states[index]);
+        let (was_complete, config, state) = (self.is_complete(), &context.config, &mut self.states[index]);
         let is_local = |peer: ValidatorIndex| config.topology.get_region(peer) == config.region;
         if !self.pull_peers.contains(&sender) {
             state.is_relayed |= is_local(sender);
@@ -155,46 +156,65 @@ impl Assembly {
             self.stripes[index] = Some(bytes);
             // After a late repair of the region, the nearest sources are worth asking again.
             (self.pull, self.source_index) =
-                (Retry::starting_at(router.get_deadline_us(self.pull_timeout_us)), 0);
+                (Backoff::starting_at(context.get_deadline_us(self.pull_timeout_us)), 0);
         }
-        if hop > Hop::Direct && tree::is_upstream(&self.proposal, sender, hop, router) {
-            self.forward(index, hop, router);
+        if hop > Hop::Direct && tree::is_upstream(&self.proposal, sender, hop, context) {
+            self.forward(index, hop, context, outbox);
         }
-        self.serve_waiters(router);
+        self.serve_waiters(context, outbox);
         !was_complete && self.is_complete()
     }
 
-    fn send(&mut self, mut recipients: Vec<ValidatorIndex>, index: usize, hop: Hop, router: &mut Router) {
+    fn send(
+        &mut self,
+        mut recipients: Vec<ValidatorIndex>,
+        index: usize,
+        hop: Hop,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         let Some(bytes) = self.get_stripe(index).cloned() else { return };
-        let own_index = router.get_config().index;
+        let own_index = context.config.index;
         if hop == Hop::Direct {
             recipients.retain(|&peer| peer != own_index && peer != self.proposal.header.get_proposer());
         }
         self.sent_bytes += bytes.len() * recipients.iter().filter(|&&peer| peer != own_index).count();
         let (proposal, index) = (self.proposal.clone(), index as u8);
-        router.send(recipients, Message::Stripe { proposal, index, bytes, hop });
+        outbox.send(recipients, Message::Stripe { proposal, index, bytes, hop });
     }
 
-    fn forward(&mut self, index: usize, hop: Hop, router: &mut Router) {
+    fn forward(&mut self, index: usize, hop: Hop, context: &Context, outbox: &mut Outbox) {
         let previous_hop = self.states[index].forwarded;
         if hop > previous_hop {
             self.states[index].forwarded = hop;
-            for (recipients, hop) in tree::list_next_hops(&self.proposal, index, (previous_hop, hop), router)
+            for (recipients, hop) in tree::list_next_hops(&self.proposal, index, (previous_hop, hop), context)
             {
-                self.send(recipients, index, hop, router);
+                self.send(recipients, index, hop, context, outbox);
             }
         }
     }
 
-    fn serve_waiters(&mut self, router: &mut Router) {
+    fn serve_waiters(&mut self, context: &Context, outbox: &mut Outbox) {
         let served: Vec<_> =
             self.waiters.extract_if(.., |(index, _)| self.stripes[*index].is_some()).collect();
         for waiters in served.chunk_by(|first, second| first.0 == second.0) {
-            self.send(waiters.iter().map(|(_, peer)| *peer).collect(), waiters[0].0, Hop::Direct, router);
+            self.send(
+                waiters.iter().map(|(_, peer)| *peer).collect(),
+                waiters[0].0,
+                Hop::Direct,
+                context,
+                outbox,
+            );
         }
     }
 
-    pub fn handle_request(&mut self, sender: ValidatorIndex, indices: &[u8], router: &mut Router) {
+    pub fn handle_request(
+        &mut self,
+        sender: ValidatorIndex,
+        indices: &[u8],
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         let request_count = self.request_counts.entry(sender).or_default();
         if *request_count == MAX_REQUEST_COUNT {
             return;
@@ -204,7 +224,7 @@ impl Assembly {
             (0..self.proposal.layout.get_data_count()).filter(|&index| indices.contains(&(index as u8)));
         let had_waiters = !self.waiters.is_empty();
         self.waiters.extend(requested.map(|index| (index, sender)));
-        self.serve_waiters(router);
+        self.serve_waiters(context, outbox);
         // Its own timeout has passed if it has pulled, and it now pulls for the waiters.
         if !had_waiters && !self.waiters.is_empty() && self.source_index == 0 && !self.pull_peers.is_empty() {
             self.pull.reschedule(0);
@@ -212,79 +232,84 @@ impl Assembly {
     }
 
     /// Sends one stripe, after which `recipient` pulls the others.
-    pub fn announce(&mut self, recipient: ValidatorIndex, router: &mut Router) {
+    pub fn announce(&mut self, recipient: ValidatorIndex, context: &Context, outbox: &mut Outbox) {
         if let Some(index) = self.stripes.iter().position(Option::is_some) {
-            self.send(vec![recipient], index, Hop::Direct, router);
+            self.send(vec![recipient], index, Hop::Direct, context, outbox);
         }
     }
 
     /// Restores the body. A proposer whose stripes yield no block is blamed, and gets no vote from this validator.
-    pub fn build_block(&mut self, router: &mut Router) {
+    pub fn build_block(&mut self, context: &Context, outbox: &mut Outbox) {
         let VerifiedProposal { header, metadata, layout, .. } = &*self.proposal;
         let body = layout.decode(&mut self.stripes).ok();
         let Some(block) =
             body.and_then(|body| Block::from_parts(header.clone(), metadata.clone(), body).ok())
         else {
-            return router.health.blame_signer(header.get_proposer());
+            return outbox.blame_signer(header.get_proposer());
         };
-        let rank = router.get_roles(header.get_view()).get_repairer_rank(router.get_config().index);
-        self.repair_at_us =
-            rank.map(|rank| router.get_deadline_us(REPAIR_DELAY_US + rank as u64 * self.pull_timeout_us / 3));
+        let rank = context.get_roles(header.get_view()).get_repairer_rank(context.config.index);
+        self.repair_at_us = rank
+            .map(|rank| context.get_deadline_us(REPAIR_DELAY_US + rank as u64 * self.pull_timeout_us / 3));
         self.block = Some(Arc::new(block));
-        self.serve_waiters(router);
+        self.serve_waiters(context, outbox);
     }
 
     /// As a repairer, takes the place of the relays whose stripes are overdue.
-    pub fn repair(&mut self, router: &mut Router, timers: &mut Timers) {
+    pub fn repair(&mut self, context: &Context, outbox: &mut Outbox) {
         let states = &self.states[..self.proposal.layout.get_spread_count()];
         let overdue = (0..states.len()).filter(|&index| !states[index].is_relayed);
         let mut overdue = overdue.filter(|&index| states[index].forwarded < Hop::Region).peekable();
-        if self.proposal.layout.is_relayable(&router.get_config().parameters)
+        if self.proposal.layout.is_relayable(&context.config.parameters)
             && self
                 .repair_at_us
-                .is_some_and(|repair_at_us| overdue.peek().is_some() && timers.poll(repair_at_us))
+                .is_some_and(|repair_at_us| overdue.peek().is_some() && outbox.timers.poll(repair_at_us))
         {
             let overdue: Vec<_> = overdue.collect();
-            overdue.iter().for_each(|&index| self.forward(index, Hop::Region, router));
+            overdue.iter().for_each(|&index| self.forward(index, Hop::Region, context, outbox));
             if overdue.len() >= MASS_LOSS_STRIPE_COUNT {
-                let repairers = tree::list_served_repairers(&self.proposal, router);
-                overdue.iter().for_each(|&index| self.send(repairers.clone(), index, Hop::Direct, router));
+                let repairers = tree::list_served_repairers(&self.proposal, context);
+                overdue
+                    .iter()
+                    .for_each(|&index| self.send(repairers.clone(), index, Hop::Direct, context, outbox));
             }
         }
     }
 
     /// Requests as many data stripes as are still needed, once they are overdue.
-    pub fn pull_missing(&mut self, router: &mut Router, timers: &mut Timers) {
+    pub fn pull_missing(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.is_complete() {
             return;
         }
-        let Some(attempt) = router.poll_retry(&mut self.pull, RetryKind::Pull, timers) else { return };
+        let Some(attempt) = context.poll_retry(&mut self.pull, RetryKind::Pull, &mut outbox.timers) else {
+            return;
+        };
         let (view, proposer) = (self.proposal.header.get_view(), self.proposal.header.get_proposer());
         // The members of a cell all lack the same stripes. They ask one relay, and only that one asks further.
-        let roles = router.get_roles(view);
-        let is_repairer = roles.get_repairer_rank(router.get_config().index).is_some();
+        let roles = context.get_roles(view);
+        let is_repairer = roles.get_repairer_rank(context.config.index).is_some();
         let mut peers = match self.first_sender {
             Some(relay) if self.waiters.is_empty() && !is_repairer => {
                 Vec::from_iter((attempt == 0).then_some(relay))
             }
             _ => {
                 self.source_index += 1;
-                tree::list_sources(&self.proposal, self.source_index - 1, &roles, router)
+                tree::list_sources(&self.proposal, self.source_index - 1, &roles, context)
             }
         };
         if peers.is_empty() {
-            peers.push(router.select_pull_peer(attempt));
+            peers.push(context.select_pull_peer(attempt));
         }
         // A peer of this region answers at once or not at all.
-        let config = router.get_config();
+        let config = &context.config;
         if config.topology.get_region(peers[0]) == config.region && attempt < 4 {
-            self.pull
-                .reschedule(timers.start(self.pull_timeout_us * if self.waiters.is_empty() { 3 } else { 1 }));
+            self.pull.reschedule(
+                outbox.timers.start(self.pull_timeout_us * if self.waiters.is_empty() { 3 } else { 1 }),
+            );
         }
         let missing = (0..self.stripes.len()).filter(|&index| self.stripes[index].is_none());
         let indices: Vec<_> = missing.take(self.count_missing()).map(|index| index as u8).collect();
         indices.iter().for_each(|&index| self.states[usize::from(index)].is_pulled = true);
         self.pull_peers.extend(&peers);
-        router.send(peers, Message::StripeRequest { view, proposer, indices });
+        outbox.send(peers, Message::StripeRequest { view, proposer, indices });
     }
 }

@@ -9,7 +9,7 @@ use super::{
     baseline::{Baseline, SMALL_BLOCK_BYTES},
     proposals::{Arrival, Proposals},
 };
-use crate::{chain::Chain, config::Config, overlay::router::Router, timeouts::Timeouts};
+use crate::{chain::Chain, config::Config, overlay::context::Context, timeouts::Timeouts};
 
 /// The estimate without recent large blocks, for each [`INITIAL_PERIOD_US`] between two blocks. A block of this
 /// size is prepared before its timeout at 10 Mbit/s.
@@ -164,9 +164,9 @@ impl Capacity {
         proposal_time_us: u64,
         proposals: &Proposals,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
-        let (now_us, view) = (router.get_time().monotonic_us, chain.get_view());
+        let (now_us, view) = (context.now.monotonic_us, chain.get_view());
         if view != self.current.view {
             let ended = ViewTimes { ended_at_us: now_us, ..self.current };
             self.previous = (ended.view + 1 == view && ended.view > View(1)).then_some(ended);
@@ -180,7 +180,7 @@ impl Capacity {
             }
         }
         // A block may arrive after its view has ended. It counts from then, or once it is certain to be too late.
-        let timeout_us = router.get_timeouts().body_us * 2 / 3;
+        let timeout_us = context.timeouts.body_us * 2 / 3;
         if let Some(times) = self
             .previous
             .filter(|times| times.arrived_at_us.is_some() || times.due_at_us + timeout_us <= now_us)
@@ -192,7 +192,7 @@ impl Capacity {
                 (&proposal.header, proposal.layout.body_bytes.into()),
                 times,
                 is_skipped,
-                router,
+                context,
             );
         }
     }
@@ -202,11 +202,11 @@ impl Capacity {
         (header, body_bytes): (&Header, u64),
         times: ViewTimes,
         is_skipped: bool,
-        router: &Router,
+        context: &Context,
     ) {
-        let (config, now, timeouts) = (router.get_config(), router.get_time(), router.get_timeouts());
+        let (config, now, timeouts) = (&context.config, context.now, context.timeouts);
         // The failure explains the delay, and the quorum that is left may be farther away than the baseline knows.
-        if router.health.is_failing_over() {
+        if context.failures.is_failing_over() {
             self.prepare_baseline = Baseline::default();
             return;
         }
@@ -244,7 +244,7 @@ impl Capacity {
         let (least_bytes, most_bytes) = (scale_block(0), scale_block(times.due_at_us - earliest_us));
         let scaled_bytes = body_bytes.clamp(least_bytes, most_bytes);
         if is_own {
-            self.record_own_block(body_bytes, scaled_bytes, router.get_deadline_us(OWN_LIMIT_US));
+            self.record_own_block(body_bytes, scaled_bytes, context.get_deadline_us(OWN_LIMIT_US));
         }
         if is_skipped && scaled_bytes < body_bytes {
             self.estimate.add_skipped_block(body_bytes);

@@ -9,8 +9,9 @@ use super::pool::{Entry, EntryId, Forward, Pool};
 use crate::{
     message::{Hop, Message},
     overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
+        backoff::{Backoff, RetryKind},
+        context::Context,
+        outbox::Outbox,
     },
     time::Timers,
 };
@@ -32,7 +33,8 @@ pub fn send_in_batches(
     (pool, entry_ids): (&Pool, &[EntryId]),
     recipient: ValidatorIndex,
     (origin, path, hop): (ValidatorIndex, u32, Hop),
-    router: &mut Router,
+    context: &Context,
+    outbox: &mut Outbox,
 ) -> usize {
     let (mut remaining, mut total_bytes) = (pool.iter_transactions(entry_ids).peekable(), 0);
     while remaining.peek().is_some() {
@@ -41,25 +43,25 @@ pub fn send_in_batches(
             total_bytes += transaction.get_encoded_size();
             transactions.push(transaction.clone());
         }
-        if recipient != router.get_config().index {
-            router.send([recipient], Message::Transactions { transactions, origin, attempt: path, hop });
+        if recipient != context.config.index {
+            outbox.send([recipient], Message::Transactions { transactions, origin, attempt: path, hop });
         }
     }
     total_bytes
 }
 
 /// Orders peers from healthy over suspected to unreachable.
-fn rank_failure(peer: ValidatorIndex, router: &Router) -> (bool, bool) {
-    (router.health.is_unreachable(peer), router.health.is_avoided(peer))
+fn rank_failure(peer: ValidatorIndex, context: &Context) -> (bool, bool) {
+    (context.failures.is_unreachable(peer), context.failures.is_avoided(peer))
 }
 
 /// Returns the recipient of a transaction from `origin` on `path`, and the level at which that acts. If all holders of
 /// a role seem to be down, this validator takes it.
-fn select_next_hop(origin: ValidatorIndex, path: u32, router: &Router) -> (ValidatorIndex, Hop) {
-    let (config, roles) = (router.get_config(), router.get_current_roles());
+fn select_next_hop(origin: ValidatorIndex, path: u32, context: &Context) -> (ValidatorIndex, Hop) {
+    let (config, roles) = (&context.config, context.get_current_roles());
     let select_peer = |candidates: &[ValidatorIndex], rank: usize| {
-        let peers = router.select(candidates, rank, usize::MAX).into_iter().chain([config.index]);
-        peers.min_by_key(|&peer| rank_failure(peer, router)).unwrap_or(config.index)
+        let peers = context.select(candidates, rank, usize::MAX).into_iter().chain([config.index]);
+        peers.min_by_key(|&peer| rank_failure(peer, context)).unwrap_or(config.index)
     };
     let combiner = select_peer(&roles.shards[config.shard].combiners, path as usize);
     if origin == config.index && combiner != config.index {
@@ -93,12 +95,12 @@ impl Forwarder {
         self.unsent.insert(entry_id);
     }
 
-    pub fn add_local(&mut self, (entry_id, entry): (EntryId, &mut Entry), router: &Router) {
-        let now_us = router.get_time().monotonic_us;
-        let timeout_us = RetryKind::Transaction.get_interval_us(0, &router.get_timeouts());
-        entry.retry = Retry::repeating_at(now_us, now_us + timeout_us);
+    pub fn add_local(&mut self, (entry_id, entry): (EntryId, &mut Entry), context: &Context) {
+        let now_us = context.now.monotonic_us;
+        let timeout_us = context.timeouts.get_transaction_us();
+        entry.retry = Backoff::repeating_at(now_us, now_us + timeout_us);
         let path = if self.detour.1 > now_us { self.detour.0 } else { 0 };
-        self.add_relayed((entry_id, entry), router.get_config().index, path);
+        self.add_relayed((entry_id, entry), context.config.index, path);
     }
 
     /// Repeats the transactions whose recipient is gone, and the local ones that have timed out.
@@ -106,16 +108,16 @@ impl Forwarder {
         &mut self,
         is_congested: bool,
         pool: &mut Pool,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let gone: Vec<_> = self
             .recipients
-            .extract_if(.., |&peer, rank| rank_failure(peer, router) > *rank)
+            .extract_if(.., |&peer, rank| rank_failure(peer, context) > *rank)
             .map(|(peer, _)| peer)
             .collect();
-        let (own_index, now_us) = (router.get_config().index, timers.now.monotonic_us);
-        let timeout_us = RetryKind::Transaction.get_interval_us(0, &router.get_timeouts());
+        let (own_index, now_us) = (context.config.index, context.now.monotonic_us);
+        let timeout_us = context.timeouts.get_transaction_us();
         let oldest_us = pool.get_oldest_local().map(|oldest| oldest.received_at_us);
         let is_scan_due = !gone.is_empty() || (oldest_us.is_some() && self.scan_at_us <= now_us);
         if is_scan_due {
@@ -123,14 +125,14 @@ impl Forwarder {
         }
         // Until the oldest transaction can time out, a scan is worth no wake-up of its own.
         if let Some(oldest_us) = oldest_us {
-            timers.wake_at(self.scan_at_us.max(oldest_us + timeout_us));
+            outbox.timers.wake_at(self.scan_at_us.max(oldest_us + timeout_us));
         }
         if !is_scan_due {
             return;
         }
         let min_age_us = if is_congested { CONGESTED_TIMEOUT_FACTOR * timeout_us } else { 0 };
         // The scans batch the repetitions, so an entry's own deadline requests no pass.
-        let mut entry_timers = Timers::new(timers.now);
+        let mut entry_timers = Timers::new(context.now);
         for (entry_id, entry) in pool.iter_mut() {
             let Some(forward @ &mut Forward { recipient: Some(recipient), .. }) = entry.forward.as_mut()
             else {
@@ -139,7 +141,7 @@ impl Forwarder {
             let attempt_count = entry.retry.get_attempt_count();
             let is_due = entry.sender == own_index
                 && entry.received_at_us + min_age_us <= now_us
-                && router.poll_retry(&mut entry.retry, RetryKind::Transaction, &mut entry_timers).is_some();
+                && context.poll_retry(&mut entry.retry, RetryKind::Transaction, &mut entry_timers).is_some();
             if entry.retry.get_attempt_count() > attempt_count {
                 (forward.origin, forward.path) = (own_index, forward.path.wrapping_add(1));
                 if attempt_count == 1 && !is_congested {
@@ -159,13 +161,13 @@ impl Forwarder {
         (limit, period_us): (usize, u64),
         later_proposer: ValidatorIndex,
         pool: &mut Pool,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Vec<EntryId> {
-        if self.unsent.is_empty() || !timers.poll(self.send_at_us) {
+        if self.unsent.is_empty() || !outbox.timers.poll(self.send_at_us) {
             return Vec::new();
         }
-        let own_index = router.get_config().index;
+        let own_index = context.config.index;
         self.unsent.retain(|&entry_id| pool.get_entry(entry_id).is_some());
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for entry_id in pool.select(self.unsent.iter().copied(), limit / 4, usize::MAX) {
@@ -177,32 +179,38 @@ impl Forwarder {
         }
         let (mut sent_bytes, mut own_entry_ids) = (0, Vec::new());
         for ((origin, path, is_direct), entry_ids) in groups {
-            let (recipient, hop) = select_next_hop(origin, path, router);
+            let (recipient, hop) = select_next_hop(origin, path, context);
             for &entry_id in &entry_ids {
                 if let Some(entry) = pool.get_entry_mut(entry_id) {
                     entry.forward = Some(Forward { origin, path, recipient: Some(recipient) });
                 }
             }
             if is_direct {
-                sent_bytes +=
-                    send_in_batches((pool, &entry_ids), later_proposer, (origin, 0, Hop::Direct), router);
+                sent_bytes += send_in_batches(
+                    (pool, &entry_ids),
+                    later_proposer,
+                    (origin, 0, Hop::Direct),
+                    context,
+                    outbox,
+                );
             }
             if recipient == own_index {
                 own_entry_ids.extend(entry_ids);
                 continue;
             }
-            sent_bytes += send_in_batches((pool, &entry_ids), recipient, (origin, path, hop), router);
-            self.recipients.insert(recipient, rank_failure(recipient, router));
+            sent_bytes +=
+                send_in_batches((pool, &entry_ids), recipient, (origin, path, hop), context, outbox);
+            self.recipients.insert(recipient, rank_failure(recipient, context));
         }
         // The rate is 1.5 full blocks for each view, after a burst of half a block.
-        let period_us = period_us.min(router.get_timeouts().body_us);
+        let period_us = period_us.min(context.timeouts.body_us);
         let transfer_us = sent_bytes as u64 * period_us * 2 / 3 / limit as u64;
-        self.paced_until_us = self.paced_until_us.max(timers.now.monotonic_us) + transfer_us;
-        self.send_at_us = router
+        self.paced_until_us = self.paced_until_us.max(context.now.monotonic_us) + transfer_us;
+        self.send_at_us = context
             .get_deadline_us(FORWARD_INTERVAL_US)
             .max(self.paced_until_us.saturating_sub(period_us / 3));
         if !self.unsent.is_empty() {
-            timers.wake_at(self.send_at_us);
+            outbox.timers.wake_at(self.send_at_us);
         }
         own_entry_ids
     }

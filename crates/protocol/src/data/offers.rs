@@ -10,7 +10,12 @@ use super::{
     forwarding::send_in_batches,
     pool::{Entry, EntryId, Offer, Pool},
 };
-use crate::{chain::Chain, message::Hop, overlay::router::Router, schedule::Parent, time::Timers};
+use crate::{
+    chain::Chain,
+    message::Hop,
+    overlay::{context::Context, outbox::Outbox},
+    schedule::Parent,
+};
 
 /// The time between two offers is half of what remains until the last one, within these bounds. So batching delays
 /// no transaction past a slot, and a new TCP connection gets fewer than ten packets in its first round trip.
@@ -39,11 +44,10 @@ struct Target {
 
 /// `open_view` is the first view whose block has not been seen, and `parent` the block that it should extend. Views are
 /// assumed to follow each other after `period_us`.
-fn find_target(parent: &Parent, open_view: View, period_us: u64, router: &Router) -> Target {
-    let (config, now, max_delay_us) =
-        (router.get_config(), router.get_time(), router.get_timeouts().delay_us);
+fn find_target(parent: &Parent, open_view: View, period_us: u64, context: &Context) -> Target {
+    let (config, now, max_delay_us) = (&context.config, context.now, context.timeouts.delay_us);
     let get_delay_us = |origin, destination| {
-        let delay_us = router.delays.get_delay_us(origin, destination);
+        let delay_us = context.delays.get_delay_us(origin, destination);
         // An offer that is too late costs only its repetition, so an unknown delay counts as none.
         if origin == destination || delay_us > 2 * max_delay_us { 0 } else { delay_us }
     };
@@ -57,14 +61,15 @@ fn find_target(parent: &Parent, open_view: View, period_us: u64, router: &Router
             (open_view + offset, (open_slot_us + offset * period_us).saturating_sub(now.monotonic_us));
         let proposer = parent.get_proposer(config, view);
         let region = config.topology.get_region(proposer);
-        let detour = router.delays.find_transit(config.region, region).map(|via| {
+        let detour = context.delays.find_transit(config.region, region).map(|via| {
             (Some(via), get_delay_us(config.region, via) + TRANSIT_US + get_delay_us(via, region))
         });
         let mut routes = [(None, get_delay_us(config.region, region))].into_iter().chain(detour);
         // This validator seals whatever it holds by then.
         let (transit, delay_us) =
             routes.find(|(_, delay_us)| *delay_us < remaining_us || proposer == config.index)?;
-        let is_down = router.health.is_unreachable(proposer) || router.health.is_silent_proposer(proposer);
+        let is_down =
+            context.failures.is_unreachable(proposer) || context.failures.is_silent_proposer(proposer);
         passed_count += u64::from(is_down);
         let slack_us = remaining_us.saturating_sub(delay_us);
         (!is_down || passed_count > MAX_PASSED_COUNT).then_some(Target { view, proposer, transit, slack_us })
@@ -107,10 +112,10 @@ impl Offers {
         self.slots.push_front(block.header.slot);
     }
 
-    fn get_period_us(&self, router: &Router) -> u64 {
+    fn get_period_us(&self, context: &Context) -> u64 {
         let slot_counts =
             self.slots.iter().zip(self.slots.iter().skip(1)).map(|(later, earlier)| later - earlier);
-        slot_counts.min().unwrap_or(1) * router.get_timeouts().block_interval_us
+        slot_counts.min().unwrap_or(1) * context.timeouts.block_interval_us
     }
 
     /// Finds the entries that no pending block holds, and that no coming proposer has been offered.
@@ -119,14 +124,14 @@ impl Offers {
         (parent, open_view): (&Parent, View),
         pool: &Pool,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
         let key = Some((open_view, parent.block.hash));
         if std::mem::replace(&mut self.scanned, key) == key {
             return;
         }
         let pending_ids = std::cell::LazyCell::new(|| collect_pending_ids(chain, parent.block.hash));
-        let is_coming = |offer| matches!(offer, Offer::Sent(view, proposer) if view >= open_view && proposer == parent.get_proposer(router.get_config(), view));
+        let is_coming = |offer| matches!(offer, Offer::Sent(view, proposer) if view >= open_view && proposer == parent.get_proposer(&context.config, view));
         let is_due = |entry: &Entry| {
             entry.offer.is_some_and(|offer| !is_coming(offer) && !pending_ids.contains(&entry.id))
         };
@@ -140,22 +145,22 @@ impl Offers {
         (parent, open_view): (&Parent, View),
         limit: usize,
         pool: &mut Pool,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        if self.due.is_empty() || !timers.poll(self.send_at_us) {
+        if self.due.is_empty() || !outbox.timers.poll(self.send_at_us) {
             return;
         }
         let Target { view, proposer, transit, slack_us } =
-            find_target(parent, open_view, self.get_period_us(router), router);
+            find_target(parent, open_view, self.get_period_us(context), context);
         if (self.sent.0, self.sent.1) != (view, proposer) {
             self.sent = (view, proposer, 0);
         }
-        self.send_at_us = router.get_deadline_us((slack_us / 2).clamp(MIN_INTERVAL_US, MAX_INTERVAL_US));
+        self.send_at_us = context.get_deadline_us((slack_us / 2).clamp(MIN_INTERVAL_US, MAX_INTERVAL_US));
         self.due.retain(|&entry_id| pool.get_entry(entry_id).is_some());
         let quota = (limit * 9 / 8)
             .saturating_sub(self.remote_bytes)
-            .max(limit / router.get_config().topology.region_count.max(2));
+            .max(limit / context.config.topology.region_count.max(2));
         if self.sent.2 < quota {
             let entry_ids = pool.select(self.due.iter().copied(), quota - self.sent.2, usize::MAX);
             for &entry_id in &entry_ids {
@@ -165,13 +170,13 @@ impl Offers {
                 }
             }
             let (recipient, hop) = transit.map_or((proposer, Hop::Direct), |via| {
-                (router.select(&router.get_current_roles().regions[via].aggregators, 0, 1)[0], Hop::Region)
+                (context.select(&context.get_current_roles().regions[via].aggregators, 0, 1)[0], Hop::Region)
             });
-            let origin = router.get_config().index;
-            self.sent.2 += send_in_batches((pool, &entry_ids), recipient, (origin, 0, hop), router);
+            let origin = context.config.index;
+            self.sent.2 += send_in_batches((pool, &entry_ids), recipient, (origin, 0, hop), context, outbox);
         }
         if !self.due.is_empty() && slack_us > 0 {
-            timers.wake_at(self.send_at_us);
+            outbox.timers.wake_at(self.send_at_us);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tiercert_types::{ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
 use super::admission::Backlog;
-use crate::overlay::retry::Retry;
+use crate::overlay::backoff::Backoff;
 
 /// The memory of an entry beyond its payload.
 const ENTRY_OVERHEAD_BYTES: usize = 320;
@@ -43,7 +43,7 @@ pub struct Entry {
     pub flow: u64,
     pub forward: Option<Forward>,
     pub offer: Option<Offer>,
-    pub retry: Retry,
+    pub retry: Backoff,
 }
 
 impl Entry {
@@ -53,7 +53,7 @@ impl Entry {
         (sender, flow): (ValidatorIndex, u64),
         now_us: u64,
     ) -> Self {
-        let retry = Retry::default();
+        let retry = Backoff::default();
         Self { id, transaction, received_at_us: now_us, sender, flow, forward: None, offer: None, retry }
     }
 

@@ -19,9 +19,8 @@ use crate::{
     config::Config,
     keys::Signer,
     message::{Hop, Proposal, VerifiedProposal},
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
     schedule::Parent,
-    time::Timers,
 };
 
 /// The rate at which a body is expected to spread, before any backoff.
@@ -105,33 +104,47 @@ impl Proposals {
         proposal: Arc<VerifiedProposal>,
         (index, bytes, hop): (u8, Bytes, Hop),
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let key = get_key(&proposal.header);
-        if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain, router.get_config()) {
+        if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain, &context.config) {
             let base_us =
-                router.get_timeouts().local_us + u64::from(proposal.layout.body_bytes) / BODY_BYTES_PER_US;
+                context.timeouts.local_us + u64::from(proposal.layout.body_bytes) / BODY_BYTES_PER_US;
             let pull_timeout_us = base_us * (8 + self.pull_backoff) / 8;
             let assembly =
                 self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, pull_timeout_us));
-            if assembly.insert(sender, (index.into(), bytes, hop), router) {
+            if assembly.insert(sender, (index.into(), bytes, hop), context, outbox) {
                 self.completed.push(key);
             }
             if self.waiters.0 == key.0 {
                 std::mem::take(&mut self.waiters.1)
                     .into_iter()
-                    .for_each(|waiter| assembly.announce(waiter, router));
+                    .for_each(|waiter| assembly.announce(waiter, context, outbox));
             }
         }
     }
 
-    pub fn handle_request(&mut self, sender: ValidatorIndex, key: Key, indices: &[u8], router: &mut Router) {
+    pub fn handle_request(
+        &mut self,
+        sender: ValidatorIndex,
+        key: Key,
+        indices: &[u8],
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if let Some(assembly) = self.assemblies.get_mut(&key) {
-            assembly.handle_request(sender, indices, router);
+            assembly.handle_request(sender, indices, context, outbox);
         }
     }
 
-    pub fn announce(&mut self, recipient: ValidatorIndex, view: View, router: &mut Router) {
+    pub fn announce(
+        &mut self,
+        recipient: ValidatorIndex,
+        view: View,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if self.get_arrival(view) == Arrival::Nothing {
             if std::mem::replace(&mut self.waiters.0, view) != view {
                 self.waiters.1.clear();
@@ -140,7 +153,7 @@ impl Proposals {
         }
         self.assemblies
             .range_mut(get_keys(view))
-            .for_each(|(_, assembly)| assembly.announce(recipient, router));
+            .for_each(|(_, assembly)| assembly.announce(recipient, context, outbox));
     }
 
     /// Signs this validator's `block`, and sends it to every region.
@@ -150,28 +163,29 @@ impl Proposals {
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        let (layout, stripes) = StripeLayout::encode(&block.body, &router.get_config().parameters);
+        let (layout, stripes) = StripeLayout::encode(&block.body, &context.config.parameters);
         let mut proposal = Proposal {
             header: block.header.clone(),
             metadata: block.metadata.clone(),
             layout,
-            transits: plan_transits(router),
+            transits: plan_transits(context),
             evidence,
             signature: Default::default(),
             proofs: chain.collect_proofs(permit.view - 1, VerifiedProposal::MAX_ATTACHED_VIEWS),
         };
         signer.sign_proposal(permit, &mut proposal);
         let key = get_key(&block.header);
-        self.assemblies.insert(key, Assembly::publish(Arc::new(proposal), (block, stripes), router));
+        self.assemblies.insert(key, Assembly::publish(Arc::new(proposal), (block, stripes), context, outbox));
     }
 
     /// Hashes the bodies of complete proposals, once the relayed stripes have left, and gives `chain` the blocks
     /// that are proven. Then drops the proposals of old views.
-    pub fn assemble_blocks(&mut self, chain: &mut Chain, router: &mut Router) {
+    pub fn assemble_blocks(&mut self, chain: &mut Chain, context: &Context, outbox: &mut Outbox) {
         for key in std::mem::take(&mut self.completed) {
-            self.assemblies.entry(key).and_modify(|assembly| assembly.build_block(router));
+            self.assemblies.entry(key).and_modify(|assembly| assembly.build_block(context, outbox));
         }
         for block in self.assemblies.values().rev().filter_map(|assembly| assembly.block.as_ref()) {
             chain.insert_block(block);
@@ -192,11 +206,11 @@ impl Proposals {
     }
 
     /// Repairs the overdue stripes, and pulls those of the current view on and of proven blocks.
-    pub fn poll(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         for (key, assembly) in &mut self.assemblies {
-            assembly.repair(router, timers);
+            assembly.repair(context, outbox);
             if key.0 >= chain.get_view() || assembly.is_missed_by(chain) {
-                assembly.pull_missing(router, timers);
+                assembly.pull_missing(context, outbox);
             }
         }
     }

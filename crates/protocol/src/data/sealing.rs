@@ -6,7 +6,7 @@ use tiercert_types::{Block, Certificate, Header};
 use super::transactions::Transactions;
 use crate::{
     chain::Chain,
-    overlay::{Overlay, router::Router},
+    overlay::{Overlay, context::Context},
     schedule::Parent,
 };
 
@@ -20,11 +20,11 @@ pub fn seal_block(
     transactions: &Transactions,
     overlay: &Overlay,
     chain: &Chain,
-    router: &Router,
+    context: &Context,
 ) -> (Block, Vec<Certificate>) {
-    let config = router.get_config();
+    let config = &context.config;
     let parent = Parent::new(parent, config);
-    let slot = config.slots.get_slot_at(router.get_time().wall_us / 1000).max(parent.block.header.slot + 1);
+    let slot = config.slots.get_slot_at(context.now.wall_us / 1000).max(parent.block.header.slot + 1);
     let header = Header {
         epoch: config.epoch.0,
         height: parent.block.header.height + 1,
@@ -34,7 +34,7 @@ pub fn seal_block(
         parent_hash: parent.block.hash,
         ..Header::default()
     };
-    let (metadata, evidence) = overlay.build_metadata(&parent, &header, chain, router);
+    let (metadata, evidence) = overlay.build_metadata(&parent, &header, chain, context);
     let depth = chain.get_pending_depth(&header);
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
         .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain));

@@ -17,7 +17,11 @@ use super::{
     pool::{Entry, Offer, Pool},
 };
 use crate::{
-    chain::Chain, config::Config, message::Hop, overlay::router::Router, schedule::Parent, time::Timers,
+    chain::Chain,
+    config::Config,
+    message::Hop,
+    overlay::{context::Context, outbox::Outbox},
+    schedule::Parent,
 };
 
 /// The memory for the transactions of clients, and for those of peers, in multiples of `max_block_bytes`.
@@ -58,16 +62,16 @@ impl Transactions {
         (id, transaction): (Hash, Transaction),
         client: ClientId,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) -> Result<(), Refusal> {
         if chain.read_transaction_index().get_height(&id, transaction.expires_at_ms).is_some()
             || self.pool.is_local(&id)
         {
             return Ok(());
         }
-        let (now, own_index, backlog) = (router.get_time(), self.config.index, self.pool.get_backlog(client));
+        let (now, own_index, backlog) = (context.now, self.config.index, self.pool.get_backlog(client));
         let lifetime_us = (-now.get_age_us(transaction.expires_at_ms)).max(0) as u64;
-        let period_us = self.capacity.get_period_us(&router.get_timeouts());
+        let period_us = self.capacity.get_period_us(&context.timeouts);
         let (used_bytes, max_bytes) =
             (self.pool.get_bytes(own_index), LOCAL_BLOCK_COUNT * self.config.parameters.max_block_bytes);
         // The last sixth of the memory is for clients with less than an equal part of the backlog.
@@ -84,7 +88,7 @@ impl Transactions {
             return Err(Refusal::Overloaded);
         }
         let entry = Entry::new(id, transaction, (own_index, client.0), now.monotonic_us);
-        self.forwarder.add_local(self.pool.insert(entry), router);
+        self.forwarder.add_local(self.pool.insert(entry), context);
         Ok(())
     }
 
@@ -94,9 +98,9 @@ impl Transactions {
         mut transactions: Vec<Transaction>,
         (origin, path, hop): (ValidatorIndex, u32, Hop),
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
-        let (config, now) = (&self.config, router.get_time());
+        let (config, now) = (&self.config, context.now);
         let first_ms = config.slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
         let last_ms =
             config.slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now.wall_us / 1000);
@@ -129,8 +133,8 @@ impl Transactions {
     }
 
     /// Removes the transactions of the final `block`, the expired ones, and old ones of other validators.
-    pub fn remove_final(&mut self, block: &Block, router: &Router) {
-        let (now_us, own_index) = (router.get_time().monotonic_us, self.config.index);
+    pub fn remove_final(&mut self, block: &Block, context: &Context) {
+        let (now_us, own_index) = (context.now.monotonic_us, self.config.index);
         let (mut local_bytes, mut offered_bytes) = (0, 0);
         if self.pool.get_length() > 0 {
             for entry in block.transaction_ids.iter().filter_map(|id| self.pool.remove(id)) {
@@ -139,15 +143,16 @@ impl Transactions {
                 offered_bytes += if matches!(entry.offer, Some(Offer::Sent(..))) { size } else { 0 };
             }
             let slot_time_ms = self.config.slots.get_time_ms(block.header.slot);
-            let oldest_us = now_us.saturating_sub(RETENTION_FACTOR * router.get_timeouts().inclusion_us);
+            let oldest_us = now_us.saturating_sub(RETENTION_FACTOR * context.timeouts.inclusion_us);
             self.pool.retain(|entry| {
                 entry.transaction.expires_at_ms > slot_time_ms
                     && (entry.sender == own_index || entry.received_at_us >= oldest_us)
             });
         }
-        let is_overdue = self.pool.get_oldest_local().is_some_and(|oldest| {
-            oldest.received_at_us + router.get_timeouts().inclusion_us * 3 / 4 < now_us
-        });
+        let is_overdue = self
+            .pool
+            .get_oldest_local()
+            .is_some_and(|oldest| oldest.received_at_us + context.timeouts.inclusion_us * 3 / 4 < now_us);
         self.admission.record_block(block, local_bytes, is_overdue);
         self.offers.record_block(block, offered_bytes);
     }
@@ -171,8 +176,8 @@ impl Transactions {
         &mut self,
         valid_block: Option<&Arc<Block>>,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let Self { config, pool, capacity, admission, forwarder, offers } = self;
         if pool.get_length() == 0 {
@@ -181,15 +186,15 @@ impl Transactions {
         let valid_parent = valid_block.map(|block| Parent::new(block, config));
         let parent = valid_parent.as_ref().unwrap_or(chain.get_latest());
         let (open_view, limit) = (chain.get_view() + u64::from(valid_block.is_some()), capacity.get_limit());
-        forwarder.queue_repetitions(admission.is_congested(limit), pool, router, timers);
+        forwarder.queue_repetitions(admission.is_congested(limit), pool, context, outbox);
         // The network has just delivered that block, even if it reached this validator late.
         let limit = limit.max(chain.get_latest().block.body.len());
         let (later_proposer, period_us) =
-            (parent.get_proposer(config, open_view + 1), capacity.get_period_us(&router.get_timeouts()));
-        for entry_id in forwarder.send_due((limit, period_us), later_proposer, pool, router, timers) {
+            (parent.get_proposer(config, open_view + 1), capacity.get_period_us(&context.timeouts));
+        for entry_id in forwarder.send_due((limit, period_us), later_proposer, pool, context, outbox) {
             pool.get_entry_mut(entry_id).into_iter().for_each(|entry| offers.add((entry_id, entry)));
         }
-        offers.scan_entries((parent, open_view), pool, chain, router);
-        offers.send_due((parent, open_view), limit, pool, router, timers);
+        offers.scan_entries((parent, open_view), pool, chain, context);
+        offers.send_due((parent, open_view), limit, pool, context, outbox);
     }
 }

@@ -13,8 +13,8 @@ use tiercert_types::{Statement, ValidatorIndex};
 use crate::{
     message::{Hop, Transit, VerifiedProposal},
     overlay::{
+        context::Context,
         roles::{REPAIRER_COUNT, Roles},
-        router::Router,
     },
 };
 
@@ -26,8 +26,8 @@ fn count_skips(proposal: &VerifiedProposal) -> usize {
 }
 
 /// Whether `sender` may have this validator act at level `hop`, which multiplies what `sender` sent.
-pub fn is_upstream(proposal: &VerifiedProposal, sender: ValidatorIndex, hop: Hop, router: &Router) -> bool {
-    let (config, roles) = (router.get_config(), router.get_roles(proposal.header.get_view()));
+pub fn is_upstream(proposal: &VerifiedProposal, sender: ValidatorIndex, hop: Hop, context: &Context) -> bool {
+    let (config, roles) = (&context.config, context.get_roles(proposal.header.get_view()));
     let region = config.topology.get_region(sender);
     let is_relay = roles.regions[region].relays.contains(&sender);
     proposal.layout.is_relayable(&config.parameters)
@@ -47,8 +47,8 @@ pub fn is_upstream(proposal: &VerifiedProposal, sender: ValidatorIndex, hop: Hop
 }
 
 /// Returns the regions that this validator reaches sooner through another one.
-pub fn plan_transits(router: &Router) -> Vec<Transit> {
-    let (config, delays) = (router.get_config(), &router.delays);
+pub fn plan_transits(context: &Context) -> Vec<Transit> {
+    let (config, delays) = (&context.config, &context.delays);
     let find_transit = |destination| delays.find_transit(config.region, destination);
     let transits = (0..config.topology.region_count).filter_map(|destination| {
         let via = find_transit(destination).filter(|&via| find_transit(via).is_none())?;
@@ -58,12 +58,12 @@ pub fn plan_transits(router: &Router) -> Vec<Transit> {
 }
 
 /// Returns each stripe that the proposer sends with its recipients, the most urgent first.
-pub fn list_first_hops(proposal: &VerifiedProposal, router: &Router) -> Vec<(usize, Vec<ValidatorIndex>)> {
-    let (config, view) = (router.get_config(), proposal.header.get_view());
-    let (roles, layout) = (router.get_roles(view), &proposal.layout);
+pub fn list_first_hops(proposal: &VerifiedProposal, context: &Context) -> Vec<(usize, Vec<ValidatorIndex>)> {
+    let (config, view) = (&context.config, proposal.header.get_view());
+    let (roles, layout) = (context.get_roles(view), &proposal.layout);
     let get_delay_us = |region: usize| {
         let served = proposal.iter_destinations(region).chain([region]);
-        served.map(|destination| router.delays.get_delay_us(config.region, destination)).max()
+        served.map(|destination| context.delays.get_delay_us(config.region, destination)).max()
     };
     let mut regions: Vec<_> = (0..roles.regions.len()).collect();
     regions.sort_by_key(|&region| (region == config.region, std::cmp::Reverse(get_delay_us(region))));
@@ -76,17 +76,17 @@ pub fn list_first_hops(proposal: &VerifiedProposal, router: &Router) -> Vec<(usi
     for (regions, indices) in rounds {
         for &region in regions {
             let relays = &roles.regions[region].relays;
-            hops.extend(indices.clone().map(|index| (index, vec![router.select_relay(relays, index)])));
+            hops.extend(indices.clone().map(|index| (index, vec![context.select_relay(relays, index)])));
         }
     }
     // Roles change only with a prepared block, which failed relays would prevent.
     let skip_count = count_skips(proposal);
     for region in regions.into_iter().filter(|_| skip_count > 0) {
         for index in data.clone() {
-            let mut relays = vec![router.select_relay(&roles.regions[region].aggregators, index)];
+            let mut relays = vec![context.select_relay(&roles.regions[region].aggregators, index)];
             if skip_count >= ROTATION_SKIP_COUNT {
                 let members = &config.topology.regions[region];
-                relays.push(router.select_relay(members, (view.0 % members.len() as u64) as usize + index));
+                relays.push(context.select_relay(members, (view.0 % members.len() as u64) as usize + index));
             }
             hops.push((index, relays));
         }
@@ -99,10 +99,10 @@ pub fn list_next_hops(
     proposal: &VerifiedProposal,
     index: usize,
     (previous_hop, hop): (Hop, Hop),
-    router: &Router,
+    context: &Context,
 ) -> Vec<(Vec<ValidatorIndex>, Hop)> {
     let view = proposal.header.get_view();
-    let (config, roles) = (router.get_config(), router.get_roles(view));
+    let (config, roles) = (&context.config, context.get_roles(view));
     let is_spread = index < proposal.layout.get_spread_count();
 
     let (mut hops, mut is_cell_relay) = (Vec::new(), hop == Hop::Shard);
@@ -111,12 +111,12 @@ pub fn list_next_hops(
         let is_relay = roles.regions[config.region].relays.contains(&config.index);
         let destinations = proposal.iter_destinations(config.region).filter(|_| is_relay);
         hops.push((
-            destinations.map(|region| router.select_relay(&roles.regions[region].relays, index)).collect(),
+            destinations.map(|region| context.select_relay(&roles.regions[region].relays, index)).collect(),
             Hop::Region,
         ));
         let cells = roles.iter_cells(config.region).filter(|_| is_spread);
         let mut relays: Vec<_> =
-            cells.map(|cell| router.select_relay(&cell.relays, cell.get_relay_index(index, view))).collect();
+            cells.map(|cell| context.select_relay(&cell.relays, cell.get_relay_index(index, view))).collect();
         // The only cell of a region needs no relay of its own.
         is_cell_relay = relays.len() == 1 || relays.contains(&config.index);
         relays.retain(|&relay| relay != config.index && roles.iter_cells(config.region).count() > 1);
@@ -132,9 +132,9 @@ pub fn list_next_hops(
 }
 
 /// Returns the repairers of the regions that get the stripes through this validator's region.
-pub fn list_served_repairers(proposal: &VerifiedProposal, router: &Router) -> Vec<ValidatorIndex> {
-    let roles = router.get_roles(proposal.header.get_view());
-    let destinations = proposal.iter_destinations(router.get_config().region);
+pub fn list_served_repairers(proposal: &VerifiedProposal, context: &Context) -> Vec<ValidatorIndex> {
+    let roles = context.get_roles(proposal.header.get_view());
+    let destinations = proposal.iter_destinations(context.config.region);
     destinations.flat_map(|region| roles.iter_repairers(region)).collect()
 }
 
@@ -143,11 +143,15 @@ pub fn list_sources(
     proposal: &VerifiedProposal,
     attempt: usize,
     roles: &Roles,
-    router: &Router,
+    context: &Context,
 ) -> Vec<ValidatorIndex> {
-    let config = router.get_config();
+    let config = &context.config;
     let select_repairer = |region| {
-        router.select(&roles.iter_repairers(region).collect::<Vec<_>>(), config.index.as_usize() + attempt, 1)
+        context.select(
+            &roles.iter_repairers(region).collect::<Vec<_>>(),
+            config.index.as_usize() + attempt,
+            1,
+        )
     };
     match (roles.get_repairer_rank(config.index), proposal.find_transit(config.region)) {
         _ if attempt >= 2 * REPAIRER_COUNT => Vec::new(),

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use tiercert_consensus::BlockId;
 use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
 
-use super::router::Router;
-use crate::{chain::Chain, keys::Verifier, time::Timers, timeouts::BATCH_DELAY_US};
+use super::{context::Context, outbox::Outbox};
+use crate::{chain::Chain, keys::Verifier, timeouts::BATCH_DELAY_US};
 
 /// A validator counts as prompt for an aggregator if it was so at one of this many heights.
 const MEMORY_HEIGHTS: usize = 3;
@@ -30,8 +30,8 @@ struct Collection {
 }
 
 /// An aggregator that is new or cut off hears only some shards, and must not count as a witness against the others.
-fn is_representative(signer_count: usize, router: &Router) -> bool {
-    2 * signer_count > router.get_config().validator_count
+fn is_representative(signer_count: usize, context: &Context) -> bool {
+    2 * signer_count > context.config.validator_count
 }
 
 /// Returns the largest of `parts` of each shard.
@@ -80,9 +80,9 @@ impl Activity {
     }
 
     /// The votes of the farthest region are due a round trip after this validator's own, which no peer can hasten.
-    pub fn observe_own_vote(&mut self, statement: &Statement, router: &Router) {
+    pub fn observe_own_vote(&mut self, statement: &Statement, context: &Context) {
         if let Some(id) = BlockId::from_statement(statement).filter(|id| id.height > self.closed_height) {
-            let close_at_us = router.get_deadline_us(2 * router.get_timeouts().delay_us + BATCH_DELAY_US);
+            let close_at_us = context.get_deadline_us(2 * context.timeouts.delay_us + BATCH_DELAY_US);
             let collection =
                 self.collections.entry(id).or_insert(Collection { close_at_us, parts: Vec::new() });
             collection.close_at_us = collection.close_at_us.min(close_at_us);
@@ -95,7 +95,7 @@ impl Activity {
         sender: ValidatorIndex,
         votes: &Certificate,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
         let Some(id) = BlockId::from_statement(&votes.statement).filter(|id| id.height > self.closed_height)
         else {
@@ -105,42 +105,43 @@ impl Activity {
         let collection = match self.collections.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) if is_held() => entry.insert(Collection {
-                close_at_us: router.get_deadline_us(router.get_timeouts().view_us),
+                close_at_us: context.get_deadline_us(context.timeouts.view_us),
                 parts: Vec::new(),
             }),
             Entry::Vacant(_) => return,
         };
         let previous = collection.parts.iter().rfind(|part| part.sender == sender);
         if previous.is_none_or(|part| part.votes.signers.count() < votes.aggregate.signers.count()) {
-            let (arrival_us, shard) =
-                (router.get_time().monotonic_us, router.get_config().topology.get_shard(sender));
+            let (arrival_us, shard) = (context.now.monotonic_us, context.config.topology.get_shard(sender));
             collection.parts.push(Part { arrival_us, shard, sender, votes: votes.aggregate.clone() });
         }
     }
 
     /// Returns the prompt votes for a block, once those of the farthest region are due.
-    pub fn poll(&mut self, router: &mut Router, timers: &mut Timers) -> Option<Certificate> {
-        let (id, Collection { parts, .. }) =
-            self.collections.extract_if(.., |_, collection| timers.poll(collection.close_at_us)).next()?;
+    pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Certificate> {
+        let (id, Collection { parts, .. }) = self
+            .collections
+            .extract_if(.., |_, collection| outbox.timers.poll(collection.close_at_us))
+            .next()?;
         self.closed_height = self.closed_height.max(id.height);
-        timers.start(0);
-        let topology = router.get_config().topology.clone();
+        outbox.timers.start(0);
+        let topology = context.config.topology.clone();
         let prompt = (0..topology.region_count).flat_map(|region| {
             let local = parts.iter().filter(|part| topology.shards[part.shard].region == region);
             // A forged part would hide the real one of its shard.
-            let is_suspected = |part: &Part| router.health.is_suspected(part.sender);
+            let is_suspected = |part: &Part| context.failures.is_suspected(part.sender);
             let has_alternative =
                 |part: &Part| parts.iter().any(|other| other.shard == part.shard && !is_suspected(other));
             let usable: Vec<_> =
                 local.filter(|part| !(is_suspected(part) && has_alternative(part))).collect();
-            select_prompt(&usable, 2 * router.get_timeouts().local_us)
+            select_prompt(&usable, 2 * context.timeouts.local_us)
         });
         let (prompt, statement): (Vec<_>, _) = (prompt.collect(), id.to_statement());
         let votes: Vec<_> = prompt.iter().map(|part| &part.votes).collect();
         let signer_count = votes.iter().map(|votes| votes.signers.count()).sum();
         let sum =
-            is_representative(signer_count, router).then(|| self.verifier.aggregate(&statement, &votes))?;
-        sum.invalid_parts.iter().for_each(|&part| router.health.blame_relay(prompt[part].sender));
+            is_representative(signer_count, context).then(|| self.verifier.aggregate(&statement, &votes))?;
+        sum.invalid_parts.iter().for_each(|&part| outbox.blame_relay(prompt[part].sender));
         Some(Certificate { statement, aggregate: sum.aggregate? })
     }
 
@@ -150,7 +151,8 @@ impl Activity {
         sender: ValidatorIndex,
         votes: Certificate,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let get_height = |votes: &Certificate| BlockId::from_statement(&votes.statement).map(|id| id.height);
         self.prune(chain.get_view());
@@ -158,12 +160,12 @@ impl Activity {
         let latest_height = chain.get_latest().block.header.get_height();
         let recent = latest_height.saturating_sub(MEMORY_VIEWS)..=latest_height + 1;
         if get_height(&votes).is_none_or(|height| Some(height) <= previous || !recent.contains(&height))
-            || !is_representative(votes.aggregate.signers.count(), router)
+            || !is_representative(votes.aggregate.signers.count(), context)
         {
             return;
         }
         if !self.iter_votes().any(|held| *held == votes) && !self.verifier.verify_votes(&votes) {
-            return router.health.blame_relay(sender);
+            return outbox.blame_relay(sender);
         }
         let received = self.received.entry(sender).or_default();
         received.truncate(MEMORY_HEIGHTS - 1);

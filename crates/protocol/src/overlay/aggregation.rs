@@ -9,11 +9,12 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{Certificate, Signature, Statement, ValidatorIndex};
 
 use super::{
+    context::Context,
+    outbox::Outbox,
     roles::Roles,
-    router::Router,
     tally::{QuorumTally, ShardTally, Source, build_single_aggregate},
 };
-use crate::{chain::Chain, keys::Verifier, message::Message, time::Timers, timeouts::BATCH_DELAY_US};
+use crate::{chain::Chain, keys::Verifier, message::Message, timeouts::BATCH_DELAY_US};
 
 struct Tally {
     opener: ValidatorIndex,
@@ -72,7 +73,7 @@ impl Aggregation {
         sender: ValidatorIndex,
         statement: Statement,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) -> Option<&mut Tally> {
         if !is_combined(&statement, chain) {
             return None;
@@ -88,7 +89,7 @@ impl Aggregation {
         }
         let tally = self.tallies.entry(statement).or_insert_with(|| Tally {
             opener: sender,
-            roles: router.get_roles(chain.get_statement_view(&statement)),
+            roles: context.get_roles(chain.get_statement_view(&statement)),
             shard: ShardTally::default(),
             quorum: QuorumTally::default(),
             relayed_counts: BTreeMap::new(),
@@ -100,36 +101,36 @@ impl Aggregation {
     }
 
     /// An aggregator votes at about the same time as its region, so it knows when the aggregates are due.
-    pub fn observe_own_vote(&mut self, statement: Statement, chain: &Chain, router: &Router) {
-        let (index, timeouts) = (router.get_config().index, router.get_timeouts());
-        if router.get_current_roles().is_aggregator(index)
+    pub fn observe_own_vote(&mut self, statement: Statement, chain: &Chain, context: &Context) {
+        let (index, timeouts) = (context.config.index, context.timeouts);
+        if context.get_current_roles().is_aggregator(index)
             && !matches!(statement, Statement::Store { .. })
             && !timeouts.is_stretched()
-            && let Some(tally) = self.open_tally(index, statement, chain, router)
+            && let Some(tally) = self.open_tally(index, statement, chain, context)
         {
-            tally.overdue_at_us = Some(router.get_deadline_us(BATCH_DELAY_US + 2 * timeouts.local_us));
+            tally.overdue_at_us = Some(context.get_deadline_us(BATCH_DELAY_US + 2 * timeouts.local_us));
         }
     }
 
     /// Reminds the missing voters in each shard of this region that lacks more than a quarter. Either their combiners
     /// or their relays have failed, which they would notice much later.
-    fn send_reminders(&mut self, statement: Statement, router: &mut Router) {
-        let (config, now_us) = (router.get_config().clone(), router.get_time().monotonic_us);
+    fn send_reminders(&mut self, statement: Statement, context: &Context, outbox: &mut Outbox) {
+        let (config, now_us) = (context.config.clone(), context.now.monotonic_us);
         let Tally { quorum, roles, .. } = &self.tallies[&statement];
         for (index, shard) in
             config.topology.shards.iter().enumerate().filter(|(_, shard)| shard.region == config.region)
         {
-            let expected = shard.members.iter().copied().filter(|&member| router.is_expected(member, roles));
+            let expected = shard.members.iter().copied().filter(|&member| context.is_expected(member, roles));
             let missing: Vec<_> =
                 expected.clone().filter(|&member| !quorum.has_vote(index, member)).collect();
             let remind_at_us = self.remind_at_us.entry(index).or_default();
             let expected_count = expected.count();
             if 4 * missing.len() > expected_count && *remind_at_us <= now_us {
-                *remind_at_us = now_us + router.get_timeouts().fallback_term_us;
+                *remind_at_us = now_us + context.timeouts.fallback_term_us;
                 if missing.len() == expected_count {
                     self.cut_off.extend(&missing);
                 }
-                router.send(missing, Message::VoteReminder);
+                outbox.send(missing, Message::VoteReminder);
             }
         }
     }
@@ -140,13 +141,13 @@ impl Aggregation {
         (statement, signature): (Statement, Signature),
         is_hedge: bool,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
-        let Some(tally) = self.open_tally(voter, statement, chain, router) else { return };
+        let Some(tally) = self.open_tally(voter, statement, chain, context) else { return };
         if is_hedge {
-            tally.roles = router.get_current_roles();
+            tally.roles = context.get_current_roles();
         }
-        tally.shard.insert(voter, signature, is_hedge, &tally.roles, router);
+        tally.shard.insert(voter, signature, is_hedge, &tally.roles, context);
     }
 
     pub fn handle_direct_vote(
@@ -154,10 +155,10 @@ impl Aggregation {
         voter: ValidatorIndex,
         (statement, signature): (Statement, Signature),
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
-        let config = router.get_config();
-        if let Some(tally) = self.open_tally(voter, statement, chain, router) {
+        let config = &context.config;
+        if let Some(tally) = self.open_tally(voter, statement, chain, context) {
             let key = (config.topology.get_shard(voter), Source::Voter, voter);
             tally.quorum.insert(key, &build_single_aggregate(config, voter, signature));
         }
@@ -170,20 +171,24 @@ impl Aggregation {
         votes: Certificate,
         is_relayed: bool,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        let (config, signers) = (router.get_config().clone(), &votes.aggregate.signers);
+        let (config, signers) = (context.config.clone(), &votes.aggregate.signers);
         let Some(shard) = signers.iter_validators().next().map(|signer| config.topology.get_shard(signer))
         else {
             return;
         };
         let is_authorized = || {
-            router.get_roles(chain.get_statement_view(&votes.statement)).get_aggregator_rank(sender).is_some()
+            context
+                .get_roles(chain.get_statement_view(&votes.statement))
+                .get_aggregator_rank(sender)
+                .is_some()
         };
         if !is_combined(&votes.statement, chain) || (is_relayed && !is_authorized()) {
             return;
         }
-        let Some(tally) = self.open_tally(sender, votes.statement, chain, router) else { return };
+        let Some(tally) = self.open_tally(sender, votes.statement, chain, context) else { return };
         let source = if is_relayed { Source::Relay } else { Source::Combiner };
         if !tally.quorum.insert((shard, source, sender), &votes.aggregate) {
             return;
@@ -197,7 +202,7 @@ impl Aggregation {
         let is_relay = !chain.is_certified(&votes.statement)
             && config.topology.get_region(sender) == origin
             && !(is_local && (is_relayed || tally.roles.is_combiner(sender)))
-            && !router.health.is_suspected(sender);
+            && !context.failures.is_suspected(sender);
         if let Some(rank) = tally.roles.get_aggregator_rank(config.index)
             && is_relay
             && signers.count() > *relayed_count
@@ -208,10 +213,10 @@ impl Aggregation {
             let count = if is_local { config.topology.redundancy } else { 1 };
             let recipients: Vec<_> = regions
                 .flat_map(|other| {
-                    router.select_with_avoided(&tally.roles.regions[other].aggregators, rank, count)
+                    context.select_with_avoided(&tally.roles.regions[other].aggregators, rank, count)
                 })
                 .collect();
-            router.send(recipients, Message::ShardVotes { votes, is_relayed: true });
+            outbox.send(recipients, Message::ShardVotes { votes, is_relayed: true });
         }
     }
 
@@ -219,26 +224,27 @@ impl Aggregation {
     pub fn poll(
         &mut self,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
         self.tallies.retain(|statement, _| is_combined(statement, chain));
         for (&statement, tally) in &mut self.tallies {
             if !chain.is_certified(&statement)
-                && let Some(certificate) = tally.quorum.try_certify(statement, &self.verifier, router)
+                && let Some(certificate) =
+                    tally.quorum.try_certify(statement, &self.verifier, context, outbox)
             {
-                timers.start(0);
+                outbox.timers.start(0);
                 return Some(certificate);
             }
-            if tally.shard.get_flush_at_us().is_some_and(|flush_at_us| timers.poll(flush_at_us)) {
+            if tally.shard.get_flush_at_us().is_some_and(|flush_at_us| outbox.timers.poll(flush_at_us)) {
                 self.invalid_vote_count +=
-                    tally.shard.flush(statement, &tally.roles, &self.verifier, router) as u64;
-                timers.start(0);
+                    tally.shard.flush(statement, &tally.roles, &self.verifier, context, outbox) as u64;
+                outbox.timers.start(0);
                 break;
             }
-            if tally.overdue_at_us.take_if(|overdue_at_us| timers.poll(*overdue_at_us)).is_some() {
-                self.send_reminders(statement, router);
-                timers.start(0);
+            if tally.overdue_at_us.take_if(|overdue_at_us| outbox.timers.poll(*overdue_at_us)).is_some() {
+                self.send_reminders(statement, context, outbox);
+                outbox.timers.start(0);
                 break;
             }
         }

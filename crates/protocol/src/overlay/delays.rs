@@ -4,8 +4,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::ValidatorIndex;
-
 /// A delay is the least of this many samples, since the first probe of a connection includes its handshake.
 const SAMPLE_COUNT: usize = 8;
 /// The least gain of a detour.
@@ -21,36 +19,19 @@ struct Sample {
 pub struct RegionDelays {
     own_region: usize,
     region_count: usize,
-    /// The time of the unanswered probe to each peer.
-    probes: BTreeMap<ValidatorIndex, u64>,
     /// By region, the latest first.
     samples: BTreeMap<usize, VecDeque<Sample>>,
 }
 
 impl RegionDelays {
     pub fn new(own_region: usize, region_count: usize) -> Self {
-        Self { own_region, region_count, probes: BTreeMap::new(), samples: BTreeMap::new() }
+        Self { own_region, region_count, samples: BTreeMap::new() }
     }
 
-    /// Returns whether to send a probe to `peer`, which is the case unless one younger than `timeout_us` is open.
-    pub fn start_probe(&mut self, peer: ValidatorIndex, now_us: u64, timeout_us: u64) -> bool {
-        self.probes.retain(|_, sent_at_us| *sent_at_us + timeout_us > now_us);
-        *self.probes.entry(peer).or_insert(now_us) == now_us
-    }
-
-    pub fn handle_reply(
-        &mut self,
-        (peer, region): (ValidatorIndex, usize),
-        times_us: (u64, u64),
-        row_us: Vec<u32>,
-    ) {
-        let (sent_at_us, now_us) = times_us;
-        if self.probes.get(&peer) == Some(&sent_at_us) {
-            self.probes.remove(&peer);
-            let samples = self.samples.entry(region).or_default();
-            samples.truncate(SAMPLE_COUNT - 1);
-            samples.push_front(Sample { delay_us: ((now_us - sent_at_us) / 2) as u32, row_us });
-        }
+    pub fn record_round_trip(&mut self, region: usize, round_trip_us: u64, row_us: Vec<u32>) {
+        let samples = self.samples.entry(region).or_default();
+        samples.truncate(SAMPLE_COUNT - 1);
+        samples.push_front(Sample { delay_us: (round_trip_us / 2) as u32, row_us });
     }
 
     /// This validator's delay to each region.
@@ -89,10 +70,9 @@ mod tests {
     const DELAYS_US: [[u32; 3]; 3] = [[0, 20_000, 80_000], [20_000, 0, 150_000], [80_000, 150_000, 0]];
 
     fn answer_probe(delays: &mut RegionDelays, region: usize, extra_us: u64) {
-        let (peer, row_us) = (ValidatorIndex(region as u32), DELAYS_US[region]);
-        assert!(delays.start_probe(peer, 0, 1_000_000));
+        let row_us = DELAYS_US[region];
         let now_us = 2 * u64::from(row_us[delays.own_region]) + extra_us;
-        delays.handle_reply((peer, region), (0, now_us), row_us.to_vec());
+        delays.record_round_trip(region, now_us, row_us.to_vec());
     }
 
     #[test]
@@ -112,9 +92,8 @@ mod tests {
 
     #[test]
     fn reply_without_a_probe_is_ignored() {
-        let mut delays = RegionDelays::new(0, 3);
-        delays.start_probe(ValidatorIndex(1), 500, 1_000_000);
-        delays.handle_reply((ValidatorIndex(1), 1), (40_400, 40_500), DELAYS_US[1].to_vec());
+        let delays = RegionDelays::new(0, 3);
+
         assert_eq!(delays.get_delay_us(0, 1), u64::from(UNKNOWN));
     }
 }

@@ -9,14 +9,15 @@
 
 mod activity;
 mod aggregation;
+pub mod backoff;
+pub mod context;
 mod delays;
 mod detector;
-mod health;
+pub mod failures;
+pub mod outbox;
 mod own_votes;
 mod report;
-pub mod retry;
 pub mod roles;
-pub mod router;
 mod tally;
 
 use std::{
@@ -32,8 +33,8 @@ use tiercert_types::{
 };
 
 use self::{
-    activity::Activity, aggregation::Aggregation, own_votes::OwnVotes, report::RoundHistory, roles::Roles,
-    router::Router,
+    activity::Activity, aggregation::Aggregation, context::Context, outbox::Outbox, own_votes::OwnVotes,
+    report::RoundHistory, roles::Roles,
 };
 use crate::{
     chain::Chain,
@@ -41,7 +42,6 @@ use crate::{
     keys::{Signer, Verifier},
     message::{FullProof, Message, Progress},
     schedule::{CONNECT_AHEAD_VIEWS, Metadata, Parent},
-    time::Timers,
 };
 
 /// The number of next proposers to which an aggregator reports the prompt voters.
@@ -60,6 +60,7 @@ pub struct Overlay {
     subscribers: BTreeMap<ValidatorIndex, u64>,
     /// The view for which delays were probed and `peers` was computed.
     view: View,
+    probes: BTreeMap<ValidatorIndex, u64>,
     peers: BTreeSet<ValidatorIndex>,
 }
 
@@ -74,16 +75,17 @@ impl Overlay {
             rounds: RoundHistory::default(),
             subscribers: BTreeMap::new(),
             view: View::ZERO,
+            probes: BTreeMap::new(),
             peers: BTreeSet::new(),
         }
     }
 
-    pub fn cast_vote(&mut self, permit: VotePermit, chain: &Chain, router: &Router) {
-        self.own_votes.insert(permit, chain, router);
-        if router.get_current_roles().is_aggregator(self.config.index) {
-            self.activity.observe_own_vote(&permit.get_statement(), router);
+    pub fn cast_vote(&mut self, permit: VotePermit, chain: &Chain, context: &Context) {
+        self.own_votes.insert(permit, chain, context);
+        if context.get_current_roles().is_aggregator(self.config.index) {
+            self.activity.observe_own_vote(&permit.get_statement(), context);
         }
-        self.aggregation.observe_own_vote(permit.get_statement(), chain, router);
+        self.aggregation.observe_own_vote(permit.get_statement(), chain, context);
     }
 
     /// Sends new votes to the standby combiners too, until a regular one delivers a certificate.
@@ -92,24 +94,30 @@ impl Overlay {
     }
 
     /// Returns whether `sender` may send a reminder.
-    pub fn handle_reminder(&mut self, sender: ValidatorIndex, router: &Router) -> bool {
+    pub fn handle_reminder(&mut self, sender: ValidatorIndex, context: &Context) -> bool {
         let is_aggregator =
-            router.get_current_roles().regions[self.config.region].aggregators.contains(&sender);
+            context.get_current_roles().regions[self.config.region].aggregators.contains(&sender);
         if is_aggregator {
             self.own_votes.hedge_now();
         }
         is_aggregator
     }
 
-    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, router: &mut Router) {
-        self.own_votes.handle_resend_request(sender, statement, router);
+    pub fn handle_resend_request(
+        &self,
+        sender: ValidatorIndex,
+        statement: Statement,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        self.own_votes.handle_resend_request(sender, statement, context, outbox);
     }
 
     /// The roles that carry `statement`, or the current ones if its view is distant.
-    fn get_roles(statement: &Statement, chain: &Chain, router: &Router) -> Arc<Roles> {
+    fn get_roles(statement: &Statement, chain: &Chain, context: &Context) -> Arc<Roles> {
         let view = chain.get_statement_view(statement);
-        let is_near = view.0.abs_diff(chain.get_view().0) < router.get_config().topology.get_term_views();
-        router.get_roles(if is_near { view } else { chain.get_view() })
+        let is_near = view.0.abs_diff(chain.get_view().0) < context.config.topology.get_term_views();
+        context.get_roles(if is_near { view } else { chain.get_view() })
     }
 
     pub fn handle_direct_vote(
@@ -117,9 +125,9 @@ impl Overlay {
         voter: ValidatorIndex,
         vote: (Statement, Signature),
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) {
-        self.aggregation.handle_direct_vote(voter, vote, chain, router);
+        self.aggregation.handle_direct_vote(voter, vote, chain, context);
     }
 
     pub fn handle_member_vote(
@@ -128,13 +136,14 @@ impl Overlay {
         vote @ (statement, _): (Statement, Signature),
         attempt: u32,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        if !Self::get_roles(&statement, chain, router).is_combiner(self.config.index) {
-            self.subscribe_peer(voter, chain, router);
+        if !Self::get_roles(&statement, chain, context).is_combiner(self.config.index) {
+            self.subscribe_peer(voter, chain, context, outbox);
         }
 
-        self.aggregation.handle_member_vote(voter, vote, attempt > 0, chain, router);
+        self.aggregation.handle_member_vote(voter, vote, attempt > 0, chain, context);
     }
 
     pub fn handle_shard_votes(
@@ -143,18 +152,19 @@ impl Overlay {
         votes: Certificate,
         is_relayed: bool,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        let roles = Self::get_roles(&votes.statement, chain, router);
+        let roles = Self::get_roles(&votes.statement, chain, context);
         if !is_relayed && roles.get_aggregator_rank(self.config.index).is_some() {
             if roles.is_aggregator(self.config.index) {
-                self.activity.record_votes(sender, &votes, chain, router);
+                self.activity.record_votes(sender, &votes, chain, context);
             }
             if !roles.is_combiner(sender) {
-                self.subscribe_peer(sender, chain, router);
+                self.subscribe_peer(sender, chain, context, outbox);
             }
         }
-        self.aggregation.handle_shard_votes(sender, votes, is_relayed, chain, router);
+        self.aggregation.handle_shard_votes(sender, votes, is_relayed, chain, context, outbox);
     }
 
     pub fn handle_activity(
@@ -162,16 +172,17 @@ impl Overlay {
         sender: ValidatorIndex,
         votes: Certificate,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        if Self::get_roles(&votes.statement, chain, router).is_aggregator(sender) {
-            self.activity.handle_votes(sender, votes, chain, router);
+        if Self::get_roles(&votes.statement, chain, context).is_aggregator(sender) {
+            self.activity.handle_votes(sender, votes, chain, context, outbox);
         }
     }
 
     /// Notes that the block with `header` has its full certificate now.
-    pub fn record_full(&mut self, header: &Header, router: &Router) {
-        self.rounds.record_full(header, router);
+    pub fn record_full(&mut self, header: &Header, context: &Context) {
+        self.rounds.record_full(header, context);
     }
 
     /// Returns the metadata of a child of `parent` with `header`, and its evidence.
@@ -180,9 +191,9 @@ impl Overlay {
         parent: &Parent,
         header: &Header,
         chain: &Chain,
-        router: &Router,
+        context: &Context,
     ) -> (Metadata, Vec<Certificate>) {
-        report::build_metadata((parent, header), (&self.activity, &self.rounds), chain, router)
+        report::build_metadata((parent, header), (&self.activity, &self.rounds), chain, context)
     }
 
     pub fn iter_verified_votes(&self) -> impl Iterator<Item = Certificate> {
@@ -190,10 +201,16 @@ impl Overlay {
     }
 
     /// A new subscriber also gets the latest certificates, since its hedge may have come after the quorum.
-    fn subscribe_peer(&mut self, peer: ValidatorIndex, chain: &Chain, router: &mut Router) {
-        let expiry_us = router.get_deadline_us(router.get_timeouts().block_interval_us + SUBSCRIPTION_US);
+    fn subscribe_peer(
+        &mut self,
+        peer: ValidatorIndex,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let expiry_us = context.get_deadline_us(context.timeouts.block_interval_us + SUBSCRIPTION_US);
         let previous_expiry_us = self.subscribers.insert(peer, expiry_us);
-        if previous_expiry_us.is_none_or(|expiry_us| expiry_us <= router.get_time().monotonic_us)
+        if previous_expiry_us.is_none_or(|expiry_us| expiry_us <= context.now.monotonic_us)
             && peer != self.config.index
         {
             let height = chain.get_full_height().saturating_sub(1);
@@ -208,26 +225,31 @@ impl Overlay {
             chain
                 .collect_certificates(&progress)
                 .into_iter()
-                .for_each(|message| router.send([peer], message));
+                .for_each(|message| outbox.send([peer], message));
         }
     }
 
     /// A certificate from a combiner of this shard shows that the primary path works.
-    pub fn observe_certificate_sender(&mut self, sender: ValidatorIndex, router: &Router) {
+    pub fn observe_certificate_sender(&mut self, sender: ValidatorIndex, context: &Context) {
         let is_combiner =
-            || self.config.is_shard_member(sender) && router.get_current_roles().is_combiner(sender);
-        if self.own_votes.uses_standby && !router.health.is_suspected(sender) && is_combiner() {
+            || self.config.is_shard_member(sender) && context.get_current_roles().is_combiner(sender);
+        if self.own_votes.uses_standby && !context.failures.is_suspected(sender) && is_combiner() {
             self.own_votes.uses_standby = false;
         }
     }
 
     /// The peers that get a new certificate from `sender`: those down the tree, and the subscribers.
-    fn list_recipients(&self, sender: ValidatorIndex, roles: &Roles, router: &Router) -> Vec<ValidatorIndex> {
+    fn list_recipients(
+        &self,
+        sender: ValidatorIndex,
+        roles: &Roles,
+        context: &Context,
+    ) -> Vec<ValidatorIndex> {
         let mut recipients = roles.get_downstream(self.config.index);
         if sender == self.config.index {
             recipients.extend(roles.iter_all_aggregators());
         }
-        let now_us = router.get_time().monotonic_us;
+        let now_us = context.now.monotonic_us;
         recipients.extend(
             self.subscribers.iter().filter(|(_, expiry_us)| **expiry_us > now_us).map(|(&peer, _)| peer),
         );
@@ -240,12 +262,13 @@ impl Overlay {
         certificate: &Verified<Certificate>,
         sender: ValidatorIndex,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let statement = &certificate.statement;
-        let roles = Self::get_roles(statement, chain, router);
-        router.observe_certificate(certificate, self.own_votes.is_hedged(statement));
-        let mut recipients = self.list_recipients(sender, &roles, router);
+        let roles = Self::get_roles(statement, chain, context);
+
+        let mut recipients = self.list_recipients(sender, &roles, context);
         if roles.is_aggregator(self.config.index) && statement.get_view().is_some() {
             recipients.insert(0, chain.get_latest().get_proposer(&self.config, chain.get_view() + 1));
         }
@@ -254,14 +277,27 @@ impl Overlay {
         recipients
             .extend(self.aggregation.take_senders(statement).into_iter().filter(|sender| !is_served(sender)));
         recipients.retain(|recipient| ![sender, self.config.index].contains(recipient));
-        router.send_with_hint(recipients, Message::Certificate(certificate.clone()), || {
+        outbox.send_with_hint(recipients, Message::Certificate(certificate.clone()), || {
             self.verifier.select_hint(Claim::Aggregate(statement, &certificate.aggregate), sender)
         });
+    }
 
+    pub fn observe_certificate(
+        &self,
+        certificate: &Certificate,
+        sender: ValidatorIndex,
+        context: &mut Context,
+    ) {
+        let (statement, roles) = (&certificate.statement, context.get_current_roles());
+        context.observe_certificate(certificate, self.own_votes.is_hedged(statement));
         let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
         if let Some(sent_at_us) = self.own_votes.get_first_sent_at_us(statement).filter(|_| is_primary) {
-            router.observe_latency(router.get_time().monotonic_us - sent_at_us);
+            context.observe_latency(context.now.monotonic_us - sent_at_us);
         }
+    }
+
+    pub fn finish_probe(&mut self, peer: ValidatorIndex, sent_at_us: u64) -> bool {
+        self.probes.extract_if(peer..=peer, |_, time_us| *time_us == sent_at_us).next().is_some()
     }
 
     /// Passes on a new full certificate, also to the `waiters` that hedged to this validator.
@@ -270,12 +306,13 @@ impl Overlay {
         proof: &Verified<FullProof>,
         (sender, waiters): (ValidatorIndex, Vec<ValidatorIndex>),
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let statement = proof.block_id.to_statement();
-        let roles = Self::get_roles(&statement, chain, router);
-        let recipients = self.list_recipients(sender, &roles, router).into_iter().chain(waiters);
-        router.send_with_hint(
+        let roles = Self::get_roles(&statement, chain, context);
+        let recipients = self.list_recipients(sender, &roles, context).into_iter().chain(waiters);
+        outbox.send_with_hint(
             recipients.filter(|recipient| ![sender, self.config.index].contains(recipient)),
             Message::Full(proof.clone()),
             || self.verifier.select_hint(Claim::Group(&statement, &proof.full.signature), sender),
@@ -286,17 +323,17 @@ impl Overlay {
     pub fn poll(
         &mut self,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
-        self.own_votes.poll(chain, router, timers);
-        if router.has_output() {
+        self.own_votes.poll(chain, context, outbox);
+        if outbox.has_output() {
             return None;
         }
         for member in std::mem::take(&mut self.aggregation.cut_off) {
-            self.subscribe_peer(member, chain, router);
+            self.subscribe_peer(member, chain, context, outbox);
         }
-        self.aggregation.poll(chain, router, timers)
+        self.aggregation.poll(chain, context, outbox)
     }
 
     fn list_proposers(&self, chain: &Chain) -> Vec<ValidatorIndex> {
@@ -305,25 +342,26 @@ impl Overlay {
     }
 
     /// Probes the delays that this validator needs: as a merger to its counterparts, and otherwise to aggregators.
-    fn probe_delays(&self, is_proposer: bool, router: &mut Router) {
-        let (roles, index) = (router.get_current_roles(), self.config.index);
-        let (now_us, timeout_us) = (router.get_time().monotonic_us, router.get_timeouts().connect_us);
+    fn probe_delays(&mut self, is_proposer: bool, context: &Context, outbox: &mut Outbox) {
+        let (roles, index) = (context.get_current_roles(), self.config.index);
+        let (now_us, timeout_us) = (context.now.monotonic_us, context.timeouts.connect_us);
+        self.probes.retain(|_, sent_at_us| *sent_at_us + timeout_us > now_us);
         for (_, region) in roles.regions.iter().enumerate().filter(|(other, _)| *other != self.config.region)
         {
             let mut peers = match roles.get_merger_rank(index) {
-                _ if is_proposer || roles.is_aggregator(index) => router.select(&region.aggregators, 0, 2),
-                Some(rank) => router.select(&region.mergers, rank, 1),
+                _ if is_proposer || roles.is_aggregator(index) => context.select(&region.aggregators, 0, 2),
+                Some(rank) => context.select(&region.mergers, rank, 1),
                 None => return,
             };
-            peers.retain(|&peer| router.delays.start_probe(peer, now_us, timeout_us));
-            router.send(peers, Message::Probe { sent_at_us: now_us });
+            peers.retain(|&peer| *self.probes.entry(peer).or_insert(now_us) == now_us);
+            outbox.send(peers, Message::Probe { sent_at_us: now_us });
         }
     }
 
     /// Reports activity, and once in each view probes delays and opens connections. None is on the critical path.
-    pub fn prepare_next_views(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
-        if let Some(votes) = self.activity.poll(router, timers) {
-            router.send(
+    pub fn prepare_next_views(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        if let Some(votes) = self.activity.poll(context, outbox) {
+            outbox.send(
                 self.list_proposers(chain).into_iter().take(INFORMED_PROPOSER_COUNT),
                 Message::Activity(votes),
             );
@@ -334,13 +372,13 @@ impl Overlay {
         }
         let is_proposer = chain.get_latest().is_turn_near(&self.config, index, view + CONNECT_AHEAD_VIEWS);
         self.activity.prune(view);
-        self.probe_delays(is_proposer, router);
+        self.probe_delays(is_proposer, context, outbox);
 
         // Late votes and shares still follow the roles of the last views.
         let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
-            .map(|view| router.get_roles(view))
+            .map(|view| context.get_roles(view))
             .to_vec();
-        role_sets.extend(router.predict_roles(view, &chain.get_latest().metadata.report));
+        role_sets.extend(context.predict_roles(view, &chain.get_latest().metadata.report));
         role_sets.dedup_by(|first, second| Arc::ptr_eq(first, second));
         let mut peers = BTreeSet::new();
         for roles in role_sets {
@@ -353,13 +391,13 @@ impl Overlay {
         }
         peers.remove(&index);
         if peers != self.peers {
-            router.set_persistent_peers(peers.iter().copied().collect());
+            outbox.set_persistent_peers(peers.iter().copied().collect());
             self.peers = peers;
         }
     }
 
-    pub fn get_role_assignment(&self, chain: &Chain, router: &Router) -> RoleAssignment {
-        let roles = router.get_current_roles();
+    pub fn get_role_assignment(&self, chain: &Chain, context: &Context) -> RoleAssignment {
+        let roles = context.get_current_roles();
         RoleAssignment {
             view: chain.get_view().0,
             proposers: self.list_proposers(chain).into_iter().map(|index| index.0).collect(),

@@ -10,10 +10,11 @@ use tiercert_consensus::{BlockId, VotePermit};
 use tiercert_types::{Signature, Statement, ValidatorIndex};
 
 use super::{
-    retry::{Retry, RetryKind},
-    router::{COLLECTOR_COUNT, Router},
+    backoff::{Backoff, RetryKind},
+    context::{COLLECTOR_COUNT, Context},
+    outbox::Outbox,
 };
-use crate::{chain::Chain, keys::Signer, message::Message, time::Timers};
+use crate::{chain::Chain, keys::Signer, message::Message};
 
 const DIRECT_ATTEMPT: u32 = 3;
 /// Commit votes are repeated for this many heights above the preliminary one, and near the top.
@@ -21,7 +22,7 @@ const REPEATED_HEIGHT_COUNT: u64 = 8;
 
 struct OwnVote {
     signature: Signature,
-    retry: Retry,
+    retry: Backoff,
     /// Whether the first attempt included the standby combiners, and so counts as two.
     is_widened: bool,
     first_sent_at_us: u64,
@@ -54,17 +55,16 @@ impl OwnVotes {
         Self { signer, votes: BTreeMap::new(), uses_standby: false, hedge_count: 0 }
     }
 
-    pub fn insert(&mut self, permit: VotePermit, chain: &Chain, router: &Router) {
+    pub fn insert(&mut self, permit: VotePermit, chain: &Chain, context: &Context) {
         let statement = permit.get_statement();
         if is_useful(&statement, false, chain) {
             self.votes.entry(statement).or_insert_with(|| OwnVote {
                 signature: self.signer.sign_vote(permit),
-                retry: Retry::default(),
+                retry: Backoff::default(),
                 // A timeout suggests that the combiners may have failed too.
                 is_widened: matches!(statement, Statement::Skip { .. })
-                    || (self.uses_standby
-                        && !router.get_current_roles().is_combiner(router.get_config().index)),
-                first_sent_at_us: router.get_time().monotonic_us,
+                    || (self.uses_standby && !context.get_current_roles().is_combiner(context.config.index)),
+                first_sent_at_us: context.now.monotonic_us,
             });
         }
     }
@@ -85,15 +85,21 @@ impl OwnVotes {
         self.votes.get(statement).is_some_and(|vote| vote.retry.get_attempt_count() > 1)
     }
 
-    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, router: &mut Router) {
+    pub fn handle_resend_request(
+        &self,
+        sender: ValidatorIndex,
+        statement: Statement,
+        _context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if let Some(&OwnVote { signature, .. }) = self.votes.get(&statement) {
-            router.send([sender], Message::Vote { statement, signature, attempt: 0, is_direct: false });
+            outbox.send([sender], Message::Vote { statement, signature, attempt: 0, is_direct: false });
         }
     }
 
-    pub fn poll(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         self.votes.retain(|statement, vote| is_useful(statement, vote.retry.get_attempt_count() > 0, chain));
-        let config = router.get_config().clone();
+        let config = context.config.clone();
         for (&statement, OwnVote { signature, retry, is_widened, .. }) in &mut self.votes {
             let is_postponed =
                 BlockId::from_statement(&statement).is_some_and(|BlockId { height, .. }| {
@@ -103,13 +109,15 @@ impl OwnVotes {
             if is_postponed && retry.get_attempt_count() > 0 {
                 continue;
             }
-            let Some(attempt) = router.poll_retry(retry, RetryKind::Vote, timers) else { continue };
+            let Some(attempt) = context.poll_retry(retry, RetryKind::Vote, &mut outbox.timers) else {
+                continue;
+            };
             if attempt > 0 {
                 (self.uses_standby, self.hedge_count) = (true, self.hedge_count + 1);
             }
             let (attempt, redundancy) =
                 (attempt.saturating_add(u32::from(*is_widened)), config.topology.redundancy);
-            let roles = router.get_roles(if attempt == 0 {
+            let roles = context.get_roles(if attempt == 0 {
                 chain.get_statement_view(&statement)
             } else {
                 chain.get_view()
@@ -117,9 +125,9 @@ impl OwnVotes {
             let candidates = &roles.shards[config.shard].combiners;
             // A saved certificate needs only a third of the shards, which is redundancy enough.
             let is_single = attempt == 0 && matches!(statement, Statement::Store { .. });
-            let mut combiners = router.select(candidates, 0, if is_single { 1 } else { redundancy });
+            let mut combiners = context.select(candidates, 0, if is_single { 1 } else { redundancy });
             if attempt > 0 {
-                combiners.extend(router.select_for_attempt(
+                combiners.extend(context.select_for_attempt(
                     candidates,
                     (2 * attempt as usize - 1) * redundancy,
                     2 * redundancy,
@@ -128,9 +136,9 @@ impl OwnVotes {
             }
             let build_vote =
                 |is_direct| Message::Vote { statement, signature: *signature, attempt, is_direct };
-            router.send(combiners, build_vote(false));
+            outbox.send(combiners, build_vote(false));
             if attempt >= DIRECT_ATTEMPT {
-                router.send(router.select_fallback_peers(COLLECTOR_COUNT), build_vote(true));
+                outbox.send(context.select_fallback_peers(COLLECTOR_COUNT), build_vote(true));
             }
         }
     }

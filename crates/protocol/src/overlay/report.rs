@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tiercert_types::{Certificate, Header, Slot};
 
-use super::{activity::Activity, router::Router};
+use super::{activity::Activity, context::Context};
 use crate::{
     chain::Chain,
     schedule::{MAX_EVIDENCE_COUNT, Metadata, Parent, is_recent_evidence},
@@ -25,11 +25,11 @@ pub struct RoundHistory {
 
 impl RoundHistory {
     /// Notes that the block with `header` has its full certificate now.
-    pub fn record_full(&mut self, header: &Header, router: &Router) {
+    pub fn record_full(&mut self, header: &Header, context: &Context) {
         let first_slot = self.last_slot.replace(header.slot).map_or(header.slot, |slot| slot + 1);
-        let age_us = router.get_time().get_age_us(router.get_config().slots.get_time_ms(first_slot));
+        let age_us = context.now.get_age_us(context.config.slots.get_time_ms(first_slot));
         self.rounds.truncate(SLOW_ROUND_LIMIT.1 - 1);
-        self.rounds.push_front(age_us > router.get_timeouts().slow_round_us as i64);
+        self.rounds.push_front(age_us > context.timeouts.slow_round_us as i64);
         let is_slow = self.rounds.iter().filter(|is_slow| **is_slow).count() >= SLOW_ROUND_LIMIT.0;
         self.slow_count = if is_slow { self.slow_count + 1 } else { 0 };
     }
@@ -45,13 +45,13 @@ pub fn build_metadata(
     (parent, header): (&Parent, &Header),
     (activity, rounds): (&Activity, &RoundHistory),
     chain: &Chain,
-    router: &Router,
+    context: &Context,
 ) -> (Metadata, Vec<Certificate>) {
-    let (config, view, tree) = (router.get_config(), header.get_view(), chain.get_tree());
+    let (config, view, tree) = (&context.config, header.get_view(), chain.get_tree());
     let skip_signers = tree
         .get_skip_proof(view - 1)
         .map(|proof| &proof.aggregate.signers)
-        .filter(|_| router.health.trusts_absences());
+        .filter(|_| context.failures.trusts_absences());
     let proof = tree.get_skip_proof(view - 1).or(tree.get_prepare_proof(view - 1));
     // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
     let fallback = || skip_signers.unwrap_or(&parent.metadata.report).clone();
@@ -78,14 +78,14 @@ pub fn build_metadata(
     if report.count() < config.threshold {
         report.union_with(proof.map_or(&parent.metadata.report, |proof| &proof.aggregate.signers));
     }
-    let proposers = skip_signers.filter(|_| router.health.has_mass_failure()).unwrap_or(&report).clone();
+    let proposers = skip_signers.filter(|_| context.failures.has_mass_failure()).unwrap_or(&report).clone();
     if !(report.is_subset(&proven) && proposers.is_subset(&proven)) {
         evidence.extend(proof.map(|proof| Certificate::clone(proof)));
     }
 
     // While the whole network is slow, other roles would be no faster.
     let redraws = parent.metadata.redraws;
-    let needs_redraw = rounds.needs_redraw(redraws.get_age(view)) && !router.get_timeouts().is_stretched();
+    let needs_redraw = rounds.needs_redraw(redraws.get_age(view)) && !context.timeouts.is_stretched();
     let metadata = Metadata {
         cursor: parent.get_child_cursor(config, view),
         report,

@@ -10,7 +10,7 @@ use std::{
 use tiercert_consensus::Verified;
 use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, ValidatorIndex};
 
-use super::{roles::Roles, router::Router};
+use super::{context::Context, outbox::Outbox, roles::Roles};
 use crate::{config::Config, keys::Verifier, message::Message, timeouts::BATCH_DELAY_US};
 
 pub fn build_single_aggregate(config: &Config, signer: ValidatorIndex, signature: Signature) -> Aggregate {
@@ -47,20 +47,20 @@ impl ShardTally {
         signature: Signature,
         is_hedge: bool,
         roles: &Roles,
-        router: &Router,
+        context: &Context,
     ) {
-        let now_us = router.get_time().monotonic_us;
+        let now_us = context.now.monotonic_us;
         self.is_hedged |= is_hedge;
         if !self.has_verified(voter) {
             self.unverified.insert(voter, signature);
         } else if !is_hedge || now_us < self.resend_after_us {
             return;
         }
-        let is_complete = router.get_config().get_shard_members().iter().all(|member| {
+        let is_complete = context.config.get_shard_members().iter().all(|member| {
             self.has_verified(*member)
                 || self.unverified.contains_key(member)
                 || self.rejected.contains(member)
-                || !router.is_expected(*member, roles)
+                || !context.is_expected(*member, roles)
         });
         // Each flush costs a pairing check, so late votes are batched over growing intervals.
         let delay_us = if is_complete && !self.unverified.is_empty() {
@@ -77,7 +77,8 @@ impl ShardTally {
         statement: Statement,
         roles: &Roles,
         verifier: &Verifier,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> usize {
         (self.flush_at_us, self.flush_count) = (None, self.flush_count + 1);
         let votes: Vec<_> = std::mem::take(&mut self.unverified).into_iter().collect();
@@ -85,12 +86,12 @@ impl ShardTally {
         if !votes.is_empty() {
             let parts: Vec<_> = votes
                 .iter()
-                .map(|&(voter, signature)| build_single_aggregate(router.get_config(), voter, signature))
+                .map(|&(voter, signature)| build_single_aggregate(&context.config, voter, signature))
                 .collect();
             let aggregation = verifier.aggregate(&statement, &parts.iter().collect::<Vec<_>>());
             invalid_count = aggregation.invalid_parts.len();
             for voter in aggregation.invalid_parts.iter().map(|&part| votes[part].0) {
-                router.reject_vote(voter, statement, false);
+                outbox.reject_vote(voter, statement, false);
                 self.rejected.insert(voter);
             }
             let Some(mut sum) = aggregation.aggregate else { return invalid_count };
@@ -102,10 +103,10 @@ impl ShardTally {
             self.verified = Some(sum);
         }
         if let Some(aggregate) = self.verified.clone() {
-            self.resend_after_us = router.get_deadline_us(router.get_timeouts().hedge_us / 2);
+            self.resend_after_us = context.get_deadline_us(context.timeouts.hedge_us / 2);
             let message =
                 Message::ShardVotes { votes: Certificate { statement, aggregate }, is_relayed: false };
-            router.send(router.select_aggregators(roles, self.is_hedged), message);
+            outbox.send(context.select_aggregators(roles, self.is_hedged), message);
         }
         invalid_count
     }
@@ -149,16 +150,16 @@ impl QuorumTally {
     }
 
     /// Chooses disjoint parts greedily, large before small, and returns them with their number of signers.
-    fn select_parts(&self, skips_suspected: bool, router: &Router) -> (Vec<PartKey>, usize) {
+    fn select_parts(&self, skips_suspected: bool, context: &Context) -> (Vec<PartKey>, usize) {
         let parts = self
             .parts
             .iter()
-            .filter(|((_, _, sender), _)| !(skips_suspected && router.health.is_suspected(*sender)));
+            .filter(|((_, _, sender), _)| !(skips_suspected && context.failures.is_suspected(*sender)));
         let mut parts: Vec<_> = parts.collect();
         parts.sort_by_cached_key(|((_, source, sender), part)| {
             (Reverse(part.signers.count()), *source, *sender)
         });
-        let mut signers = Bitmap::new(router.get_config().validator_count);
+        let mut signers = Bitmap::new(context.config.validator_count);
         parts.retain(|(_, part)| {
             let is_disjoint = part.signers.is_disjoint(&signers);
             if is_disjoint {
@@ -173,11 +174,12 @@ impl QuorumTally {
         &mut self,
         statement: Statement,
         verifier: &Verifier,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
-        let quorum = router.get_config().get_quorum(&statement);
+        let quorum = context.config.get_quorum(&statement);
         while std::mem::take(&mut self.is_changed) {
-            let mut selections = [true, false].into_iter().map(|skips| self.select_parts(skips, router));
+            let mut selections = [true, false].into_iter().map(|skips| self.select_parts(skips, context));
             let (keys, _) = selections.find(|(_, signer_count)| *signer_count >= quorum)?;
             let parts: Vec<_> = keys.iter().map(|key| &self.parts[key]).collect();
             let (certificate, invalid_parts) = verifier.certify(statement, &parts);
@@ -185,9 +187,9 @@ impl QuorumTally {
                 self.parts.remove(&key);
                 self.is_changed = true;
                 match source {
-                    Source::Combiner => router.health.blame_relay(sender),
-                    Source::Voter => router.health.blame_signer(sender),
-                    Source::Relay => router.health.suspect(sender),
+                    Source::Combiner => outbox.blame_relay(sender),
+                    Source::Voter => outbox.blame_signer(sender),
+                    Source::Relay => outbox.suspect(sender),
                 }
             }
             if certificate.is_some() {

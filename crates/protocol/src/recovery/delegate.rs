@@ -8,8 +8,7 @@ use tiercert_types::{Hash, ValidatorIndex};
 
 use crate::{
     message::{Attestation, Message},
-    overlay::router::Router,
-    time::Timers,
+    overlay::{context::Context, outbox::Outbox},
 };
 
 /// The least time between two rounds, and the most that a round waits for a silent member.
@@ -43,35 +42,36 @@ impl Delegate {
         }
     }
 
-    pub fn poll(&mut self, router: &mut Router, timers: &mut Timers) {
+    pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.round.is_none() && self.waiting.is_empty() {
             return;
         }
-        let config = router.get_config();
+        let config = &context.config;
         let members: Vec<_> =
             config.get_shard_members().iter().copied().filter(|&member| member != config.index).collect();
-        let has_round_ended = timers.poll(self.round_end_us);
+        let has_round_ended = outbox.timers.poll(self.round_end_us);
         let is_complete = |round: &Round| {
             members.iter().all(|member| {
-                round.attestations.contains_key(member) || router.health.is_unreachable(*member)
+                round.attestations.contains_key(member) || context.failures.is_unreachable(*member)
             })
         };
         // The answers can take longer than a round, which then lasts until most have come.
-        let timeout_at_us = self.round_end_us + router.get_timeouts().connect_us;
+        let timeout_at_us = self.round_end_us + context.timeouts.connect_us;
         let mut is_overdue = |round: &Round| {
-            has_round_ended && (2 * round.attestations.len() >= members.len() || timers.poll(timeout_at_us))
+            has_round_ended
+                && (2 * round.attestations.len() >= members.len() || outbox.timers.poll(timeout_at_us))
         };
         if let Some(round) = self.round.take_if(|round| is_complete(round) || is_overdue(round)) {
             let nonces = round.requesters.values().copied().collect();
             let attestations = round.attestations.into_iter().collect();
-            router.send(round.requesters.into_keys(), Message::Attestations { nonces, attestations });
+            outbox.send(round.requesters.into_keys(), Message::Attestations { nonces, attestations });
         }
         if self.round.is_none() && has_round_ended && !self.waiting.is_empty() {
             let requesters = std::mem::take(&mut self.waiting);
             let challenge = compute_challenge(&requesters.values().copied().collect::<Vec<_>>());
             self.round = Some(Round { requesters, challenge, attestations: BTreeMap::new() });
-            self.round_end_us = timers.start(ROUND_US);
-            router.send(members, Message::AttestationRequest { challenge });
+            self.round_end_us = outbox.timers.start(ROUND_US);
+            outbox.send(members, Message::AttestationRequest { challenge });
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::{
     config::Config,
     keys::Verifier,
     message::{Answer, Attestation, Condition},
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
     time::{Time, Timers},
 };
 
@@ -102,12 +102,12 @@ impl PeerQueries {
         self.active.as_ref().is_some_and(|active| active.query.answers.find_round(&[nonce]).is_some())
     }
 
-    pub fn handle_response(&mut self, sender: ValidatorIndex, nonce: u64, answer: Answer, router: &Router) {
+    pub fn handle_response(&mut self, sender: ValidatorIndex, nonce: u64, answer: Answer, context: &Context) {
         if let Some(ActiveQuery { query, .. }) = &mut self.active
             && let Some(round) = query.answers.find_round(&[nonce])
         {
-            query.record_response(sender, router);
-            query.insert_answer(sender, (answer, round), &mut self.clock, router);
+            query.record_response(sender, context);
+            query.insert_answer(sender, (answer, round), &mut self.clock, context);
         }
     }
 
@@ -116,17 +116,17 @@ impl PeerQueries {
         &mut self,
         nonces: &[u64],
         attestations: &[(ValidatorIndex, Attestation)],
-        router: &Router,
+        context: &Context,
     ) {
         let Some(ActiveQuery { query, .. }) = &mut self.active else { return };
         let Some(round) = query.answers.find_round(nonces) else { return };
         let challenge = compute_challenge(nonces);
         for (member, Attestation { answer, signature }) in attestations {
-            let digest = answer.compute_digest(&router.get_config().chain_id, &challenge);
+            let digest = answer.compute_digest(&context.config.chain_id, &challenge);
             if query.answers.is_informative(*member, answer, round)
                 && self.verifier.verify_digest(*member, &digest, signature)
             {
-                query.insert_answer(*member, (*answer, round), &mut self.clock, router);
+                query.insert_answer(*member, (*answer, round), &mut self.clock, context);
             }
         }
     }
@@ -135,7 +135,7 @@ impl PeerQueries {
         &mut self,
         recovery: &Recovery,
         cluster: ClusterStatus,
-        router: &Router,
+        context: &Context,
         timers: &mut Timers,
     ) -> Option<Purpose> {
         let phase = recovery.get_phase();
@@ -152,8 +152,7 @@ impl PeerQueries {
             }
         }
         let mut is_stalled = || {
-            !cluster.has_recent_progress
-                && timers.poll(self.phase_started_at_us + router.get_timeouts().quorum_us)
+            !cluster.has_recent_progress && timers.poll(self.phase_started_at_us + context.timeouts.quorum_us)
         };
         match phase {
             Phase::Querying => Some(Purpose::BothPaths),
@@ -164,16 +163,16 @@ impl PeerQueries {
     }
 
     /// Returns whether a query for the peers' clocks starts or continues.
-    fn poll_measurement(&mut self, cluster: ClusterStatus, router: &Router, timers: &mut Timers) -> bool {
+    fn poll_measurement(&mut self, cluster: ClusterStatus, context: &Context, timers: &mut Timers) -> bool {
         if let Some(active) = self.active.as_ref().filter(|active| active.purpose == Purpose::Clock) {
             let answer_count = active.query.answers.count(View(u64::MAX), |_| true);
-            if answer_count + 1 < router.get_config().threshold && !timers.poll(active.period_end_us) {
+            if answer_count + 1 < context.config.threshold && !timers.poll(active.period_end_us) {
                 return true;
             }
             self.active = None;
             self.clock.finish_measurement(timers.now.monotonic_us);
         }
-        self.clock.is_measurement_due(cluster.needs_clock_bound, &router.get_timeouts(), timers)
+        self.clock.is_measurement_due(cluster.needs_clock_bound, &context.timeouts, timers)
     }
 
     /// Returns what the answers so far allow.
@@ -181,53 +180,52 @@ impl PeerQueries {
         &mut self,
         recovery: &Recovery,
         cluster: ClusterStatus,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<RecoveryEvent> {
-        let purpose = self.select_purpose(recovery, cluster, router, timers);
+        let purpose = self.select_purpose(recovery, cluster, context, &mut outbox.timers);
         self.clock.update_bound();
         let purpose =
             purpose.filter(|&purpose| cluster.has_started || purpose != Purpose::Probe).or_else(|| {
                 self.responsive_peers = None;
-                self.poll_measurement(cluster, router, timers).then_some(Purpose::Clock)
+                self.poll_measurement(cluster, context, &mut outbox.timers).then_some(Purpose::Clock)
             });
         let Some(purpose) = purpose else {
             self.active = None;
             return None;
         };
-        let period_us = 2 * router.get_timeouts().connect_us
-            + PROBE_US_PER_VALIDATOR * router.get_config().validator_count as u64;
+        let period_us =
+            2 * context.timeouts.connect_us + PROBE_US_PER_VALIDATOR * context.config.validator_count as u64;
         self.active.take_if(|active| active.purpose != purpose);
         let active = self.active.get_or_insert_with(|| ActiveQuery {
             purpose,
-            query: Query::new(self.rng.random(), router),
-            period_end_us: router.get_deadline_us(period_us),
+            query: Query::new(self.rng.random(), context),
+            period_end_us: context.get_deadline_us(period_us),
             scan_at_us: 0,
             next_round_at_us: 0,
             answered_since_us: None,
         });
-        if !timers.poll(active.scan_at_us) {
+        if !outbox.timers.poll(active.scan_at_us) {
             return None;
         }
         let is_recovery = matches!(purpose, Purpose::BothPaths | Purpose::SecondPath);
         active.scan_at_us =
-            timers.start(if is_recovery { SCAN_INTERVAL_US } else { router.get_timeouts().hedge_us });
-        if timers.now.monotonic_us >= active.period_end_us {
+            outbox.timers.start(if is_recovery { SCAN_INTERVAL_US } else { context.timeouts.hedge_us });
+        if context.now.monotonic_us >= active.period_end_us {
             self.responsive_peers = Some(active.query.answers.get_answered());
             if purpose == Purpose::Probe {
                 (active.query, active.period_end_us) =
-                    (Query::new(self.rng.random(), router), router.get_deadline_us(period_us));
+                    (Query::new(self.rng.random(), context), context.get_deadline_us(period_us));
             }
         }
         let event = is_recovery
-            .then(|| active.evaluate(recovery, cluster.highest_view, &mut self.rng, router))
+            .then(|| active.evaluate(recovery, cluster.highest_view, &mut self.rng, context))
             .flatten();
         if event.is_none() {
-            active.query.send_requests(
-                active.answered_since_us.is_some(),
-                router,
-                &mut Timers::new(timers.now),
-            );
+            // The scans batch the requests, so their own deadlines request no pass.
+            let timers = std::mem::replace(&mut outbox.timers, Timers::new(context.now));
+            active.query.send_requests(active.answered_since_us.is_some(), context, outbox);
+            outbox.timers = timers;
         }
         event
     }
@@ -239,10 +237,9 @@ impl ActiveQuery {
         recovery: &Recovery,
         highest_view: View,
         rng: &mut ChaCha8Rng,
-        router: &Router,
+        context: &Context,
     ) -> Option<RecoveryEvent> {
-        let (config, timeouts, now_us) =
-            (router.get_config(), router.get_timeouts(), router.get_time().monotonic_us);
+        let (config, timeouts, now_us) = (&context.config, context.timeouts, context.now.monotonic_us);
         let count_answers = |matches: fn(Condition) -> bool| self.query.answers.count(highest_view, matches);
         let voter_count = count_answers(|condition| condition != Condition::Recovering);
         if self.purpose == Purpose::BothPaths && voter_count >= config.threshold {

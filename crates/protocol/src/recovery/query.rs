@@ -10,10 +10,10 @@ use super::{answers::Answers, clock::ClusterClock};
 use crate::{
     message::{Answer, Message},
     overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
+        backoff::{Backoff, RetryKind},
+        context::Context,
+        outbox::Outbox,
     },
-    time::Timers,
 };
 
 /// The first delegates of a shard. Few of them serve many requesters per round of signatures.
@@ -23,7 +23,7 @@ const REQUESTS_PER_DELEGATE: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 struct ShardRequest {
-    retry: Retry,
+    retry: Backoff,
     delegate: Option<ValidatorIndex>,
     has_response: bool,
     rotation: usize,
@@ -38,20 +38,20 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn new(nonce: u64, router: &Router) -> Self {
-        let config = router.get_config();
+    pub fn new(nonce: u64, context: &Context) -> Self {
+        let config = &context.config;
         let requests = vec![ShardRequest::default(); config.topology.shards.len()];
         Self {
             answers: Answers::new(config.validator_count, nonce),
             requests,
-            round_started_at_us: router.get_time().monotonic_us,
+            round_started_at_us: context.now.monotonic_us,
         }
     }
 
     pub fn start_round(&mut self, nonce: u64, now_us: u64) {
         self.round_started_at_us = now_us;
         self.answers.start_round(nonce);
-        self.requests.iter_mut().for_each(|request| request.retry = Retry::default());
+        self.requests.iter_mut().for_each(|request| request.retry = Backoff::default());
     }
 
     /// Takes the authentic `answer` of `peer` to `round`.
@@ -60,26 +60,22 @@ impl Query {
         peer: ValidatorIndex,
         (answer, round): (Answer, u32),
         clock: &mut ClusterClock,
-        router: &Router,
+        context: &Context,
     ) {
         self.answers.insert(peer, answer, round);
         if round == self.answers.get_round() {
-            clock.record_reading(
-                peer,
-                answer.wall_us,
-                (self.round_started_at_us, router.get_time().monotonic_us),
-            );
+            clock.record_reading(peer, answer.wall_us, (self.round_started_at_us, context.now.monotonic_us));
         }
     }
 
-    pub fn record_response(&mut self, peer: ValidatorIndex, router: &Router) {
-        let request = &mut self.requests[router.get_config().topology.get_shard(peer)];
+    pub fn record_response(&mut self, peer: ValidatorIndex, context: &Context) {
+        let request = &mut self.requests[context.config.topology.get_shard(peer)];
         request.has_response |= request.delegate == Some(peer);
     }
 
     /// Asks the shards with unanswered members again, or with `is_refreshing` all shards.
-    pub fn send_requests(&mut self, is_refreshing: bool, router: &mut Router, timers: &mut Timers) {
-        let (config, nonce) = (router.get_config().clone(), self.answers.get_nonce());
+    pub fn send_requests(&mut self, is_refreshing: bool, context: &Context, outbox: &mut Outbox) {
+        let (config, nonce) = (context.config.clone(), self.answers.get_nonce());
         for (shard_index, (shard, request)) in
             config.topology.shards.iter().zip(&mut self.requests).enumerate()
         {
@@ -88,19 +84,21 @@ impl Query {
                 member != config.index && (is_refreshing || !self.answers.has_answered(member))
             });
             let has_failed = request.delegate.is_some_and(|delegate| {
-                router.health.is_unreachable(delegate)
-                    && shard.members.iter().any(|&member| !router.health.is_unreachable(member))
+                context.failures.is_unreachable(delegate)
+                    && shard.members.iter().any(|&member| !context.failures.is_unreachable(member))
             });
             if has_failed {
                 request.retry.reschedule(0);
             }
             let kind =
                 if shard.region == config.region { RetryKind::LocalQuery } else { RetryKind::RemoteQuery };
-            if members.is_empty() || router.poll_retry(&mut request.retry, kind, timers).is_none() {
+            if members.is_empty()
+                || context.poll_retry(&mut request.retry, kind, &mut outbox.timers).is_none()
+            {
                 continue;
             }
             if shard_index == config.shard {
-                router.send(members, Message::RecoveryRequest { nonce, is_delegated: false });
+                outbox.send(members, Message::RecoveryRequest { nonce, is_delegated: false });
                 continue;
             }
             request.repetition_count += 1;
@@ -109,11 +107,11 @@ impl Query {
                 let start = config.index.as_usize() % DELEGATE_COUNT + request.rotation;
                 (request.rotation, request.repetition_count) = (request.rotation + 1, 0);
                 // An unreachable hint may be outdated, so those peers get their turn too.
-                let reachable = router.select(&shard.members, start, 1)[0];
+                let reachable = context.select(&shard.members, start, 1)[0];
                 request.delegate =
                     Some(if has_failed { reachable } else { shard.members[start % shard.members.len()] });
             }
-            router.send(request.delegate, Message::RecoveryRequest { nonce, is_delegated: true });
+            outbox.send(request.delegate, Message::RecoveryRequest { nonce, is_delegated: true });
         }
     }
 }

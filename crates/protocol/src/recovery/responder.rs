@@ -7,7 +7,7 @@ use crate::{
     chain::Chain,
     keys::Signer,
     message::{Answer, Condition, Message, RecoveryResponse},
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
 };
 
 pub struct Responder {
@@ -21,8 +21,8 @@ impl Responder {
         Self { signer, incarnation, delegate: Delegate::default() }
     }
 
-    fn build_answer(&self, condition: Condition, chain: &Chain, router: &Router) -> Answer {
-        let (highest_view, wall_us) = (chain.get_tree().get_highest_view(), router.get_time().wall_us);
+    fn build_answer(&self, condition: Condition, chain: &Chain, context: &Context) -> Answer {
+        let (highest_view, wall_us) = (chain.get_tree().get_highest_view(), context.now.wall_us);
         Answer { condition, highest_view, incarnation: self.incarnation, wall_us }
     }
 
@@ -32,10 +32,11 @@ impl Responder {
         challenge: Hash,
         condition: Condition,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        let attestation = self.signer.sign_answer(self.build_answer(condition, chain, router), &challenge);
-        router.send([delegate], Message::Attestation { challenge, attestation });
+        let attestation = self.signer.sign_answer(self.build_answer(condition, chain, context), &challenge);
+        outbox.send([delegate], Message::Attestation { challenge, attestation });
     }
 
     /// `tallied` are the verified prepare and skip votes that are not part of a proof.
@@ -45,7 +46,8 @@ impl Responder {
         condition: Condition,
         tallied: impl Iterator<Item = Certificate>,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let (tree, saved) = (chain.get_tree(), chain.get_saved_certificate());
         let highest_proof = tree.iter_proofs().max_by_key(|proof| proof.statement.get_view());
@@ -62,8 +64,8 @@ impl Responder {
             saved.map(|saved| Certificate::clone(saved)).filter(lists_requester),
         ];
         let (answer, evidence) =
-            (self.build_answer(condition, chain, router), evidence.into_iter().flatten().collect());
-        router.send(
+            (self.build_answer(condition, chain, context), evidence.into_iter().flatten().collect());
+        outbox.send(
             [requester],
             Message::RecoveryResponse(RecoveryResponse { nonce, answer, certificates, evidence }),
         );

@@ -15,7 +15,7 @@ use crate::{
     chain::Chain,
     log::Log,
     message::{FullProof, MAX_ANSWER_BLOCKS, MAX_ANSWER_BYTES, Message},
-    overlay::router::Router,
+    overlay::{context::Context, outbox::Outbox},
     time::Timers,
 };
 
@@ -139,10 +139,16 @@ impl HistoryFetcher {
     }
 
     /// Tracks the blocks that occupy the link of `sender` without being progress of its request.
-    pub fn record_arrival(&mut self, sender: ValidatorIndex, height: Height, chain: &Chain, router: &Router) {
+    pub fn record_arrival(
+        &mut self,
+        sender: ValidatorIndex,
+        height: Height,
+        chain: &Chain,
+        context: &Context,
+    ) {
         let is_duplicate = !self.lacks(height, chain);
-        let expected_us = self.durations.get_latest_us().max(router.get_timeouts().pull_us);
-        let now_us = router.get_time().monotonic_us;
+        let expected_us = self.durations.get_latest_us().max(context.timeouts.pull_us);
+        let now_us = context.now.monotonic_us;
         match self.requests.iter_mut().find(|request| request.covers(sender, height)) {
             // The range shrinks, so a peer cannot keep its request open by repeating a block.
             Some(request) if is_duplicate => {
@@ -159,8 +165,8 @@ impl HistoryFetcher {
         }
     }
 
-    pub fn handle_block(&mut self, sender: ValidatorIndex, (block, proof): StoredBlock, router: &Router) {
-        let (height, now_us) = (proof.block_id.height, router.get_time().monotonic_us);
+    pub fn handle_block(&mut self, sender: ValidatorIndex, (block, proof): StoredBlock, context: &Context) {
+        let (height, now_us) = (proof.block_id.height, context.now.monotonic_us);
         if let Some(request) = self.requests.iter_mut().find(|request| request.covers(sender, height)) {
             request.received_bytes +=
                 borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
@@ -197,8 +203,8 @@ impl HistoryFetcher {
     /// The times at which `request` becomes overdue, and at which it is given up.
     ///
     /// The first counts from its start, so that a peer cannot postpone it by sending each block just in time.
-    fn get_deadlines_us(&self, request: &Request, router: &Router) -> (u64, u64) {
-        let timeouts = router.get_timeouts();
+    fn get_deadlines_us(&self, request: &Request, context: &Context) -> (u64, u64) {
+        let timeouts = context.timeouts;
         let min_us = 3 * timeouts.pull_us;
         let max_us = min_us.max(MAX_TIMEOUT_US);
         let expected_us = min_us + 3 * self.durations.get_common_us() * (request.received_count + 1);
@@ -212,7 +218,7 @@ impl HistoryFetcher {
     }
 
     /// Drops the requests that are answered or given up, and marks the overdue ones.
-    fn close_requests(&mut self, chain: &Chain, router: &Router, timers: &mut Timers) {
+    fn close_requests(&mut self, chain: &Chain, context: &Context, timers: &mut Timers) {
         for mut request in std::mem::take(&mut self.requests) {
             let mut heights = request.heights.start().iter_through(*request.heights.end());
             let is_truncated = request.received_bytes >= MAX_ANSWER_BYTES;
@@ -224,7 +230,7 @@ impl HistoryFetcher {
                 }
                 continue;
             }
-            let (overdue_at_us, end_us) = self.get_deadlines_us(&request, router);
+            let (overdue_at_us, end_us) = self.get_deadlines_us(&request, context);
             if !request.is_overdue && timers.poll(overdue_at_us) {
                 (request.is_overdue, self.timeout_count) = (true, self.timeout_count.saturating_add(1));
                 if request.is_acknowledged {
@@ -266,11 +272,11 @@ impl HistoryFetcher {
 
     /// Returns one of `holders` that has no open request. After every other timeout it returns none, since the
     /// nearest ones may all be faulty.
-    fn select_holder(&self, holders: Option<&Bitmap>, router: &mut Router) -> Option<ValidatorIndex> {
+    fn select_holder(&self, holders: Option<&Bitmap>, context: &Context) -> Option<ValidatorIndex> {
         let mut holders = holders.filter(|_| self.timeout_count.is_multiple_of(2))?.clone();
         let occupied = self.requests.iter().map(|request| &request.peer).chain(self.busy_peers.keys());
         occupied.for_each(|&peer| holders.remove(peer));
-        router.select_signer(&holders)
+        context.select_signer(&holders)
     }
 
     /// Prefers a peer that has just answered, and then one of the `holders` of the blocks. After a timeout it
@@ -279,9 +285,9 @@ impl HistoryFetcher {
         &mut self,
         source: Option<ValidatorIndex>,
         holders: Option<&Bitmap>,
-        router: &mut Router,
+        context: &Context,
     ) -> Option<ValidatorIndex> {
-        let holder = self.select_holder(holders, router);
+        let holder = self.select_holder(holders, context);
         let is_idle = |peer: &ValidatorIndex| {
             let mut requests = self.requests.iter().filter(|request| request.peer == *peer);
             !self.busy_peers.contains_key(peer)
@@ -289,7 +295,7 @@ impl HistoryFetcher {
         };
         let responsive = std::iter::from_fn(|| self.responsive_peers.pop());
         let source = source.filter(|_| self.timeout_count % 4 == 1);
-        let others = (0..8).map(|offset| router.select_pull_peer(4 + self.timeout_count % 2 + offset));
+        let others = (0..8).map(|offset| context.select_pull_peer(4 + self.timeout_count % 2 + offset));
         source.into_iter().chain(responsive).chain(holder).chain(others).find(is_idle)
     }
 
@@ -297,13 +303,13 @@ impl HistoryFetcher {
         &mut self,
         source: Option<ValidatorIndex>,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        self.close_requests(chain, router, timers);
+        self.close_requests(chain, context, &mut outbox.timers);
         self.busy_peers.retain(|_, late| {
-            let busy_us = (3 * (router.get_timeouts().pull_us + late.duration_us)).min(MAX_TIMEOUT_US);
-            !timers.poll(late.arrived_at_us + busy_us)
+            let busy_us = (3 * (context.timeouts.pull_us + late.duration_us)).min(MAX_TIMEOUT_US);
+            !outbox.timers.poll(late.arrived_at_us + busy_us)
         });
         let (full_height, target_height) = (chain.get_full_height(), get_target_height(chain));
         if target_height <= full_height {
@@ -312,32 +318,31 @@ impl HistoryFetcher {
         }
         if target_height <= full_height + 2 {
             self.grace.take_if(|(height, _)| *height != full_height);
-            let (_, until_us) = self
-                .grace
-                .get_or_insert((full_height, router.get_deadline_us(router.get_timeouts().pull_us)));
-            if !timers.poll(*until_us) {
+            let (_, until_us) =
+                self.grace.get_or_insert((full_height, context.get_deadline_us(context.timeouts.pull_us)));
+            if !outbox.timers.poll(*until_us) {
                 return;
             }
         }
         while self.has_request_capacity()
             && let Some(heights) = self.find_gap(target_height, chain)
-            && let Some(peer) = self.select_peer(source, chain.get_holders(*heights.start()), router)
+            && let Some(peer) = self.select_peer(source, chain.get_holders(*heights.start()), context)
         {
             let (from_height, last_height) = (*heights.start(), *heights.end());
             let block_count = last_height.distance_from(from_height) as u32 + 1;
-            router.send([peer], Message::FinalRequest { from_height, block_count });
+            outbox.send([peer], Message::FinalRequest { from_height, block_count });
             self.highest_requested = self.highest_requested.max(last_height);
             let request = Request {
                 peer,
                 heights,
                 received_bytes: 0,
                 received_count: 0,
-                sent_at_us: timers.now.monotonic_us,
+                sent_at_us: context.now.monotonic_us,
                 is_acknowledged: false,
                 is_overdue: false,
-                progress_at_us: timers.now.monotonic_us,
+                progress_at_us: context.now.monotonic_us,
             };
-            timers.poll(self.get_deadlines_us(&request, router).0);
+            outbox.timers.poll(self.get_deadlines_us(&request, context).0);
             self.requests.retain(|other| other.peer != peer);
             self.requests.push(request);
         }

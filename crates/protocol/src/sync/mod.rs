@@ -12,8 +12,7 @@ use crate::{
     chain::Chain,
     log::Log,
     message::{MAX_ANSWER_BLOCKS, MAX_ANSWER_BYTES, Message},
-    overlay::router::Router,
-    time::Timers,
+    overlay::{context::Context, outbox::Outbox},
 };
 
 #[derive(Default)]
@@ -40,8 +39,14 @@ impl Fetcher {
     }
 
     /// Notes that `sender` sent a stored block for `height`, which may be unneeded or invalid.
-    pub fn record_arrival(&mut self, sender: ValidatorIndex, height: Height, chain: &Chain, router: &Router) {
-        self.history.record_arrival(sender, height, chain, router);
+    pub fn record_arrival(
+        &mut self,
+        sender: ValidatorIndex,
+        height: Height,
+        chain: &Chain,
+        context: &Context,
+    ) {
+        self.history.record_arrival(sender, height, chain, context);
     }
 
     pub fn handle_stored_block(
@@ -50,13 +55,13 @@ impl Fetcher {
         stored: StoredBlock,
         chain: &mut Chain,
         log: &mut Log,
-        router: &Router,
+        context: &Context,
     ) {
         if chain.damage.get_heights().contains(&stored.1.block_id.height) {
-            self.repair.record_block(stored.0.body.len(), router);
+            self.repair.record_block(stored.0.body.len(), context);
             chain.repair_block(stored.0, &stored.1, log);
         } else {
-            self.history.handle_block(sender, stored, router);
+            self.history.handle_block(sender, stored, context);
         }
     }
 
@@ -74,15 +79,15 @@ impl Fetcher {
         status: ViewStatus,
         chain: &Chain,
         log: &Log,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> bool {
-        self.history.poll(self.pending.source, chain, router, timers);
+        self.history.poll(self.pending.source, chain, context, outbox);
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
-            self.repair.poll(chain, router, timers);
+            self.repair.poll(chain, context, outbox);
         }
-        self.pending.pull_blocks(status, !self.history.is_expecting_blocks(chain), chain, router, timers);
-        self.pending.pull_certificates(status, chain, router, timers)
+        self.pending.pull_blocks(status, !self.history.is_expecting_blocks(chain), chain, context, outbox);
+        self.pending.pull_certificates(status, chain, context, outbox)
     }
 }
 
@@ -92,7 +97,7 @@ pub fn serve_blocks(
     block_hash: Hash,
     ancestor_count: u32,
     chain: &Chain,
-    router: &mut Router,
+    outbox: &mut Outbox,
 ) {
     let branch = std::iter::successors(chain.get_block(&block_hash), |block| {
         chain.get_block(&block.header.parent_hash)
@@ -101,7 +106,7 @@ pub fn serve_blocks(
     for block in branch.take(1 + ancestor_count.min(MAX_ANSWER_BLOCKS) as usize) {
         if sent_bytes < MAX_ANSWER_BYTES && block.header.height > 0 {
             sent_bytes += block.body.len();
-            router.send([recipient], Message::Block(block.clone()));
+            outbox.send([recipient], Message::Block(block.clone()));
         }
     }
 }

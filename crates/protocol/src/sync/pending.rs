@@ -7,10 +7,10 @@ use crate::{
     chain::Chain,
     message::{MAX_ANSWER_BLOCKS, Message, Progress},
     overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
+        backoff::{Backoff, RetryKind},
+        context::Context,
+        outbox::Outbox,
     },
-    time::Timers,
 };
 
 const REPEATED_PULL_PEER_COUNT: u32 = 3;
@@ -19,7 +19,7 @@ const REPEATED_PULL_PEER_COUNT: u32 = 3;
 #[derive(Default)]
 struct Pull<T> {
     goal: Option<T>,
-    retry: Retry,
+    retry: Backoff,
 }
 
 impl<T: PartialEq> Pull<T> {
@@ -28,26 +28,21 @@ impl<T: PartialEq> Pull<T> {
         &mut self,
         goal: Option<T>,
         first_delay_us: u64,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<u32> {
         if self.goal != goal {
-            *self = Self { goal, retry: Retry::starting_at(router.get_deadline_us(first_delay_us)) };
+            *self = Self { goal, retry: Backoff::starting_at(context.get_deadline_us(first_delay_us)) };
         }
         self.goal.as_ref()?;
-        router.poll_retry(&mut self.retry, RetryKind::Pull, timers)
+        context.poll_retry(&mut self.retry, RetryKind::Pull, &mut outbox.timers)
     }
 }
 
 /// Returns a signer of the block's certificate in odd attempts. Every other one is of another region, since those of
 /// this region may all be silent.
-fn select_holder(
-    block_hash: Hash,
-    attempt: u32,
-    chain: &Chain,
-    router: &mut Router,
-) -> Option<ValidatorIndex> {
-    let (tree, config) = (chain.get_tree(), router.get_config());
+fn select_holder(block_hash: Hash, attempt: u32, chain: &Chain, context: &Context) -> Option<ValidatorIndex> {
+    let (tree, config) = (chain.get_tree(), &context.config);
     let certificates = tree.iter_preliminary().map(|(_, certificate)| certificate).chain(tree.iter_proofs());
     let proof = certificates.filter(|_| attempt % 2 == 1).find(|proof| match proof.statement {
         Statement::Prepare { block_hash: hash, .. } | Statement::Commit { block_hash: hash, .. } => {
@@ -59,7 +54,7 @@ fn select_holder(
     if attempt % 4 == 3 {
         config.topology.regions[config.region].iter().for_each(|&member| signers.remove(member));
     }
-    router.select_signer(&signers)
+    context.select_signer(&signers)
 }
 
 /// What the validator knows of its current view beyond the chain.
@@ -87,12 +82,12 @@ pub struct PendingFetcher {
 
 impl PendingFetcher {
     pub fn pull_view_from(&mut self, peer: ValidatorIndex) {
-        (self.source, self.view.retry) = (Some(peer), Retry::default());
+        (self.source, self.view.retry) = (Some(peer), Backoff::default());
     }
 
-    fn select_peer(&self, attempt: u32, router: &mut Router) -> ValidatorIndex {
-        let source = self.source.filter(|&source| attempt == 0 && !router.health.is_avoided(source));
-        source.unwrap_or_else(|| router.select_pull_peer(attempt))
+    fn select_peer(&self, attempt: u32, context: &Context) -> ValidatorIndex {
+        let source = self.source.filter(|&source| attempt == 0 && !context.failures.is_avoided(source));
+        source.unwrap_or_else(|| context.select_pull_peer(attempt))
     }
 
     /// Returns whether a certificate or a proposal is overdue.
@@ -100,24 +95,24 @@ impl PendingFetcher {
         &mut self,
         status: ViewStatus,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> bool {
-        let (view, timeouts, windows) = (chain.get_view(), router.get_timeouts(), chain.get_windows());
+        let (view, timeouts, windows) = (chain.get_view(), context.timeouts, chain.get_windows());
         let first_delay_us = match status.has_proposal {
             true => timeouts.hedge_us,
             false => {
-                status.proposal_time_us.saturating_sub(timers.now.monotonic_us) + timeouts.pull_us * 3 / 2
+                status.proposal_time_us.saturating_sub(context.now.monotonic_us) + timeouts.pull_us * 3 / 2
             }
         };
-        let view_attempt = self.view.poll(Some((view, status.has_proposal)), first_delay_us, router, timers);
+        let view_attempt = self.view.poll(Some((view, status.has_proposal)), first_delay_us, context, outbox);
 
         let missing_proof =
             [chain.get_missing(), status.missing].into_iter().find_map(|missing| match missing {
                 Some(Missing::Proof(view)) if !windows.is_far_behind() => Some(view),
                 _ => None,
             });
-        let proof_attempt = self.proof.poll(missing_proof, timeouts.pull_us / 2, router, timers);
+        let proof_attempt = self.proof.poll(missing_proof, timeouts.pull_us / 2, context, outbox);
 
         // Between the three levels, the lowest height that lacks a certificate must keep moving.
         let (preliminary_height, full_height) = (chain.get_preliminary_height(), chain.get_full_height());
@@ -128,7 +123,7 @@ impl PendingFetcher {
             (preliminary_height, preliminary_height)
         };
         let goal = Some(goal).filter(|(_, lowest)| *lowest < windows.get_top_height());
-        let certificate_attempt = self.certificates.poll(goal, 4 * timeouts.pull_us, router, timers);
+        let certificate_attempt = self.certificates.poll(goal, 4 * timeouts.pull_us, context, outbox);
 
         if let Some(attempt) = view_attempt.max(proof_attempt).max(certificate_attempt) {
             let has_proposal = status.has_proposal;
@@ -137,9 +132,9 @@ impl PendingFetcher {
             // With a third of the peers silent, single requests would often fail several times in a row.
             let peer_count = if attempt == 0 { 1 } else { REPEATED_PULL_PEER_COUNT };
             let peers: Vec<_> = (0..peer_count)
-                .map(|offset| self.select_peer(attempt.saturating_add(offset), router))
+                .map(|offset| self.select_peer(attempt.saturating_add(offset), context))
                 .collect();
-            router.send(peers, Message::Progress(progress));
+            outbox.send(peers, Message::Progress(progress));
         }
         certificate_attempt.is_some() || view_attempt.is_some()
     }
@@ -150,8 +145,8 @@ impl PendingFetcher {
         status: ViewStatus,
         is_enabled: bool,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         let tree = chain.get_tree();
         let needed = [chain.get_missing(), status.missing].into_iter().filter_map(|missing| match missing {
@@ -161,13 +156,13 @@ impl PendingFetcher {
         let mut hashes = tree.iter_final().rev().map(|id| id.block_hash).chain(needed);
         let missing_hash = is_enabled.then(|| hashes.find(|hash| tree.get_block(hash).is_none())).flatten();
         // Pulled stripes cross a long link once for a region, and a pulled block once for each validator.
-        let first_delay_us = router.get_timeouts().pull_us * if status.is_assembling { 6 } else { 1 } / 2;
-        let attempt = self.block.poll(missing_hash, first_delay_us, router, timers);
+        let first_delay_us = context.timeouts.pull_us * if status.is_assembling { 6 } else { 1 } / 2;
+        let attempt = self.block.poll(missing_hash, first_delay_us, context, outbox);
         match missing_hash.zip(attempt) {
             Some((block_hash, attempt)) => {
-                let signer = select_holder(block_hash, attempt, chain, router);
-                let peer = signer.unwrap_or_else(|| self.select_peer(attempt, router));
-                router
+                let signer = select_holder(block_hash, attempt, chain, context);
+                let peer = signer.unwrap_or_else(|| self.select_peer(attempt, context));
+                outbox
                     .send([peer], Message::BlockRequest { block_hash, ancestor_count: self.ancestor_count });
                 self.ancestor_count =
                     if attempt == 0 { (2 * self.ancestor_count + 1).min(MAX_ANSWER_BLOCKS) } else { 0 };

@@ -9,10 +9,10 @@ use crate::{
     chain::Chain,
     message::Message,
     overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
+        backoff::{Backoff, RetryKind},
+        context::Context,
+        outbox::Outbox,
     },
-    time::Timers,
 };
 
 #[derive(Default)]
@@ -21,22 +21,24 @@ pub struct Repair {
     /// Whether a block has arrived since the last request.
     has_progress: bool,
     block_bytes: usize,
-    retry: Retry,
+    retry: Backoff,
 }
 
 impl Repair {
-    pub fn record_block(&mut self, block_bytes: usize, router: &Router) {
+    pub fn record_block(&mut self, block_bytes: usize, context: &Context) {
         (self.has_progress, self.block_bytes) = (true, block_bytes);
-        self.retry = Retry::starting_at(router.get_deadline_us(router.get_timeouts().pull_us));
+        self.retry = Backoff::starting_at(context.get_deadline_us(context.timeouts.pull_us));
     }
 
-    pub fn poll(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         let damaged = chain.damage.get_heights();
         if self.requested.take_if(|heights| damaged.range(heights.clone()).next().is_none()).is_some() {
-            self.retry = Retry::default();
+            self.retry = Backoff::default();
         }
         let Some(&highest) = damaged.last() else { return };
-        let Some(attempt) = router.poll_retry(&mut self.retry, RetryKind::Pull, timers) else { return };
+        let Some(attempt) = context.poll_retry(&mut self.retry, RetryKind::Pull, &mut outbox.timers) else {
+            return;
+        };
         // After a failure the next lower heights get their turn, in case no peer has these.
         let failed = self.requested.as_ref().filter(|_| !self.has_progress);
         let last = failed
@@ -50,8 +52,8 @@ impl Repair {
         (self.requested, self.has_progress) = (Some(from_height..=last), false);
         // Every other request may go to any validator, since the nearest holders may be faulty or damaged.
         let holders = chain.get_holders(last).filter(|_| attempt.is_multiple_of(2));
-        let holder = holders.and_then(|holders| router.select_signer(holders));
-        let peer = holder.unwrap_or_else(|| router.select_pull_peer(attempt.saturating_add(4)));
-        router.send([peer], Message::FinalRequest { from_height, block_count });
+        let holder = holders.and_then(|holders| context.select_signer(holders));
+        let peer = holder.unwrap_or_else(|| context.select_pull_peer(attempt.saturating_add(4)));
+        outbox.send([peer], Message::FinalRequest { from_height, block_count });
     }
 }

@@ -9,7 +9,7 @@ use tiercert_types::ValidatorIndex;
 use crate::{
     job::Task,
     message::{Message, ShareRoute},
-    overlay::{roles::Roles, router::Router},
+    overlay::{context::Context, outbox::Outbox, roles::Roles},
     time::Timers,
     timeouts::BATCH_DELAY_US,
 };
@@ -35,28 +35,33 @@ impl Checker {
         Self { block_id, method, unchecked, checked, seen, routes, check_at_us: None }
     }
 
-    pub fn handle_share(&mut self, owner: ValidatorIndex, share: Share, route: Route, router: &mut Router) {
-        let is_member = router.get_config().is_shard_member(owner);
-        if (route.is_some() && !is_member)
-            || (self.seen.contains(&owner) && !router.health.admit_request(owner))
-        {
+    pub fn handle_share(
+        &mut self,
+        owner: ValidatorIndex,
+        share: Share,
+        route: Route,
+        context: &Context,
+        _outbox: &mut Outbox,
+    ) {
+        let is_member = context.config.is_shard_member(owner);
+        if route.is_some() && !is_member {
             return;
         }
         self.routes.insert(owner, route);
         if !self.checked.contains_key(&owner) {
             self.unchecked.insert(owner, share);
-            self.check_at_us.get_or_insert(router.get_deadline_us(2 * BATCH_DELAY_US));
+            self.check_at_us.get_or_insert(context.get_deadline_us(2 * BATCH_DELAY_US));
         }
     }
 
-    pub fn take_task(&mut self, roles: &Roles, router: &Router, timers: &mut Timers) -> Option<Task> {
-        let config = router.get_config();
+    pub fn take_task(&mut self, roles: &Roles, context: &Context, timers: &mut Timers) -> Option<Task> {
+        let config = &context.config;
         let (check_at_us, &first_owner) = self.check_at_us.zip(self.unchecked.keys().next())?;
         let is_group_complete =
             config.topology.groups[config.topology.get_group(first_owner)].iter().all(|member| {
                 self.unchecked.contains_key(member)
                     || self.seen.contains(member)
-                    || !router.is_expected(*member, roles)
+                    || !context.is_expected(*member, roles)
             });
         if self.method != CheckMethod::Individual && !is_group_complete && !timers.poll(check_at_us) {
             return None;
@@ -74,10 +79,15 @@ impl Checker {
     }
 
     /// Sends the checked shares along their routes, and returns those that this validator merges itself.
-    pub fn mirror(&mut self, roles: &Roles, router: &mut Router) -> Vec<(ValidatorIndex, CheckedShare)> {
+    pub fn mirror(
+        &mut self,
+        roles: &Roles,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Vec<(ValidatorIndex, CheckedShare)> {
         let mut batches = BTreeMap::<Option<(usize, u32)>, Vec<_>>::new();
         for (owner, route) in self.routes.extract_if(.., |owner, _| self.checked.contains_key(owner)) {
-            let key = route.map(|attempt| (router.get_config().topology.get_group(owner), attempt));
+            let key = route.map(|attempt| (context.config.topology.get_group(owner), attempt));
             batches.entry(key).or_default().push((owner, self.checked[&owner].clone()));
         }
         let held = batches.remove(&None).unwrap_or_default();
@@ -87,9 +97,9 @@ impl Checker {
             let (start, count) = (group + attempt as usize, if attempt == 0 { 1 } else { 2 });
             let route = if attempt == 0 { ShareRoute::Regular } else { ShareRoute::Hedged };
             let mergers = roles
-                .iter_mergers(router.get_config().index)
-                .flat_map(|mergers| router.select_for_attempt(mergers, start, count, attempt));
-            router.send(
+                .iter_mergers(context.config.index)
+                .flat_map(|mergers| context.select_for_attempt(mergers, start, count, attempt));
+            outbox.send(
                 mergers.collect::<Vec<_>>(),
                 Message::CheckedShares { block_id: self.block_id, shares, route },
             );

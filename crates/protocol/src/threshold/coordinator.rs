@@ -15,10 +15,10 @@ use crate::{
     keys::Verifier,
     message::{FullProof, MergeRequest, Message},
     overlay::{
+        context::Context,
+        outbox::Outbox,
         roles::{LARGE_SET_SIZE, Roles},
-        router::Router,
     },
-    time::Timers,
 };
 
 /// This many attempts follow each other without a pause.
@@ -52,11 +52,11 @@ pub struct Coordinator {
 }
 
 /// The position of this validator among the aggregators of its region that run.
-fn get_rank(roles: &Roles, router: &Router) -> Option<usize> {
-    let config = router.get_config();
+fn get_rank(roles: &Roles, context: &Context) -> Option<usize> {
+    let config = &context.config;
     let aggregators = roles.regions[config.region].aggregators.iter();
     aggregators
-        .filter(|&&peer| peer == config.index || !router.health.is_avoided(peer))
+        .filter(|&&peer| peer == config.index || !context.failures.is_avoided(peer))
         .position(|&peer| peer == config.index)
 }
 
@@ -71,7 +71,7 @@ impl Coordinator {
         merger: ValidatorIndex,
         attempt_id: u32,
         sum: Option<Signature>,
-        router: &Router,
+        context: &Context,
     ) {
         let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.id == attempt_id) else {
             return;
@@ -86,8 +86,8 @@ impl Coordinator {
         // The sums that have arrived show how long a merge takes at present.
         let sum_count = attempt.parts.values().filter(|(_, sum)| sum.is_some()).count();
         if attempt.is_local && 3 * sum_count >= 2 * attempt.parts.len() {
-            let elapsed_us = router.get_time().monotonic_us - attempt.started_at_us;
-            let deadline_us = router.get_deadline_us(router.get_timeouts().local_us.max(3 * elapsed_us));
+            let elapsed_us = context.now.monotonic_us - attempt.started_at_us;
+            let deadline_us = context.get_deadline_us(context.timeouts.local_us.max(3 * elapsed_us));
             attempt.timeout_at_us = attempt.timeout_at_us.min(deadline_us);
         }
     }
@@ -96,10 +96,15 @@ impl Coordinator {
         self.audit.take()
     }
 
-    pub fn handle_audited(&mut self, faulty_mergers: Vec<ValidatorIndex>, router: &mut Router) {
+    pub fn handle_audited(
+        &mut self,
+        faulty_mergers: Vec<ValidatorIndex>,
+        _context: &Context,
+        outbox: &mut Outbox,
+    ) {
         self.is_auditing = false;
         for merger in faulty_mergers {
-            router.health.blame_relay(merger);
+            outbox.blame_relay(merger);
             *self.failure_counts.entry(merger).or_default() += 2;
         }
     }
@@ -109,21 +114,21 @@ impl Coordinator {
         &self,
         skips_suspected: bool,
         roles: &Roles,
-        router: &Router,
+        context: &Context,
     ) -> Option<(Bitmap, BTreeMap<ValidatorIndex, Bitmap>)> {
-        let config = router.get_config();
+        let config = &context.config;
         let (validator_count, threshold) = (config.validator_count, config.threshold);
         let max_part_size =
             if validator_count >= LARGE_SET_SIZE { threshold / 4 } else { (threshold - 1).max(1) };
         let mut tiers = BTreeMap::<_, Vec<_>>::new();
         let mut available = Bitmap::new(validator_count);
         for (&merger, owners) in &self.held_shares {
-            let is_suspected = router.health.is_suspected(merger);
+            let is_suspected = context.failures.is_suspected(merger);
             if !(skips_suspected && is_suspected) {
                 let is_designated = roles.regions[config.region].mergers.contains(&merger);
                 let failure_count = self.failure_counts.get(&merger).copied().unwrap_or(0);
                 tiers
-                    .entry((failure_count, is_suspected, router.health.is_late(merger), !is_designated))
+                    .entry((failure_count, is_suspected, context.failures.is_late(merger), !is_designated))
                     .or_default()
                     .push((merger, owners.iter(), 0));
                 available.union_with(owners);
@@ -156,41 +161,42 @@ impl Coordinator {
         &mut self,
         preliminary: &Verified<Certificate>,
         roles: &Roles,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         if self.is_auditing
             || !self.is_changed
-            || self.start_at_us.is_some_and(|start_at_us| !timers.poll(start_at_us))
+            || self.start_at_us.is_some_and(|start_at_us| !outbox.timers.poll(start_at_us))
         {
             return;
         }
-        let reliable = self.assign_parts(true, roles, router);
+        let reliable = self.assign_parts(true, roles, context);
         let is_reliable = reliable.is_some();
-        let Some((contributors, parts)) = reliable.or_else(|| self.assign_parts(false, roles, router)) else {
+        let Some((contributors, parts)) = reliable.or_else(|| self.assign_parts(false, roles, context))
+        else {
             self.is_changed = false;
             return;
         };
         // Standby coordinators leave the first one time to finish. Shares of reliable mergers may yet arrive.
-        let (config, timeouts) = (router.get_config().clone(), router.get_timeouts());
-        let rank = get_rank(roles, router).unwrap_or(0) as u64;
+        let (config, timeouts) = (context.config.clone(), context.timeouts);
+        let rank = get_rank(roles, context).unwrap_or(0) as u64;
         let delay_us = rank * timeouts.pull_us + if is_reliable { 0 } else { timeouts.delay_us / 4 };
         if delay_us > 0 && self.start_at_us.is_none() {
-            self.start_at_us = Some(timers.start(delay_us));
+            self.start_at_us = Some(outbox.timers.start(delay_us));
             return;
         }
         // The coordinators before this one have had their time, so the next blocks need not wait for them.
         if self.attempt_count == 0 && rank > 0 {
             let earlier =
                 roles.regions[config.region].aggregators.iter().take_while(|&&peer| peer != config.index);
-            earlier.for_each(|&peer| router.health.record_lateness(peer));
+            earlier.for_each(|&peer| outbox.report_late(peer));
         }
         self.attempt_count += 1;
-        let id = (timers.now.wall_us as u32).wrapping_add(self.attempt_count);
+        let id = (context.now.wall_us as u32).wrapping_add(self.attempt_count);
         for (&merger, part) in &parts {
             let (contributors, part) = (contributors.clone(), part.clone());
             let request = MergeRequest { attempt: id, contributors, part, recheck: self.needs_recheck };
-            router.send([merger], Message::MergeRequest { preliminary: preliminary.clone(), request });
+            outbox.send([merger], Message::MergeRequest { preliminary: preliminary.clone(), request });
         }
         let is_local = parts.keys().all(|&merger| config.topology.get_region(merger) == config.region);
         let round_trip_us = if is_local { 0 } else { 2 * timeouts.delay_us };
@@ -200,9 +206,10 @@ impl Coordinator {
             parts: parts.into_iter().map(|(merger, part)| (merger, (part, None))).collect(),
             is_rechecked: self.needs_recheck,
             is_refused: false,
-            started_at_us: timers.now.monotonic_us,
+            started_at_us: context.now.monotonic_us,
             is_local,
-            timeout_at_us: timers
+            timeout_at_us: outbox
+                .timers
                 .start(round_trip_us + timeouts.pull_us * u64::from(1 + self.attempt_count.min(8))),
         });
     }
@@ -213,14 +220,14 @@ impl Coordinator {
         status: BlockStatus<'_>,
         roles: &Roles,
         verifier: &Verifier,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
         let preliminary = status.preliminary?;
         let Some(attempt) = self.attempt.take() else {
-            let is_first = self.attempt_count == 0 && get_rank(roles, router) == Some(0);
+            let is_first = self.attempt_count == 0 && get_rank(roles, context) == Some(0);
             if status.allows_retry || is_first {
-                self.try_start(preliminary, roles, router, timers);
+                self.try_start(preliminary, roles, context, outbox);
             }
             return None;
         };
@@ -241,18 +248,17 @@ impl Coordinator {
             }
             self.needs_recheck = true;
         } else if !attempt.is_refused {
-            if !status.allows_retry || !timers.poll(attempt.timeout_at_us) {
+            if !status.allows_retry || !outbox.timers.poll(attempt.timeout_at_us) {
                 self.attempt = Some(attempt);
                 return None;
             }
             for (&merger, _) in attempt.parts.iter().filter(|(_, (_, sum))| sum.is_none()) {
                 *self.failure_counts.entry(merger).or_default() += 1;
-                router.health.record_lateness(merger);
+                outbox.report_late(merger);
             }
         }
-        let pause_us =
-            if self.attempt_count < IMMEDIATE_ATTEMPTS { 0 } else { router.get_timeouts().delay_us };
-        (self.start_at_us, self.is_changed) = (Some(timers.start(pause_us)), true);
+        let pause_us = if self.attempt_count < IMMEDIATE_ATTEMPTS { 0 } else { context.timeouts.delay_us };
+        (self.start_at_us, self.is_changed) = (Some(outbox.timers.start(pause_us)), true);
         None
     }
 }

@@ -12,11 +12,11 @@ use crate::{
     job::Task,
     message::{MergeRequest, Message, ShareRoute},
     overlay::{
-        retry::{Retry, RetryKind},
+        backoff::{Backoff, RetryKind},
+        context::{COLLECTOR_COUNT, Context},
+        outbox::Outbox,
         roles::Roles,
-        router::{COLLECTOR_COUNT, Router},
     },
-    time::Timers,
 };
 
 /// With more mergers, one that fails never leaves all shares at another.
@@ -45,14 +45,14 @@ pub struct Merger {
     coordinators: BTreeSet<ValidatorIndex>,
     /// The latest request of each coordinator, in order of arrival.
     requests: VecDeque<(ValidatorIndex, MergeRequest)>,
-    served: BTreeSet<ValidatorIndex>,
+
     reported_at_us: u64,
-    report_retry: Option<Retry>,
+    report_retry: Option<Backoff>,
 }
 
 impl Merger {
     pub fn new(block_id: BlockId) -> Self {
-        let (shares, relayed, coordinators, requests, served) = Default::default();
+        let (shares, relayed, coordinators, requests) = Default::default();
         Self {
             block_id,
             shares,
@@ -61,7 +61,6 @@ impl Merger {
             is_changed: false,
             coordinators,
             requests,
-            served,
             report_retry: None,
         }
     }
@@ -88,14 +87,15 @@ impl Merger {
         (sender, route): (ValidatorIndex, ShareRoute),
         shares: Vec<(ValidatorIndex, CheckedShare)>,
         roles: &Roles,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        let (is_trusted, is_relayed) = (!router.health.is_suspected(sender), route == ShareRoute::Relayed);
+        let (is_trusted, is_relayed) = (!context.failures.is_suspected(sender), route == ShareRoute::Relayed);
         if is_relayed && roles.get_merger_rank(sender).is_none() {
             return;
         }
         if is_trusted {
-            self.relay_shares((sender, route), &shares, roles, router);
+            self.relay_shares((sender, route), &shares, roles, context, outbox);
         }
         for (owner, share) in shares {
             self.insert(owner, MirroredShare { sender, is_relayed, share, is_verified: false, is_trusted });
@@ -109,21 +109,22 @@ impl Merger {
         (sender, route): (ValidatorIndex, ShareRoute),
         shares: &[(ValidatorIndex, CheckedShare)],
         roles: &Roles,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
-        let config = router.get_config().clone();
+        let config = context.config.clone();
         let Some(((first_owner, _), rank)) = shares.first().zip(roles.get_merger_rank(config.index)) else {
             return;
         };
         let origin = config.topology.get_region(*first_owner);
-        let is_rerouted = route == ShareRoute::Hedged || router.health.has_mass_failure();
+        let is_rerouted = route == ShareRoute::Hedged || context.failures.has_mass_failure();
         let is_destination = |region: &usize| match origin == config.region {
             true => *region != origin && is_rerouted,
-            false => router.delays.find_transit(origin, *region) == Some(config.region),
+            false => context.delays.find_transit(origin, *region) == Some(config.region),
         };
         let regions = (0..roles.regions.len()).filter(is_destination);
         let mergers: Vec<_> =
-            regions.flat_map(|region| router.select(&roles.regions[region].mergers, rank, 1)).collect();
+            regions.flat_map(|region| context.select(&roles.regions[region].mergers, rank, 1)).collect();
         if config.topology.get_region(sender) != origin
             || config.topology.is_merge_global
             || mergers.is_empty()
@@ -133,7 +134,7 @@ impl Merger {
         let new = shares.iter().filter(|(owner, _)| self.relayed.insert((*owner, is_rerouted)));
         let shares: Vec<_> = new.cloned().collect();
         if !shares.is_empty() {
-            router.send(
+            outbox.send(
                 mergers,
                 Message::CheckedShares { block_id: self.block_id, shares, route: ShareRoute::Relayed },
             );
@@ -161,23 +162,22 @@ impl Merger {
         &mut self,
         coordinator: ValidatorIndex,
         request: MergeRequest,
-        router: &mut Router,
+        _context: &Context,
+        _outbox: &mut Outbox,
     ) {
-        if self.coordinators.contains(&coordinator)
-            && (self.served.insert(coordinator) || router.health.admit_request(coordinator))
-        {
+        if self.coordinators.contains(&coordinator) {
             self.requests.retain(|(other, _)| *other != coordinator);
             self.requests.push_back((coordinator, request));
         }
     }
 
-    pub fn take_task(&mut self, router: &mut Router) -> Option<Task> {
+    pub fn take_task(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Task> {
         while let Some((coordinator, request)) = self.requests.pop_front() {
             let entries: Option<Vec<_>> =
                 request.part.iter_validators().map(|owner| Some((owner, self.get_usable(owner)?))).collect();
             let Some(mut entries) = entries else {
                 self.is_changed = true;
-                self.refuse_request(coordinator, request.attempt, router);
+                self.refuse_request(coordinator, request.attempt, context, outbox);
                 continue;
             };
             let needs_recheck = request.recheck && entries.iter().any(|(_, entry)| !entry.is_verified);
@@ -200,7 +200,8 @@ impl Merger {
     pub fn handle_rechecked(
         &mut self,
         results: Vec<(ValidatorIndex, CheckedShare, bool)>,
-        router: &mut Router,
+        _context: &Context,
+        outbox: &mut Outbox,
     ) {
         for (owner, share, is_valid) in results {
             let entries = self.shares.entry(owner).or_default();
@@ -209,8 +210,8 @@ impl Merger {
                 (entry.is_verified, entry.is_trusted) = (is_valid, is_valid);
                 match (is_valid, entry.is_relayed) {
                     (true, _) => {}
-                    (false, true) => router.health.suspect(entry.sender),
-                    (false, false) => router.health.blame_relay(entry.sender),
+                    (false, true) => outbox.suspect(entry.sender),
+                    (false, false) => outbox.blame_relay(entry.sender),
                 }
             }
             entries.retain(|entry| is_valid || entry.share != share);
@@ -222,50 +223,59 @@ impl Merger {
         coordinator: ValidatorIndex,
         attempt: u32,
         sum: Option<Signature>,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         if sum.is_some() {
-            return router.send([coordinator], Message::PartialSum { block_id: self.block_id, attempt, sum });
+            return outbox.send([coordinator], Message::PartialSum { block_id: self.block_id, attempt, sum });
         }
         // Some share is not even a point. Verifying all of them finds its checker.
         self.shares.values_mut().flatten().for_each(|entry| entry.is_trusted = entry.is_verified);
-        self.refuse_request(coordinator, attempt, router);
+        self.refuse_request(coordinator, attempt, context, outbox);
     }
 
-    fn refuse_request(&mut self, coordinator: ValidatorIndex, attempt: u32, router: &mut Router) {
-        self.send_report(vec![coordinator], router);
-        router.send([coordinator], Message::PartialSum { block_id: self.block_id, attempt, sum: None });
+    fn refuse_request(
+        &mut self,
+        coordinator: ValidatorIndex,
+        attempt: u32,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        self.send_report(vec![coordinator], context, outbox);
+        outbox.send([coordinator], Message::PartialSum { block_id: self.block_id, attempt, sum: None });
     }
 
-    fn send_report(&mut self, coordinators: Vec<ValidatorIndex>, router: &mut Router) {
+    fn send_report(&mut self, coordinators: Vec<ValidatorIndex>, context: &Context, outbox: &mut Outbox) {
         let owners = self.shares.keys().copied().filter(|&owner| self.get_usable(owner).is_some());
-        let owners = Bitmap::from_indices(router.get_config().validator_count, owners);
+        let owners = Bitmap::from_indices(context.config.validator_count, owners);
         self.coordinators.extend(&coordinators);
-        self.reported_at_us = router.get_time().monotonic_us;
-        router.send(coordinators, Message::HeldShares { block_id: self.block_id, owners });
+        self.reported_at_us = context.now.monotonic_us;
+        outbox.send(coordinators, Message::HeldShares { block_id: self.block_id, owners });
     }
 
     /// Tells the coordinators what is held after each change, and ever more coordinators on a timer.
-    pub fn report(&mut self, allows_retry: bool, roles: &Roles, router: &mut Router, timers: &mut Timers) {
+    pub fn report(&mut self, allows_retry: bool, roles: &Roles, context: &Context, outbox: &mut Outbox) {
         if self.shares.is_empty() {
             return;
         }
         if allows_retry {
-            let first_retry = Retry::repeating_at(
+            let first_retry = Backoff::repeating_at(
                 self.reported_at_us,
-                router.get_deadline_us(router.get_timeouts().hedge_us),
+                context.get_deadline_us(context.timeouts.hedge_us),
             );
             let retry = self.report_retry.get_or_insert(first_retry);
-            self.is_changed |= router.poll_retry(retry, RetryKind::Report, timers).is_some();
+            self.is_changed |= context.poll_retry(retry, RetryKind::Report, &mut outbox.timers).is_some();
         }
         if !std::mem::take(&mut self.is_changed) {
             return;
         }
         let attempt = self.report_retry.map_or(0, |retry| retry.get_attempt_count() - 1);
-        let (config, health) = (router.get_config(), &router.health);
+        let (config, health) = (&context.config, &context.failures);
         let regions = roles.iter_served_regions(config.index);
         let mut coordinators: Vec<_> = regions
-            .flat_map(|region| router.select_with_avoided(&region.aggregators, 0, config.topology.redundancy))
+            .flat_map(|region| {
+                context.select_with_avoided(&region.aggregators, 0, config.topology.redundancy)
+            })
             .collect();
         // A small region that has lost a merger may be unable to split the merge, so all mergers offer theirs.
         for region in roles.regions.iter().filter(|region| region.mergers.len() <= SMALL_MERGER_COUNT) {
@@ -280,8 +290,8 @@ impl Merger {
             coordinators.extend(&roles.regions[config.region].aggregators);
         }
         if attempt >= FALLBACK_ATTEMPT {
-            coordinators.extend(router.select_fallback_peers(COLLECTOR_COUNT));
+            coordinators.extend(context.select_fallback_peers(COLLECTOR_COUNT));
         }
-        self.send_report(coordinators, router);
+        self.send_report(coordinators, context, outbox);
     }
 }

@@ -30,10 +30,10 @@ use crate::{
     keys::{Signer, Verifier},
     message::{FullProof, Message, VerifiedMessage},
     overlay::{
-        retry::{Retry, RetryKind},
-        router::Router,
+        backoff::{Backoff, RetryKind},
+        context::Context,
+        outbox::Outbox,
     },
-    time::Timers,
 };
 
 /// Shares are repeated for this many heights above the full one, since each repetition is checked again.
@@ -52,7 +52,7 @@ struct OwnShare {
     /// Present once it has been sent.
     share: Option<Share>,
     sent_at_us: u64,
-    retry: Option<Retry>,
+    retry: Option<Backoff>,
 }
 
 #[derive(Default)]
@@ -76,10 +76,10 @@ pub struct Threshold {
 }
 
 /// While certificates are slow, work is repeated only for the oldest height.
-fn get_status<'a>(id: BlockId, chain: &'a Chain, router: &Router) -> BlockStatus<'a> {
+fn get_status<'a>(id: BlockId, chain: &'a Chain, context: &Context) -> BlockStatus<'a> {
     let (preliminary, depth) =
         (chain.get_certificate(&id.to_statement()), id.height.distance_from(chain.get_full_height()));
-    let max_depth = if router.get_timeouts().is_stretched() { 1 } else { REPEATED_HEIGHT_COUNT };
+    let max_depth = if context.timeouts.is_stretched() { 1 } else { REPEATED_HEIGHT_COUNT };
     BlockStatus {
         preliminary,
         is_oldest: depth == 1,
@@ -118,11 +118,17 @@ impl Threshold {
         });
     }
 
-    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, router: &mut Router) {
+    pub fn handle_resend_request(
+        &self,
+        sender: ValidatorIndex,
+        statement: Statement,
+        _context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if let Some(block_id) = BlockId::from_statement(&statement)
             && let Some(share) = self.own_shares.get(&block_id).and_then(|own| own.share.clone())
         {
-            router.send([sender], Message::Share { block_id, share, attempt: 0, is_direct: false });
+            outbox.send([sender], Message::Share { block_id, share, attempt: 0, is_direct: false });
         }
     }
 
@@ -133,7 +139,8 @@ impl Threshold {
         id: BlockId,
         message: VerifiedMessage,
         chain: &Chain,
-        router: &mut Router,
+        context: &Context,
+        outbox: &mut Outbox,
     ) {
         // Each sender opens at most two sessions per height for blocks that are not known to be final.
         let can_open = || {
@@ -148,14 +155,19 @@ impl Threshold {
                 opener: sender,
                 session: self
                     .strategy
-                    .open_session(id, router.get_roles(chain.get_statement_view(&id.to_statement()))),
+                    .open_session(id, context.get_roles(chain.get_statement_view(&id.to_statement()))),
                 workload: Workload::new(self.config.validator_count),
             });
-            open.session.handle_message(sender, message, router);
+            open.session.handle_message(sender, message, context, outbox);
         }
     }
 
-    pub fn handle_job_result(&mut self, JobResult { block_id, outcome }: JobResult, router: &mut Router) {
+    pub fn handle_job_result(
+        &mut self,
+        JobResult { block_id, outcome }: JobResult,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         self.is_worker_busy = false;
         // Shares are judged and counted even if the certificate no longer needs them.
         for (owner, is_valid) in outcome.get_validity() {
@@ -166,11 +178,11 @@ impl Threshold {
                 if invalid_count.is_power_of_two() {
                     tracing::warn!(sender = %owner, count = *invalid_count, "a validator sent an invalid threshold share");
                 }
-                router.reject_vote(owner, block_id.to_statement(), true);
+                outbox.reject_vote(owner, block_id.to_statement(), true);
             }
         }
         if let Some(open) = self.sessions.get_mut(&block_id) {
-            open.session.handle_outcome(outcome, router);
+            open.session.handle_outcome(outcome, context, outbox);
         }
     }
 
@@ -178,26 +190,33 @@ impl Threshold {
         self.sessions.get(&id).map(|open| open.session.get_waiters()).unwrap_or_default()
     }
 
-    fn send_own_shares(&mut self, chain: &Chain, router: &mut Router, timers: &mut Timers) {
+    fn send_own_shares(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         self.own_shares.retain(|&id, _| chain.needs_own_commit(id));
         for (&id, OwnShare { permit, share, sent_at_us, retry }) in &mut self.own_shares {
             if share.is_none() {
                 let share = share.insert(self.signer.sign_share(*permit));
-                *sent_at_us = timers.now.monotonic_us;
-                let roles = router.get_roles(chain.get_statement_view(&id.to_statement()));
-                self.strategy.send_share(id, share, 0, &roles, router);
+                *sent_at_us = context.now.monotonic_us;
+                let roles = context.get_roles(chain.get_statement_view(&id.to_statement()));
+                self.strategy.send_share(id, share, 0, &roles, context, outbox);
             }
             if let Some(share) = share.as_ref().filter(|_| {
                 self.strategy.repeats_shares()
                     && id.height <= chain.get_full_height() + REPEATED_SHARE_HEIGHT_COUNT
-                    && get_status(id, chain, router).allows_retry
+                    && get_status(id, chain, context).allows_retry
             }) {
-                let retry = retry.get_or_insert(Retry::repeating_at(
+                let retry = retry.get_or_insert(Backoff::repeating_at(
                     *sent_at_us,
-                    router.get_deadline_us(router.get_timeouts().hedge_us),
+                    context.get_deadline_us(context.timeouts.hedge_us),
                 ));
-                if let Some(attempt) = router.poll_retry(retry, RetryKind::Share, timers) {
-                    self.strategy.send_share(id, share, attempt, &router.get_current_roles(), router);
+                if let Some(attempt) = context.poll_retry(retry, RetryKind::Share, &mut outbox.timers) {
+                    self.strategy.send_share(
+                        id,
+                        share,
+                        attempt,
+                        &context.get_current_roles(),
+                        context,
+                        outbox,
+                    );
                     self.counters.hedge_count += 1;
                 }
             }
@@ -208,21 +227,21 @@ impl Threshold {
     pub fn poll(
         &mut self,
         chain: &Chain,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
         self.sessions.retain(|&id, _| chain.needs_shares(id));
-        self.send_own_shares(chain, router, timers);
+        self.send_own_shares(chain, context, outbox);
         for (&id, open) in &mut self.sessions {
             if let Some(proof) =
-                open.session.poll(get_status(id, chain, router), &self.verifier, router, timers)
+                open.session.poll(get_status(id, chain, context), &self.verifier, context, outbox)
             {
                 return Some(proof);
             }
         }
         if !self.is_worker_busy {
             self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
-                let task = open.session.take_task(get_status(block_id, chain, router), router, timers)?;
+                let task = open.session.take_task(get_status(block_id, chain, context), context, outbox)?;
                 let fraction =
                     open.workload.record_task(self.config.index, &task) as f64 / self.config.threshold as f64;
                 self.counters.max_share_fraction = self.counters.max_share_fraction.max(fraction.min(1.0));

@@ -11,8 +11,7 @@ use crate::{
     job::{Outcome, Task},
     keys::Verifier,
     message::{FullProof, Message, VerifiedMessage},
-    overlay::{roles::Roles, router::Router},
-    time::Timers,
+    overlay::{context::Context, outbox::Outbox, roles::Roles},
 };
 
 pub struct Serial;
@@ -27,9 +26,17 @@ impl Strategy for Serial {
     }
 
     /// The combiner is the active validator with the lowest index.
-    fn send_share(&self, block_id: BlockId, share: &Share, attempt: u32, roles: &Roles, router: &mut Router) {
+    fn send_share(
+        &self,
+        block_id: BlockId,
+        share: &Share,
+        attempt: u32,
+        roles: &Roles,
+        _context: &Context,
+        outbox: &mut Outbox,
+    ) {
         let message = Message::Share { block_id, share: share.clone(), attempt, is_direct: false };
-        router.send(roles.active.iter_validators().take(1), message);
+        outbox.send(roles.active.iter_validators().take(1), message);
     }
 }
 
@@ -41,16 +48,26 @@ struct SerialSession {
 }
 
 impl Session for SerialSession {
-    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage, _: &mut Router) {
+    fn handle_message(
+        &mut self,
+        sender: ValidatorIndex,
+        message: VerifiedMessage,
+        _: &Context,
+        _: &mut Outbox,
+    ) {
         if let Message::Share { share, .. } = message {
             self.shares.insert(sender, share);
             self.is_changed = true;
         }
     }
 
-    fn take_task(&mut self, status: BlockStatus<'_>, router: &mut Router, _: &mut Timers) -> Option<Task> {
-        let (validator_count, threshold) =
-            (router.get_config().validator_count, router.get_config().threshold);
+    fn take_task(
+        &mut self,
+        status: BlockStatus<'_>,
+        context: &Context,
+        _outbox: &mut Outbox,
+    ) -> Option<Task> {
+        let (validator_count, threshold) = (context.config.validator_count, context.config.threshold);
         let is_ready = status.is_oldest && status.preliminary.is_some() && self.shares.len() >= threshold;
         (is_ready && std::mem::take(&mut self.is_changed)).then(|| Task::CombineSerially {
             shares: self.shares.clone().into_iter().collect(),
@@ -59,7 +76,7 @@ impl Session for SerialSession {
         })
     }
 
-    fn handle_outcome(&mut self, outcome: Outcome, _: &mut Router) {
+    fn handle_outcome(&mut self, outcome: Outcome, _: &Context, _: &mut Outbox) {
         if let Outcome::CombinedSerially { certificate, .. } = outcome {
             self.certificate = certificate;
         }
@@ -69,8 +86,8 @@ impl Session for SerialSession {
         &mut self,
         status: BlockStatus<'_>,
         verifier: &Verifier,
-        _: &mut Router,
-        _: &mut Timers,
+        _: &Context,
+        _: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
         verifier.verify_full(status.preliminary?, self.certificate.take()?)
     }

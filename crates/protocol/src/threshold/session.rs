@@ -10,8 +10,7 @@ use crate::{
     job::{Outcome, Task},
     keys::Verifier,
     message::{FullProof, VerifiedMessage},
-    overlay::{roles::Roles, router::Router},
-    time::Timers,
+    overlay::{context::Context, outbox::Outbox, roles::Roles},
 };
 
 /// The state of a block that lacks its full certificate.
@@ -31,30 +30,39 @@ pub trait Strategy: Send {
     fn repeats_shares(&self) -> bool;
 
     /// Sends this validator's own `share`.
-    fn send_share(&self, block_id: BlockId, share: &Share, attempt: u32, roles: &Roles, router: &mut Router);
+    fn send_share(
+        &self,
+        block_id: BlockId,
+        share: &Share,
+        attempt: u32,
+        roles: &Roles,
+        context: &Context,
+        outbox: &mut Outbox,
+    );
 }
 
 /// All roles that this validator plays for one block.
 pub trait Session: Send {
     /// `message` names this block, and has passed ingress.
-    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage, router: &mut Router);
-
-    fn take_task(
+    fn handle_message(
         &mut self,
-        status: BlockStatus<'_>,
-        router: &mut Router,
-        timers: &mut Timers,
-    ) -> Option<Task>;
+        sender: ValidatorIndex,
+        message: VerifiedMessage,
+        context: &Context,
+        outbox: &mut Outbox,
+    );
 
-    fn handle_outcome(&mut self, outcome: Outcome, router: &mut Router);
+    fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task>;
+
+    fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox);
 
     /// Returns the full certificate once it is complete.
     fn poll(
         &mut self,
         status: BlockStatus<'_>,
         verifier: &Verifier,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>>;
 
     /// The peers that hedged to this validator, and get the certificate from it.

@@ -25,10 +25,10 @@ use crate::{
     keys::Verifier,
     message::{FullProof, Message, VerifiedMessage},
     overlay::{
+        context::Context,
+        outbox::Outbox,
         roles::{MERGER_COUNT, Roles},
-        router::Router,
     },
-    time::Timers,
 };
 
 /// From this attempt on, a share also goes straight to a fallback merger. That is late, because a validator
@@ -52,16 +52,24 @@ impl Strategy for Sharded {
         true
     }
 
-    fn send_share(&self, block_id: BlockId, share: &Share, attempt: u32, roles: &Roles, router: &mut Router) {
-        let (index, validator_count) = (router.get_config().index, router.get_config().validator_count);
+    fn send_share(
+        &self,
+        block_id: BlockId,
+        share: &Share,
+        attempt: u32,
+        roles: &Roles,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let (index, validator_count) = (context.config.index, context.config.validator_count);
         let build_message = |is_direct| Message::Share { block_id, share: share.clone(), attempt, is_direct };
-        router.send(
-            router.select_for_attempt(&roles.get_checkers(index), attempt as usize, 1, attempt),
+        outbox.send(
+            context.select_for_attempt(&roles.get_checkers(index), attempt as usize, 1, attempt),
             build_message(false),
         );
         if attempt >= DIRECT_ATTEMPT {
-            let mergers = router.select_fallback_peers(MERGER_COUNT.min(validator_count));
-            router.send([mergers[index.as_usize() % mergers.len()]], build_message(true));
+            let mergers = context.select_fallback_peers(MERGER_COUNT.min(validator_count));
+            outbox.send([mergers[index.as_usize() % mergers.len()]], build_message(true));
         }
     }
 }
@@ -75,48 +83,58 @@ struct ShardedSession {
 }
 
 impl Session for ShardedSession {
-    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage, router: &mut Router) {
+    fn handle_message(
+        &mut self,
+        sender: ValidatorIndex,
+        message: VerifiedMessage,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         match message {
             Message::Share { share, attempt, is_direct, .. } => {
                 if attempt > 0 {
-                    self.roles = router.get_current_roles();
+                    self.roles = context.get_current_roles();
                     self.waiters.insert(sender);
                 }
-                self.checker.handle_share(sender, share, (!is_direct).then_some(attempt), router);
+                self.checker.handle_share(sender, share, (!is_direct).then_some(attempt), context, outbox);
             }
             Message::CheckedShares { shares, route, .. } => {
-                self.merger.handle_shares((sender, route), shares, &self.roles, router)
+                self.merger.handle_shares((sender, route), shares, &self.roles, context, outbox)
             }
             Message::HeldShares { owners, .. } => {
-                if !self.roles.is_aggregator(router.get_config().index) {
+                if !self.roles.is_aggregator(context.config.index) {
                     self.waiters.insert(sender);
                 }
                 self.coordinator.handle_held_shares(sender, owners);
             }
-            Message::MergeRequest { request, .. } => self.merger.handle_request(sender, request, router),
+            Message::MergeRequest { request, .. } => {
+                self.merger.handle_request(sender, request, context, outbox)
+            }
             Message::PartialSum { attempt, sum, .. } => {
-                self.coordinator.handle_sum(sender, attempt, sum, router)
+                self.coordinator.handle_sum(sender, attempt, sum, context)
             }
             _ => {}
         }
     }
 
     /// Merges come first, since they complete a certificate.
-    fn take_task(&mut self, _: BlockStatus<'_>, router: &mut Router, timers: &mut Timers) -> Option<Task> {
+    fn take_task(&mut self, _: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task> {
         self.merger
-            .take_task(router)
+            .take_task(context, outbox)
             .or_else(|| self.coordinator.take_task())
-            .or_else(|| self.checker.take_task(&self.roles, router, timers))
+            .or_else(|| self.checker.take_task(&self.roles, context, &mut outbox.timers))
     }
 
-    fn handle_outcome(&mut self, outcome: Outcome, router: &mut Router) {
+    fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox) {
         match outcome {
             Outcome::Checked(shares) => self.checker.handle_checked(shares),
-            Outcome::Rechecked(results) => self.merger.handle_rechecked(results, router),
+            Outcome::Rechecked(results) => self.merger.handle_rechecked(results, context, outbox),
             Outcome::Merged { coordinator, attempt, sum } => {
-                self.merger.handle_merged(coordinator, attempt, sum, router)
+                self.merger.handle_merged(coordinator, attempt, sum, context, outbox)
             }
-            Outcome::Audited { faulty_mergers } => self.coordinator.handle_audited(faulty_mergers, router),
+            Outcome::Audited { faulty_mergers } => {
+                self.coordinator.handle_audited(faulty_mergers, context, outbox)
+            }
             Outcome::CombinedSerially { .. } => {}
         }
     }
@@ -125,13 +143,13 @@ impl Session for ShardedSession {
         &mut self,
         status: BlockStatus<'_>,
         verifier: &Verifier,
-        router: &mut Router,
-        timers: &mut Timers,
+        context: &Context,
+        outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
-        let own_checks = self.checker.mirror(&self.roles, router);
-        self.merger.insert_checked(router.get_config().index, own_checks);
-        self.merger.report(status.allows_retry, &self.roles, router, timers);
-        self.coordinator.poll(status, &self.roles, verifier, router, timers)
+        let own_checks = self.checker.mirror(&self.roles, context, outbox);
+        self.merger.insert_checked(context.config.index, own_checks);
+        self.merger.report(status.allows_retry, &self.roles, context, outbox);
+        self.coordinator.poll(status, &self.roles, verifier, context, outbox)
     }
 
     fn get_waiters(&self) -> Vec<ValidatorIndex> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tiercert_types::{Bitmap, ValidatorIndex, development::Statistics};
 
-use super::{detector::FailureDetector, retry::TokenBucket};
+use super::detector::FailureDetector;
 
 /// How long a peer that sent invalid input in a role is used only as a last resort.
 const FAULT_SUSPICION_US: u64 = 120_000_000;
@@ -18,15 +18,9 @@ const FAILOVER_INTERVAL_US: u64 = 30_000_000;
 const MASS_DISCONNECTION_COUNT: usize = 3;
 /// For how long absence from a certificate has no effect on proposers, after one such absence has proved false.
 const DISTRUST_US: u64 = 600_000_000;
-/// The interval and the burst of the invalid inputs, beyond which a peer is ignored.
-const FAILURE_LIMIT: (u64, u64) = (200_000, 24);
-/// Likewise for requests whose answer is expensive.
-const REQUEST_LIMIT: (u64, u64) = (20_000, 64);
 
 #[derive(Default)]
 struct Peer {
-    failures: TokenBucket,
-    requests: TokenBucket,
     suspected_until_us: u64,
     late_until_us: u64,
     /// For how long it was last avoided as late.
@@ -34,7 +28,7 @@ struct Peer {
     invalid_input_count: u64,
 }
 
-pub struct PeerHealth {
+pub struct Failures {
     now_us: u64,
     unreachable: Bitmap,
     /// When the last peers became unreachable, the latest first.
@@ -46,7 +40,7 @@ pub struct PeerHealth {
     peers: BTreeMap<ValidatorIndex, Peer>,
 }
 
-impl PeerHealth {
+impl Failures {
     pub fn new(validator_count: usize) -> Self {
         Self {
             now_us: 0,
@@ -96,7 +90,7 @@ impl PeerHealth {
     /// Records that `peer` signed something invalid.
     pub fn blame_signer(&mut self, peer: ValidatorIndex) {
         let entry = self.peers.entry(peer).or_default();
-        entry.failures.try_acquire(self.now_us, FAILURE_LIMIT);
+
         entry.invalid_input_count += 1;
     }
 
@@ -117,7 +111,7 @@ impl PeerHealth {
 
     /// Avoids `peer` for a moment, and for longer if it is late again soon after that. Its input stays trusted, since
     /// verifying it would add to the overload that may be the cause.
-    pub fn record_lateness(&mut self, peer: ValidatorIndex) {
+    pub fn report_late(&mut self, peer: ValidatorIndex) {
         let Peer { late_until_us, lateness_us, .. } = self.peers.entry(peer).or_default();
         if *late_until_us <= self.now_us {
             let is_repeated = self.now_us < *late_until_us + *lateness_us / 2;
@@ -158,7 +152,7 @@ impl PeerHealth {
         self.detector.has_mass_failure(self.now_us)
     }
 
-    /// As [`PeerHealth::has_silent_validators`], or skips and hedges suggest it.
+    /// As [`Failures::has_silent_validators`], or skips and hedges suggest it.
     pub fn has_mass_failure(&self) -> bool {
         self.has_silent_validators() || self.detector.prefers_signers(self.now_us)
     }
@@ -166,16 +160,6 @@ impl PeerHealth {
     /// Whether `peer` is used only as a last resort.
     pub fn is_avoided(&self, peer: ValidatorIndex) -> bool {
         self.is_unreachable(peer) || self.is_silent(peer) || self.is_late(peer) || self.is_suspected(peer)
-    }
-
-    /// Whether `peer` has sent so much invalid input that its messages are dropped unread.
-    pub fn is_ignored(&self, peer: ValidatorIndex) -> bool {
-        self.peers.get(&peer).is_some_and(|entry| entry.failures.is_empty(self.now_us, FAILURE_LIMIT))
-    }
-
-    /// Whether an expensive request of `peer` is within its rate limit.
-    pub fn admit_request(&mut self, peer: ValidatorIndex) -> bool {
-        self.peers.entry(peer).or_default().requests.try_acquire(self.now_us, REQUEST_LIMIT)
     }
 
     pub fn fill_statistics(&self, statistics: &mut Statistics) {

@@ -1,22 +1,20 @@
-//! The only way to send: chooses peers by their roles and health, and queues the messages.
+//! What every part of a validator reads: the time, the timeouts, the roles, and which peers have failed.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_crypto::Hint;
-use tiercert_types::{Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
+
+use tiercert_types::{Bitmap, Certificate, Statement, ValidatorIndex, View};
 
 use super::{
+    backoff::{Backoff, RetryKind},
     delays::RegionDelays,
-    health::PeerHealth,
-    retry::{Retry, RetryKind, RetryPolicy},
+    failures::Failures,
     roles::{RoleCache, Roles},
 };
 use crate::{
     config::Config,
-    interface::Output,
-    message::{Message, VerifiedMessage},
     schedule::Metadata,
     time::{Time, Timers},
     timeouts::Timeouts,
@@ -25,43 +23,34 @@ use crate::{
 /// The fallback collectors and coordinators that serve at one time.
 pub const COLLECTOR_COUNT: usize = 2;
 
-pub struct Router {
-    config: Arc<Config>,
-    now: Time,
-    pub health: PeerHealth,
-    roles: RoleCache,
-    retries: RetryPolicy,
+pub struct Context {
+    pub config: Arc<Config>,
+    pub now: Time,
+    pub timeouts: Timeouts,
+    pub failures: Failures,
     pub delays: RegionDelays,
-    rng: ChaCha8Rng,
-    outputs: VecDeque<Output>,
+    roles: RoleCache,
+    seed: u64,
+    repeat_before_us: u64,
 }
 
-impl Router {
+impl Context {
     pub fn new(config: Arc<Config>, seed: u64) -> Self {
         Self {
             now: Time::default(),
-            health: PeerHealth::new(config.validator_count),
-            roles: RoleCache::new(config.topology.clone()),
-            retries: RetryPolicy::new(Timeouts::new(&config)),
+            timeouts: Timeouts::new(&config),
+            failures: Failures::new(config.validator_count),
             delays: RegionDelays::new(config.region, config.topology.region_count),
-            rng: ChaCha8Rng::seed_from_u64(seed),
-            outputs: VecDeque::new(),
-
+            roles: RoleCache::new(config.topology.clone()),
+            seed,
+            repeat_before_us: 0,
             config,
         }
     }
 
-    pub fn get_config(&self) -> &Arc<Config> {
-        &self.config
-    }
-
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
-        self.health.set_time(now.monotonic_us);
-    }
-
-    pub fn get_time(&self) -> Time {
-        self.now
+        self.failures.set_time(now.monotonic_us);
     }
 
     /// Returns the monotonic time `delay_us` from now.
@@ -69,12 +58,21 @@ impl Router {
         self.now.monotonic_us + delay_us
     }
 
-    pub fn get_timeouts(&self) -> Timeouts {
-        self.retries.timeouts
-    }
-
-    pub fn poll_retry(&mut self, retry: &mut Retry, kind: RetryKind, timers: &mut Timers) -> Option<u32> {
-        self.retries.poll(retry, kind, timers)
+    pub fn poll_retry(&self, retry: &mut Backoff, kind: RetryKind, timers: &mut Timers) -> Option<u32> {
+        let timeouts = &self.timeouts;
+        let (timeout_us, is_growing) = match kind {
+            RetryKind::Vote | RetryKind::Report | RetryKind::LocalQuery => (timeouts.hedge_us, false),
+            RetryKind::Share => (timeouts.hedge_us, true),
+            RetryKind::RemoteQuery => (timeouts.connect_us, false),
+            RetryKind::Pull => (timeouts.pull_us, true),
+            RetryKind::Transaction => (timeouts.get_transaction_us(), true),
+        };
+        retry.repeat_if_before(self.repeat_before_us);
+        let attempt = retry.poll(timeout_us, timers)?;
+        if !is_growing {
+            retry.reschedule(timers.start(timeout_us));
+        }
+        Some(attempt)
     }
 
     pub fn get_roles(&self, view: View) -> Arc<Roles> {
@@ -87,7 +85,7 @@ impl Router {
 
     /// The roles of `view` once they are drawn from `report` without the silent validators, if many are then replaced.
     pub fn predict_roles(&self, view: View, report: &Bitmap) -> Option<Arc<Roles>> {
-        let running = report.iter_validators().filter(|&validator| !self.health.is_silent(validator));
+        let running = report.iter_validators().filter(|&validator| !self.failures.is_silent(validator));
         let (active, validator_count) = (&self.roles.get(view).active, self.config.validator_count);
         let running = Bitmap::from_indices(validator_count, running);
         (running.count() + validator_count / 16 < active.count()).then(|| self.roles.draw(view, &running))
@@ -104,88 +102,38 @@ impl Router {
             return;
         }
         let (now_us, roles, detector) =
-            (self.now.monotonic_us, self.roles.get_current(), &mut self.health.detector);
-        if is_hedged && !self.retries.timeouts.is_stretched() {
+            (self.now.monotonic_us, self.roles.get_current(), &mut self.failures.detector);
+        if is_hedged && !self.timeouts.is_stretched() {
             detector.observe_hedge(now_us);
         }
         if detector.observe_certificate(certificate, (&roles.active, &self.config.topology), now_us) {
-            self.retries.repeat_all(now_us);
+            self.repeat_before_us = now_us;
         }
     }
 
     /// Whether a vote or share of `validator` is worth a short wait.
     pub fn is_expected(&self, validator: ValidatorIndex, roles: &Roles) -> bool {
-        roles.active.contains(validator) && !self.health.is_silent(validator)
+        roles.active.contains(validator) && !self.failures.is_silent(validator)
     }
 
     /// Notes the time from a vote to its certificate on the primary path.
     pub fn observe_latency(&mut self, latency_us: u64) {
-        self.retries.timeouts.observe_latency(latency_us);
+        self.timeouts.observe_latency(latency_us);
     }
 
     fn prefers_signers(&self) -> bool {
-        self.health.detector.prefers_signers(self.now.monotonic_us)
+        self.failures.detector.prefers_signers(self.now.monotonic_us)
     }
 
-    pub fn send(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: VerifiedMessage) {
-        self.send_with_hint(recipients, message, || None);
-    }
-
-    /// Calls `select_hint` only if there are `recipients`.
-    pub fn send_with_hint(
-        &mut self,
-        recipients: impl IntoIterator<Item = ValidatorIndex>,
-        message: VerifiedMessage,
-        select_hint: impl FnOnce() -> Option<Hint>,
-    ) {
-        let (mut seen, mut peers) = (Bitmap::new(self.config.validator_count), Vec::new());
-        for recipient in recipients {
-            if !seen.contains(recipient) && recipient != self.config.index {
-                peers.push(recipient);
-            }
-            seen.insert(recipient);
-        }
-        if seen.is_empty() {
-            return;
-        }
-        let bytes = message.encode_with_hint(select_hint().as_ref());
-
-        if !peers.is_empty() {
-            self.outputs.push_back(Output::Send {
-                recipients: peers,
-                bytes: bytes.clone(),
-                is_bulk: message.is_bulk(),
-            });
-        }
-        if seen.contains(self.config.index) {
-            self.outputs.push_back(Output::Loopback(bytes));
-        }
-    }
-
-    /// Has the driver send stored blocks.
-    pub fn send_stored_blocks(&mut self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
-        self.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
-    }
-
-    pub fn set_persistent_peers(&mut self, peers: Vec<ValidatorIndex>) {
-        self.outputs.push_back(Output::Peers(peers));
-    }
-
-    pub fn has_output(&self) -> bool {
-        !self.outputs.is_empty()
-    }
-
-    pub fn take_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
-    }
-
-    /// Blames `signer` for an invalid vote or share, and requests it again if few validators are active.
-    pub fn reject_vote(&mut self, signer: ValidatorIndex, statement: Statement, is_share: bool) {
-        self.health.blame_signer(signer);
+    /// Whether so few validators are active that a rejected vote or share may be needed.
+    pub fn has_thin_margin(&self) -> bool {
         let spare_count = self.get_current_roles().active.count().saturating_sub(self.config.threshold);
-        if spare_count < 3 + self.config.validator_count / 10 && !self.health.is_ignored(signer) {
-            self.send([signer], Message::ResendRequest { statement, is_share });
-        }
+        spare_count < 3 + self.config.validator_count / 10
+    }
+
+    /// Returns a generator that depends only on the time and on `salt`.
+    pub fn create_rng(&self, salt: u32) -> ChaCha8Rng {
+        ChaCha8Rng::seed_from_u64(self.seed ^ self.now.monotonic_us ^ u64::from(salt) << 48)
     }
 
     /// Returns the first `count` `candidates`, cyclically from `start`. Unreachable and suspected ones come last.
@@ -193,7 +141,7 @@ impl Router {
         self.select_for_attempt(candidates, start, count, 0)
     }
 
-    /// As [`Router::select`], and adds the avoided ones that it passes over, on which other validators may rely.
+    /// As [`Context::select`], and adds the avoided ones that it passes over, on which other validators may rely.
     pub fn select_with_avoided(
         &self,
         candidates: &[ValidatorIndex],
@@ -209,7 +157,7 @@ impl Router {
     pub fn select_relay(&self, relays: &[ValidatorIndex], index: usize) -> ValidatorIndex {
         let candidates = relays.iter().copied().cycle().skip(index).take(relays.len());
         let is_down =
-            |relay: &ValidatorIndex| self.health.is_unreachable(*relay) || self.health.is_silent(*relay);
+            |relay: &ValidatorIndex| self.failures.is_unreachable(*relay) || self.failures.is_silent(*relay);
         candidates.min_by_key(is_down).expect("every region and cell has a relay")
     }
 
@@ -225,7 +173,10 @@ impl Router {
         let mut peers = candidates.to_vec();
         peers.rotate_left(start % candidates.len());
         peers.sort_by_key(|&peer| {
-            (self.health.is_avoided(peer), prefers_signers && !self.health.detector.is_latest_signer(peer))
+            (
+                self.failures.is_avoided(peer),
+                prefers_signers && !self.failures.detector.is_latest_signer(peer),
+            )
         });
         peers.truncate(count);
         peers
@@ -252,23 +203,24 @@ impl Router {
     /// They keep what they receive, so senders whose clocks disagree still meet at each of them in the end.
     pub fn select_fallback_peers(&self, count: usize) -> Vec<ValidatorIndex> {
         let order = &self.config.topology.proposer_order;
-        let start = (self.now.wall_us / self.retries.timeouts.fallback_term_us) as usize % order.len();
+        let start = (self.now.wall_us / self.timeouts.fallback_term_us) as usize % order.len();
         (0..count).map(|offset| order[(start + offset * order.len() / count) % order.len()]).collect()
     }
 
     /// Returns one of the `signers` of a certificate, of this region if possible. Unlike a neighbour, which may lack
     /// the block like its whole region, a correct signer holds it.
-    pub fn select_signer(&mut self, signers: &Bitmap) -> Option<ValidatorIndex> {
-        let is_usable = |peer: &ValidatorIndex| *peer != self.config.index && !self.health.is_avoided(*peer);
+    pub fn select_signer(&self, signers: &Bitmap) -> Option<ValidatorIndex> {
+        let is_usable =
+            |peer: &ValidatorIndex| *peer != self.config.index && !self.failures.is_avoided(*peer);
         let (local, remote): (Vec<_>, Vec<_>) = signers
             .iter_validators()
             .filter(is_usable)
             .partition(|&peer| self.config.topology.get_region(peer) == self.config.region);
-        if local.is_empty() { remote } else { local }.choose(&mut self.rng).copied()
+        if local.is_empty() { remote } else { local }.choose(&mut self.create_rng(0)).copied()
     }
 
     /// Widens with each `attempt`, from the shard's combiners over the aggregators to any validator.
-    pub fn select_pull_peer(&mut self, attempt: u32) -> ValidatorIndex {
+    pub fn select_pull_peer(&self, attempt: u32) -> ValidatorIndex {
         let (roles, Config { index, shard, region, topology, .. }) =
             (self.get_current_roles(), &*self.config);
         let is_inner = roles.is_combiner(*index) || roles.is_aggregator(*index);
@@ -284,15 +236,15 @@ impl Router {
             _ if attempt.is_multiple_of(2) => self.config.get_shard_members().to_vec(),
             _ => Vec::new(),
         };
-        candidates.retain(|peer| peer != index && !self.health.is_avoided(*peer));
-        let is_signer = |peer: &ValidatorIndex| self.health.detector.is_latest_signer(*peer);
+        candidates.retain(|peer| peer != index && !self.failures.is_avoided(*peer));
+        let is_signer = |peer: &ValidatorIndex| self.failures.detector.is_latest_signer(*peer);
         if self.prefers_signers() && candidates.iter().any(is_signer) {
             candidates.retain(is_signer);
         }
         if candidates.is_empty() {
-            let offset = self.rng.random_range(1..self.config.validator_count.max(2));
+            let offset = self.create_rng(attempt).random_range(1..self.config.validator_count.max(2));
             return ValidatorIndex::from_usize((index.as_usize() + offset) % self.config.validator_count);
         }
-        candidates[self.rng.random_range(0..candidates.len())]
+        candidates[self.create_rng(attempt).random_range(0..candidates.len())]
     }
 }

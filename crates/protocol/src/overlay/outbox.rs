@@ -1,0 +1,123 @@
+//! What the parts of a validator produce: messages, deadlines, and reports on peers.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tiercert_crypto::Hint;
+use tiercert_types::{Bitmap, Height, Statement, ValidatorIndex};
+
+use crate::{
+    config::Config,
+    interface::Output,
+    message::VerifiedMessage,
+    time::{Time, Timers},
+};
+
+/// What a part has found out about a peer. It takes effect before the next step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Report {
+    Late,
+    Suspected,
+    InvalidSignature,
+    InvalidRelay,
+    InvalidVote { statement: Statement, is_share: bool },
+    FalseAbsence,
+}
+
+pub struct Outbox {
+    config: Arc<Config>,
+    outputs: VecDeque<Output>,
+    reports: Vec<(ValidatorIndex, Report)>,
+    /// Holds the deadline of the present pass over the parts.
+    pub timers: Timers,
+}
+
+impl Outbox {
+    pub fn new(config: Arc<Config>, now: Time) -> Self {
+        Self { config, outputs: VecDeque::new(), reports: Vec::new(), timers: Timers::new(now) }
+    }
+
+    pub fn send(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: VerifiedMessage) {
+        self.send_with_hint(recipients, message, || None);
+    }
+
+    /// Calls `select_hint` only if there are `recipients`.
+    pub fn send_with_hint(
+        &mut self,
+        recipients: impl IntoIterator<Item = ValidatorIndex>,
+        message: VerifiedMessage,
+        select_hint: impl FnOnce() -> Option<Hint>,
+    ) {
+        let (mut seen, mut peers) = (Bitmap::new(self.config.validator_count), Vec::new());
+        for recipient in recipients {
+            if !seen.contains(recipient) && recipient != self.config.index {
+                peers.push(recipient);
+            }
+            seen.insert(recipient);
+        }
+        if seen.is_empty() {
+            return;
+        }
+        let bytes = message.encode_with_hint(select_hint().as_ref());
+
+        if !peers.is_empty() {
+            self.outputs.push_back(Output::Send {
+                recipients: peers,
+                bytes: bytes.clone(),
+                is_bulk: message.is_bulk(),
+            });
+        }
+        if seen.contains(self.config.index) {
+            self.outputs.push_back(Output::Loopback(bytes));
+        }
+    }
+
+    /// Has the driver send stored blocks.
+    pub fn send_stored_blocks(&mut self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
+        self.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
+    }
+
+    pub fn set_persistent_peers(&mut self, peers: Vec<ValidatorIndex>) {
+        self.outputs.push_back(Output::Peers(peers));
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub fn take_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Reports that `peer` did not deliver what others have delivered.
+    pub fn report_late(&mut self, peer: ValidatorIndex) {
+        self.reports.push((peer, Report::Late));
+    }
+
+    /// Reports that `peer` passed on something invalid, which it need not have verified.
+    pub fn suspect(&mut self, peer: ValidatorIndex) {
+        self.reports.push((peer, Report::Suspected));
+    }
+
+    /// Reports that `peer` signed something invalid.
+    pub fn blame_signer(&mut self, peer: ValidatorIndex) {
+        self.reports.push((peer, Report::InvalidSignature));
+    }
+
+    /// Reports that `peer` passed on something invalid that a correct validator would have verified.
+    pub fn blame_relay(&mut self, peer: ValidatorIndex) {
+        self.reports.push((peer, Report::InvalidRelay));
+    }
+
+    /// Blames `signer` for an invalid vote or share, which is requested again if few validators are active.
+    pub fn reject_vote(&mut self, signer: ValidatorIndex, statement: Statement, is_share: bool) {
+        self.reports.push((signer, Report::InvalidVote { statement, is_share }));
+    }
+
+    pub fn distrust_absences(&mut self) {
+        self.reports.push((self.config.index, Report::FalseAbsence));
+    }
+
+    pub fn take_reports(&mut self) -> Vec<(ValidatorIndex, Report)> {
+        std::mem::take(&mut self.reports)
+    }
+}
