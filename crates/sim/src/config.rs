@@ -15,6 +15,13 @@ use crate::{Property, mock::MockScheme};
 /// The wall clock at simulated time 0.
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
 
+/// Process `i` runs on host `i % host_count`.
+#[derive(Clone, Copy, Debug)]
+pub struct HostConfig {
+    pub host_count: usize,
+    pub cores_per_host: usize,
+}
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub seed: u64,
@@ -29,10 +36,13 @@ pub struct Config {
     /// The Byzantine validators that run a second process with the same keys.
     pub twins: Vec<ValidatorIndex>,
     pub uses_bls: bool,
-
+    /// If set, processes wait for the cores and the disk of their host. Otherwise the protocol thread takes no time.
+    pub hosts: Option<HostConfig>,
+    /// Whether a message waits for the handshake of its connection.
+    pub models_connections: bool,
     /// Whether the transport reports peers that refuse connections.
     pub reports_reachability: bool,
-    /// The time from an input until the validator advances. Inputs within it form one batch.
+    /// Without `hosts`, the time from an input until the validator advances. Inputs within it form one batch.
     pub batch_delay_us: u64,
     /// Whether a broken voting rule is a violation even before it breaks a promise.
     pub checks_rules: bool,
@@ -53,12 +63,18 @@ impl Config {
             byzantine: Vec::new(),
             twins: Vec::new(),
             uses_bls: false,
-
+            hosts: None,
+            models_connections: false,
             reports_reachability: true,
             batch_delay_us: 500,
             checks_rules: true,
             only_property: None,
         }
+    }
+
+    /// Sets `hosts` and `models_connections`.
+    pub fn with_hosts(self, host_count: usize, cores_per_host: usize) -> Self {
+        Self { hosts: Some(HostConfig { host_count, cores_per_host }), models_connections: true, ..self }
     }
 }
 
@@ -79,9 +95,10 @@ impl Keys {
         };
         (genesis.genesis_time_ms, genesis.block_interval_ms) = (GENESIS_TIME_MS, config.block_interval_ms);
         genesis.parameters = config.parameters.clone();
+        let host_count = config.hosts.map_or(5, |hosts| hosts.host_count as u32);
         for (validator, region) in genesis.validators.iter_mut().zip(&config.regions) {
             validator.region = region.to_string();
-            validator.address = format!("host{}:{}", validator.index % 5, validator.index);
+            validator.address = format!("host{}:{}", validator.index % host_count, validator.index);
         }
         let genesis = Arc::new(genesis);
         let schemes = if let Some(chain) = &mut bls_chain {

@@ -1,6 +1,9 @@
 //! The faults that a test or a campaign applies to a [`Simulation`], and what it can observe.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use parking_lot::RwLock;
 use rand::RngExt;
@@ -14,6 +17,7 @@ use tiercert_types::{
 use crate::{
     DropRule, HeapUsage, MILLISECOND, Process, ProcessId, Property, Simulation, Tactics, Traffic, Violation,
     config::GENESIS_TIME_MS,
+    costs::MeteredScheme,
     disk::{Disk, DiskFault},
     network::Packet,
     simulation::{Event, Instance},
@@ -35,6 +39,7 @@ impl Simulation {
         let mut injector =
             FaultInjector::new(self.genesis.clone(), *index, scheme.clone(), self.rng.random());
         injector.set_faults(faults.clone());
+        let scheme = Arc::new(MeteredScheme { scheme: scheme.clone(), meter: self.meter.clone() });
         let validator = heap.measure(|| {
             let setup = Setup {
                 chain: (&*self.genesis).into(),
@@ -54,6 +59,7 @@ impl Simulation {
         self.processes[process].instance = Some(Instance {
             validator,
             injector,
+            scheme,
             transaction_index,
             heap,
             max_wall_us: 0,
@@ -63,6 +69,9 @@ impl Simulation {
             started_at_us: self.now_us,
             wake_at_us: u64::MAX,
             last_sync_us: 0,
+            unsynced_bytes: 0,
+            inbox: VecDeque::new(),
+            is_runnable: false,
             paused_events: None,
             peers: Vec::new(),
             unreachable: BTreeSet::new(),
@@ -70,6 +79,9 @@ impl Simulation {
         });
         self.schedule_wake(self.now_us, process);
         for peer in 0..self.processes.len() {
+            if self.has_persistent_peer(peer, process) {
+                self.dial_peer(peer, process);
+            }
             if self.processes[peer]
                 .instance
                 .as_mut()
@@ -98,11 +110,7 @@ impl Simulation {
             return;
         }
         for peer in 0..self.processes.len() {
-            if self.processes[peer]
-                .instance
-                .as_ref()
-                .is_some_and(|instance| instance.peers.contains(&ValidatorIndex::from_usize(process)))
-            {
+            if self.has_persistent_peer(peer, process) {
                 self.probe_peer(peer, process);
             }
         }
@@ -167,7 +175,7 @@ impl Simulation {
 
     pub fn pause(&mut self, process: ProcessId) {
         if let Some(instance) = &mut self.processes[process].instance {
-            instance.paused_events.get_or_insert_default();
+            instance.paused_events.get_or_insert_default().extend(instance.inbox.drain(..));
         }
     }
 

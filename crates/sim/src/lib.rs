@@ -11,6 +11,7 @@ pub mod campaign;
 mod checker;
 mod config;
 mod control;
+mod costs;
 mod disk;
 mod heap;
 mod inclusion;
@@ -20,14 +21,16 @@ pub mod model;
 mod network;
 mod property;
 mod simulation;
+mod usage;
 
 pub use adversary::{ProposalTactic, Tactics, mutation::mutate_bytes};
-pub use config::Config;
+pub use config::{Config, HostConfig};
 pub use disk::DiskFault;
 pub use heap::HeapUsage;
 pub use network::{Conditions, DropRule, Traffic};
 pub use property::{Property, Violation};
-pub use simulation::{Delivery, Process, Simulation};
+pub use simulation::{Delivery, Host, Process, Simulation};
+pub use usage::{Counters, Usage};
 
 /// The validator's index, or for the second process of a twin a number above all indices.
 pub type ProcessId = usize;

@@ -1,6 +1,6 @@
 //! Delay, loss, duplication, reordering and partitions.
 
-use std::rc::Rc;
+use std::{rc::Rc, sync::OnceLock};
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
@@ -18,6 +18,14 @@ pub(crate) struct Packet {
 impl Packet {
     pub fn new(message: Message) -> Rc<Self> {
         Rc::new(Self { bytes: message.encode(), message })
+    }
+
+    /// The name of the variant of `message`.
+    pub fn get_kind(&self) -> &'static str {
+        static NAMES_BY_TAG: [OnceLock<String>; 256] = [const { OnceLock::new() }; _];
+        NAMES_BY_TAG[usize::from(self.bytes[0])].get_or_init(|| {
+            format!("{:?}", self.message).chars().take_while(char::is_ascii_alphanumeric).collect()
+        })
     }
 }
 

@@ -113,6 +113,8 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
         byzantine,
         uses_bls: options.bls,
 
+        hosts: None,
+        models_connections: false,
         reports_reachability: rng.random(),
         batch_delay_us: pick(rng, &[0, 2 * MILLISECOND, 5 * MILLISECOND]),
         checks_rules: !options.promises_only,

@@ -1,25 +1,33 @@
-//! The event queue, and the driver that connects each validator to the simulated disk, worker and network.
+//! The event queue, and the driver that passes its events to the validators.
+
+mod connections;
+mod hosts;
+mod outputs;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    hash::{DefaultHasher, Hash, Hasher},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    hash::{DefaultHasher, Hasher},
     rc::Rc,
     sync::Arc,
 };
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tiercert_crypto::Scheme;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{Input, Job, MAX_ANSWER_BYTES, Message, Output, SyncId, Time, Validator};
+use tiercert_protocol::{Input, Job, Message, Output, SyncId, Time, Validator};
 use tiercert_types::{Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults};
 
+pub use self::hosts::Host;
+use self::{connections::Connection, hosts::Thread};
 use crate::{
-    Config, HeapUsage, MILLISECOND, ProcessId, Property, Violation,
-    adversary::{Adversary, Injection, Interception},
+    Config, Counters, HeapUsage, MILLISECOND, ProcessId, Property, Usage, Violation,
+    adversary::Adversary,
     checker::{Checker, ReadyState},
     config::{GENESIS_TIME_MS, Keys},
+    costs,
     disk::Disk,
     network::{Network, Packet},
 };
@@ -40,13 +48,21 @@ pub(crate) enum Event {
     Synced { sync_id: SyncId, record_count: usize },
     JobFinished(Job),
     Input(Input),
+    Handshake { peer: ProcessId, instance_ids: [u64; 2], is_server: bool },
     Wake,
+}
+
+enum Scheduled {
+    Process { process: ProcessId, instance_id: u64, event: Event },
+    Host { host: usize, preempted: Option<Thread> },
 }
 
 /// What a crash discards.
 pub(crate) struct Instance {
     pub validator: Validator,
     pub injector: FaultInjector,
+    /// Adds its work to `Simulation::meter`.
+    pub scheme: Arc<dyn Scheme>,
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
     pub heap: HeapUsage,
     /// The highest time that its wall clock has shown. A slot that has come stays so if the clock is set back.
@@ -59,6 +75,12 @@ pub(crate) struct Instance {
     pub started_at_us: u64,
     pub wake_at_us: u64,
     pub last_sync_us: u64,
+    /// The bytes of the blocks that were appended since the last sync began.
+    pub unsynced_bytes: u64,
+    /// The events that await a core.
+    pub inbox: VecDeque<Event>,
+    /// Whether its protocol thread has a core or waits for one.
+    pub is_runnable: bool,
     /// The events that await the end of a pause.
     pub paused_events: Option<Vec<Event>>,
     /// The peers to which it keeps connections open.
@@ -74,17 +96,21 @@ impl Instance {
         self.heap.measure(|| action(&mut self.validator))
     }
 
+    fn run_job(&mut self, job: Job) -> Input {
+        Input::JobFinished(self.heap.measure(|| job.run(&*self.scheme)))
+    }
+
     fn take_output(&mut self) -> Option<Output> {
         self.heap.measure(|| self.injector.take_output(&mut self.validator))
     }
 }
 
-/// One machine. The public fields may be changed at any time.
+/// One validator process and its disk. The public fields may be changed at any time.
 pub struct Process {
     pub index: ValidatorIndex,
     pub clock_offset_us: i64,
 
-    /// A sync takes between half of this and all of it.
+    /// Without hosts, a sync takes between half of this and all of it.
     pub max_sync_us: u64,
     pub max_job_us: u64,
 
@@ -98,6 +124,8 @@ pub struct Simulation {
     pub config: Config,
     pub processes: Vec<Process>,
     pub network: Network,
+    /// Empty without [`Config::hosts`].
+    pub hosts: Vec<Host>,
     /// Everything that correct validators delivered, in order.
     pub deliveries: Vec<Delivery>,
     /// The number of messages that were sent with a hint, counted for each recipient.
@@ -113,8 +141,14 @@ pub struct Simulation {
     pub(crate) rng: ChaCha8Rng,
     pub(crate) now_us: u64,
     pub(crate) sequence_number: u64,
-    /// By time and sequence number: the process, its instance and the event.
-    queue: BTreeMap<(u64, u64), (ProcessId, u64, Event)>,
+    /// The cryptographic work that has not yet been charged to the process that is being run.
+    pub(crate) meter: Arc<Mutex<Counters>>,
+    usage: Usage,
+    /// The length of the chain when `usage` was last reset.
+    counted_block_count: usize,
+    connections: HashMap<[ProcessId; 2], Connection>,
+    /// By time and sequence number.
+    queue: BTreeMap<(u64, u64), Box<Scheduled>>,
     trace: DefaultHasher,
 }
 
@@ -139,6 +173,15 @@ impl Simulation {
         let mut simulation = Self {
             processes: indices.map(build_process).collect(),
             network: Network::new(&regions, &config.delays_ms),
+            hosts: config
+                .hosts
+                .iter()
+                .flat_map(|&hosts| (0..hosts.host_count).map(move |_| Host::new(hosts)))
+                .collect(),
+            meter: Arc::default(),
+            usage: Usage::new(regions.len()),
+            counted_block_count: 0,
+            connections: HashMap::new(),
             deliveries: Vec::new(),
             hint_count: 0,
             observer: None,
@@ -166,6 +209,14 @@ impl Simulation {
         self.trace.finish()
     }
 
+    /// Returns the work since the last call, or since the start.
+    pub fn take_usage(&mut self) -> Usage {
+        let block_count = self.checker.chain.len() - self.counted_block_count;
+        self.counted_block_count += block_count;
+        let usage = std::mem::replace(&mut self.usage, Usage::new(self.processes.len()));
+        Usage { block_count: block_count as u64, ..usage }
+    }
+
     pub fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
         let end_us = self.now_us + duration_us;
         while self.checker.violation.is_none() {
@@ -174,13 +225,13 @@ impl Simulation {
             self.now_us = event_us.min(attack_us).min(end_us);
             self.checker.now_us = self.now_us;
             if event_us <= self.now_us {
-                let (_, (process, instance_id, event)) = self.queue.pop_first().expect("event_us is finite");
-                if self.processes[process]
-                    .instance
-                    .as_ref()
-                    .is_some_and(|instance| instance.id == instance_id)
-                {
-                    self.dispatch(process, event);
+                match *self.queue.pop_first().expect("event_us is finite").1 {
+                    Scheduled::Process { process, instance_id, event } => {
+                        if self.is_running(process, instance_id) {
+                            self.dispatch(process, event);
+                        }
+                    }
+                    Scheduled::Host { host, preempted } => self.run_host(host, preempted),
                 }
             } else if attack_us <= self.now_us {
                 self.adversary.attack(&self.checker);
@@ -195,9 +246,32 @@ impl Simulation {
     /// Queues `event` for the running instance of `process`, if there is one.
     pub(crate) fn schedule(&mut self, time_us: u64, process: ProcessId, event: Event) {
         if let Some(instance) = &self.processes[process].instance {
-            self.sequence_number += 1;
-            self.queue.insert((time_us, self.sequence_number), (process, instance.id, event));
+            self.push_scheduled(time_us, Scheduled::Process { process, instance_id: instance.id, event });
         }
+    }
+
+    fn push_scheduled(&mut self, time_us: u64, scheduled: Scheduled) {
+        self.sequence_number += 1;
+        self.queue.insert((time_us, self.sequence_number), Box::new(scheduled));
+    }
+
+    fn is_running(&self, process: ProcessId, instance_id: u64) -> bool {
+        self.processes[process].instance.as_ref().is_some_and(|instance| instance.id == instance_id)
+    }
+
+    /// Counts `work` and the content of `meter` for `process`, and returns their sum. On a host, they take time.
+    fn charge_work(&mut self, process: ProcessId, mut work: Counters) -> Counters {
+        work += std::mem::take(&mut *self.meter.lock());
+        self.count_work(process, work);
+        if let Some(host) = self.get_host_index(process) {
+            self.now_us += self.hosts[host].get_duration_us(work.cpu_us);
+        }
+        work
+    }
+
+    fn count_work(&mut self, process: ProcessId, work: Counters) {
+        self.usage.total += work;
+        self.usage.by_process[process] += work;
     }
 
     pub(crate) fn schedule_wake(&mut self, time_us: u64, process: ProcessId) {
@@ -221,16 +295,35 @@ impl Simulation {
     }
 
     pub(crate) fn dispatch(&mut self, process: ProcessId, event: Event) {
-        let (now_us, clocks) = (self.now_us, self.get_clocks(process));
-        let Process { index, disk, instance: Some(instance), .. } = &mut self.processes[process] else {
-            return;
-        };
+        let Some(instance) = &mut self.processes[process].instance else { return };
         if let Some(events) = &mut instance.paused_events {
             return events.push(event);
         }
+        let is_due = instance.wake_at_us <= self.now_us;
+        match (event, self.get_host_index(process)) {
+            (Event::Wake, _) if !is_due => {}
+            (event, Some(host)) => self.queue_event(host, process, event),
+            (Event::Wake, None) => {
+                self.charge_work(process, Counters::from_cpu_us(costs::WAKE_US));
+                self.advance(process);
+            }
+            (event, None) => {
+                self.handle_event(process, event);
+                self.schedule_wake(self.now_us + self.config.batch_delay_us, process);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, process: ProcessId, event: Event) {
+        let clocks = self.get_clocks(process);
+        let Process { index, disk, instance: Some(instance), .. } = &mut self.processes[process] else {
+            return;
+        };
         match event {
-            Event::Wake if instance.wake_at_us <= now_us => return self.advance(process),
-            Event::Wake => return,
+            Event::Wake => {}
+            Event::Handshake { peer, instance_ids, is_server } => {
+                self.handle_handshake((process, peer), instance_ids, is_server)
+            }
             Event::Input(input) => instance.call(|validator| validator.handle(input, clocks)),
             Event::Message { sender, packet } => {
                 if self.checker.is_restoring(*index) && !instance.validator.is_voting() {
@@ -243,18 +336,20 @@ impl Simulation {
                         clocks,
                     )
                 });
+                let work = self
+                    .charge_work(process, Counters::from_cpu_us(costs::get_receive_us(packet.bytes.len())));
+                self.usage.add_to_kind(packet.get_kind(), work);
             }
-            Event::JobFinished(job) => instance.call(|validator| {
-                let result = job.run(&*self.keys.schemes[*index]);
-                validator.handle(Input::JobFinished(result), clocks)
-            }),
+            Event::JobFinished(job) => {
+                let input = instance.run_job(job);
+                instance.call(|validator| validator.handle(input, clocks));
+            }
             Event::Synced { sync_id, record_count } => {
                 disk.sync(record_count);
                 instance.call(|validator| validator.handle(Input::Synced(sync_id), clocks));
             }
         }
         self.execute_outputs(process);
-        self.schedule_wake(now_us + self.config.batch_delay_us, process);
     }
 
     fn advance(&mut self, process: ProcessId) {
@@ -293,154 +388,6 @@ impl Simulation {
         if instance.is_ready && !was_ready {
             let height = heights[Level::Preliminary as usize];
             self.checker.check_transaction_index(process, height, &instance.transaction_index.read());
-        }
-    }
-
-    fn execute_outputs(&mut self, process: ProcessId) {
-        while let Some(output) = self.get_instance(process).take_output() {
-            if let Output::Job(job) = output {
-                let max_job_us = self.processes[process].max_job_us;
-                let duration_us = self.rng.random_range(max_job_us / 2..=max_job_us);
-                self.schedule(self.now_us + duration_us, process, Event::JobFinished(job));
-            } else {
-                self.execute_output(process, &output);
-                self.get_instance(process).call(|_| drop(output));
-            }
-        }
-    }
-
-    /// Retains nothing that shares memory with `output`.
-    fn execute_output(&mut self, process: ProcessId, output: &Output) {
-        let (now_us, wall_us) = (self.now_us, self.get_instance(process).max_wall_us);
-        let Process { index, disk, max_sync_us, instance, .. } = &mut self.processes[process];
-        match output {
-            Output::Send { recipients, bytes, .. } => {
-                self.send(process, recipients, Bytes::copy_from_slice(bytes))
-            }
-            Output::Loopback(bytes) => {
-                let (sender, clocks) = (*index, self.get_clocks(process));
-                self.get_instance(process).call(|validator| {
-                    validator.handle(Input::Message { sender, bytes: bytes.clone() }, clocks)
-                });
-            }
-            Output::Append(record) => {
-                let record = self.checker.copy_record(record);
-                self.checker.check_record(*index, &record, wall_us);
-                disk.append(record);
-            }
-            &Output::Sync(sync_id) => {
-                let last_sync_us = &mut instance.as_mut().expect("the process is running").last_sync_us;
-                let duration_us = self.rng.random_range(*max_sync_us / 2..=*max_sync_us);
-                *last_sync_us = (now_us + duration_us).max(*last_sync_us);
-                let (time_us, record_count) = (*last_sync_us, disk.get_appended_count());
-                self.schedule(time_us, process, Event::Synced { sync_id, record_count });
-            }
-            Output::Job(_) => unreachable!("execute_outputs schedules jobs"),
-            &Output::SendFinalBlocks { recipient, from_height, block_count } => {
-                let (mut answer, mut answer_bytes) = (Vec::new(), 0);
-                let mut blocks = disk.read_blocks(from_height).take(block_count as usize);
-                while let Some(stored) = blocks.next().filter(|_| answer_bytes < MAX_ANSWER_BYTES) {
-                    let encoded = borsh::to_vec(stored).expect("encoding into a vector cannot fail");
-                    answer_bytes += encoded.len();
-                    answer.push(Message::encode_stored(&encoded).expect("a stored block has a header"));
-                }
-                drop(blocks);
-                answer.into_iter().for_each(|bytes| self.send(process, &[recipient], bytes));
-            }
-            Output::Peers(peers) => {
-                peers.iter().for_each(|&peer| self.probe_peer(process, peer.as_usize()));
-                self.get_instance(process).peers.clone_from(peers);
-            }
-            Output::Preliminary { block, aggregate } => {
-                let block = self.checker.copy_block(block);
-                self.checker.check_preliminary(&block, aggregate);
-                self.deliver(process, Level::Preliminary, block.header.get_height());
-            }
-            Output::Full { height, certificate } => {
-                self.checker.check_full(*height, certificate);
-                self.deliver(process, Level::Full, *height);
-            }
-            Output::Saved(saved) => {
-                let get_stored_height =
-                    |index: ValidatorIndex| self.processes[index].disk.get_synced_height();
-                self.checker.check_saved(saved, get_stored_height);
-                self.deliver(process, Level::Saved, saved.get_height());
-            }
-        }
-    }
-
-    fn deliver(&mut self, process: ProcessId, level: Level, height: Height) {
-        let heights = &mut self.processes[process].instance.as_mut().expect("the process is running").heights;
-        self.checker.check_order(process, heights, level, height);
-        heights[level as usize] = height;
-        if self.is_correct(process) {
-            self.checker.record_delivery(level, height);
-            self.deliveries.push(Delivery { time_us: self.now_us, process, level, height });
-        }
-    }
-
-    /// A connection to a process that is down is refused after one round trip.
-    pub(crate) fn probe_peer(&mut self, process: ProcessId, peer: ProcessId) {
-        if self.config.reports_reachability
-            && self.processes[peer].instance.is_none()
-            && self.get_instance(process).unreachable.insert(peer)
-        {
-            let input = Input::Reachability { peer: ValidatorIndex::from_usize(peer), is_reachable: false };
-            self.schedule(
-                self.now_us + 2 * self.network.get_delay_us(process, peer),
-                process,
-                Event::Input(input),
-            );
-        }
-    }
-
-    fn send(&mut self, process: ProcessId, recipients: &[ValidatorIndex], bytes: Bytes) {
-        let Process { index: sender, ref disk, .. } = self.processes[process];
-
-        (self.now_us, process, recipients, &bytes).hash(&mut self.trace);
-        let (message, hint) = Message::decode_with_hint(&bytes)
-            .expect("a process sends only messages that its peers can decode");
-        self.hint_count += hint.map_or(0, |_| recipients.len());
-        if let Some(observer) = &mut self.observer {
-            observer(self.now_us, process, recipients, &message);
-        }
-        self.checker.check_message(sender, recipients, disk, &message);
-        let packet = match self.adversary.intercept(sender, &message, &mut self.checker) {
-            Interception::Deliver => Some(Rc::new(Packet { bytes, message })),
-            Interception::Replace(message) => Some(Packet::new(message)),
-            Interception::Drop => None,
-        };
-        self.inject_messages();
-        let Some(packet) = packet else { return };
-
-        let added_delay_us = self.processes[process].faults.delay_ms * MILLISECOND;
-        for &recipient in recipients {
-            self.probe_peer(process, recipient.as_usize());
-            let twin = self.config.twins.iter().position(|&twin| twin == recipient);
-            for target in
-                [recipient.as_usize()].into_iter().chain(twin.map(|twin| self.config.regions.len() + twin))
-            {
-                let arrivals =
-                    self.network.draw_arrivals(&mut self.rng, self.now_us, (process, target), &packet);
-                for arrival_us in arrivals.into_iter().flatten() {
-                    let event = Event::Message { sender, packet: packet.clone() };
-                    self.schedule(arrival_us + added_delay_us, target, event);
-                }
-            }
-        }
-    }
-
-    /// The adversary's own messages pass every partition.
-    fn inject_messages(&mut self) {
-        for Injection { sender, recipients, delay_us, message } in
-            std::mem::take(&mut self.adversary.injections)
-        {
-            self.checker.check_message(sender, &recipients, &self.processes[sender].disk, &message);
-            let packet = Packet::new(message);
-            for recipient in recipients.into_iter().filter(|&recipient| recipient != sender) {
-                let event = Event::Message { sender, packet: packet.clone() };
-                self.schedule(self.now_us + delay_us, recipient.as_usize(), event);
-            }
         }
     }
 }

@@ -1,0 +1,149 @@
+//! Machines whose cores and disk are shared by several processes.
+//!
+//! The threads of a host take time slices in round-robin order. A slice of a protocol thread is computed at its start,
+//! while the simulation's clock runs ahead by the cost of each operation. So its outputs leave at the right times.
+
+use std::collections::VecDeque;
+
+use super::{Event, Scheduled, Simulation};
+use crate::{Counters, HostConfig, MILLISECOND, ProcessId, costs};
+
+const TIME_SLICE_US: u64 = 3 * MILLISECOND;
+/// The latency of a sync on an idle disk.
+const SYNC_LATENCY_US: u64 = MILLISECOND;
+/// The time for which a sync delays the later ones.
+const SYNC_SERVICE_US: u64 = 80;
+const DISK_BYTES_PER_US: u64 = 2000;
+
+pub(super) struct Thread {
+    process: ProcessId,
+    instance_id: u64,
+    /// For a worker, the remaining CPU time of its job, and the event that follows. `None` for the protocol thread.
+    job: Option<(u64, Event)>,
+}
+
+/// The public fields may be changed at any time.
+pub struct Host {
+    /// Multiplies the duration of all work on the cores.
+    pub cpu_slowdown: f64,
+    /// Multiplies the duration of all syncs.
+    pub disk_slowdown: f64,
+    /// No time slice starts before this time.
+    pub cpu_stalled_until_us: u64,
+    /// No sync starts before this time.
+    pub disk_stalled_until_us: u64,
+    idle_core_count: usize,
+    run_queue: VecDeque<Thread>,
+    disk_idle_at_us: u64,
+}
+
+fn scale_duration(duration_us: u64, factor: f64) -> u64 {
+    (duration_us as f64 * factor) as u64
+}
+
+impl Host {
+    pub(super) fn new(config: HostConfig) -> Self {
+        Self {
+            cpu_slowdown: 1.0,
+            disk_slowdown: 1.0,
+            cpu_stalled_until_us: 0,
+            disk_stalled_until_us: 0,
+            idle_core_count: config.cores_per_host,
+            run_queue: VecDeque::new(),
+            disk_idle_at_us: 0,
+        }
+    }
+
+    pub(super) fn get_duration_us(&self, cpu_us: u64) -> u64 {
+        scale_duration(cpu_us, self.cpu_slowdown)
+    }
+
+    /// Returns the time at which a sync of `byte_count` bytes ends.
+    pub(super) fn reserve_disk(&mut self, now_us: u64, byte_count: u64) -> u64 {
+        let service_us = scale_duration(SYNC_SERVICE_US + byte_count / DISK_BYTES_PER_US, self.disk_slowdown);
+        self.disk_idle_at_us = self.disk_idle_at_us.max(self.disk_stalled_until_us).max(now_us) + service_us;
+        self.disk_idle_at_us + scale_duration(SYNC_LATENCY_US, self.disk_slowdown)
+    }
+}
+
+impl Simulation {
+    /// Returns `None` without [`Config::hosts`](crate::Config::hosts).
+    pub fn get_host_index(&self, process: ProcessId) -> Option<usize> {
+        process.checked_rem(self.hosts.len())
+    }
+
+    /// Holds `event` until the protocol thread of `process` gets a core.
+    pub(super) fn queue_event(&mut self, host: usize, process: ProcessId, event: Event) {
+        let instance = self.get_instance(process);
+        instance.inbox.push_back(event);
+        if !std::mem::replace(&mut instance.is_runnable, true) {
+            self.queue_thread(host, process, None);
+        }
+    }
+
+    pub(super) fn queue_thread(&mut self, host: usize, process: ProcessId, job: Option<(u64, Event)>) {
+        let instance_id = self.get_instance(process).id;
+        self.hosts[host].run_queue.push_back(Thread { process, instance_id, job });
+        if self.hosts[host].idle_core_count > 0 {
+            self.push_scheduled(self.now_us, Scheduled::Host { host, preempted: None });
+        }
+    }
+
+    /// Takes the core from `preempted`, and starts a time slice on each idle core.
+    pub(super) fn run_host(&mut self, host: usize, preempted: Option<Thread>) {
+        if let Some(thread) = preempted {
+            self.end_slice(host, thread);
+            self.hosts[host].idle_core_count += 1;
+        }
+        let (start_us, stalled_until_us) = (self.now_us, self.hosts[host].cpu_stalled_until_us);
+        if stalled_until_us > start_us {
+            return self.push_scheduled(stalled_until_us, Scheduled::Host { host, preempted: None });
+        }
+        while self.hosts[host].idle_core_count > 0
+            && let Some(mut thread) = self.hosts[host].run_queue.pop_front()
+        {
+            if !self.is_running(thread.process, thread.instance_id) {
+                continue;
+            }
+            if let Some((remaining_us, _)) = &mut thread.job {
+                let cpu_us = TIME_SLICE_US.min(*remaining_us);
+                *remaining_us -= cpu_us;
+                self.now_us += self.hosts[host].get_duration_us(cpu_us);
+            } else {
+                self.run_protocol_thread(
+                    thread.process,
+                    start_us + self.hosts[host].get_duration_us(TIME_SLICE_US),
+                );
+            }
+            let end_us = std::mem::replace(&mut self.now_us, start_us);
+            self.hosts[host].idle_core_count -= 1;
+            self.push_scheduled(end_us, Scheduled::Host { host, preempted: Some(thread) });
+        }
+    }
+
+    /// Handles events until none is left or `end_us` has passed, and then advances the validator.
+    fn run_protocol_thread(&mut self, process: ProcessId, end_us: u64) {
+        if self.get_instance(process).paused_events.is_some() {
+            return;
+        }
+        self.charge_work(process, Counters::from_cpu_us(costs::WAKE_US));
+        while self.now_us <= end_us
+            && let Some(event) = self.get_instance(process).inbox.pop_front()
+        {
+            self.handle_event(process, event);
+        }
+        self.advance(process);
+    }
+
+    fn end_slice(&mut self, host: usize, thread: Thread) {
+        if !self.is_running(thread.process, thread.instance_id) {
+            return;
+        }
+        let instance = self.get_instance(thread.process);
+        match thread.job {
+            Some((0, event)) => self.dispatch(thread.process, event),
+            None if instance.inbox.is_empty() => instance.is_runnable = false,
+            _ => self.hosts[host].run_queue.push_back(thread),
+        }
+    }
+}
