@@ -32,12 +32,12 @@ pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
     let result = audit_disks(&header, &recorder, true);
     drop(recorder);
     writer.join().expect("the writer does not panic")?;
-    result.map(|()| header.data_directories.len())
+    result.map(|_| header.data_directories.len())
 }
 
 /// Records each disk's intact prefix, and the blocks and repeated transactions of the longest one. Only with
-/// `reads_all` does it look for damage in the older parts of the other disks.
-pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool) -> anyhow::Result<()> {
+/// `reads_all` does it look for damage in the older parts of the other disks. Returns the greatest height.
+pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool) -> anyhow::Result<u64> {
     let open_disk = |validator: u32| {
         let path = &header.data_directories[&validator];
         tiercert_storage::open(path, header.genesis.chain_id, ValidatorIndex(validator))
@@ -50,7 +50,7 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     };
     let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(validator));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
-    let Some((tip_height, validator)) = tips.into_iter().max() else { return Ok(()) };
+    let Some((tip_height, validator)) = tips.into_iter().max() else { return Ok(0) };
 
     let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (u64, u64)>::new());
     let mut repeat_count = 0;
@@ -70,7 +70,7 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
             seen.retain(|_, (_, expires_at_ms)| *expires_at_ms >= slot_time_ms);
         }
     }
-    Ok(())
+    Ok(tip_height)
 }
 
 /// Returns the event for the disk at `path`, whose validator a fault killed at `time_us`.

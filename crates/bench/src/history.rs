@@ -7,7 +7,10 @@ use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Write},
     path::{Path, PathBuf},
-    sync::mpsc::{self, Receiver, SyncSender, TryRecvError},
+    sync::{
+        atomic::{AtomicU64, Ordering},
+        mpsc::{self, Receiver, SyncSender, TryRecvError},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -16,7 +19,7 @@ use anyhow::{Context, ensure};
 use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
-use tiercert_report::results::{EmulatorSummary, Hardware, Subscribers, UnexpectedExit};
+use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, Subscribers, UnexpectedExit};
 use tiercert_types::{
     Finality, Genesis, Hash, Level, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
@@ -48,6 +51,10 @@ pub struct Header {
     pub serial_share_cost_ms: f64,
     pub hardware: Hardware,
     pub data_directories: BTreeMap<u32, PathBuf>,
+    /// `None` in a history of version 0.2.0 or earlier.
+    pub build: Option<Build>,
+    /// `None` if this host did not wait for its validators.
+    pub startup: Option<Startup>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -279,11 +286,11 @@ impl History {
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        Self::read_within(path, &mut SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
+        Self::read_within(path, &SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
     }
 
-    pub(crate) fn read_within(path: &Path, budget: &mut SizeBudget) -> anyhow::Result<Self> {
-        let mut read_history = || {
+    pub(crate) fn read_within(path: &Path, budget: &SizeBudget) -> anyhow::Result<Self> {
+        let read_history = || {
             let (mut lines, mut events) = (Lines::open(path)?, Vec::new());
             let header = lines.read_header(budget)?;
             while let Some(line) = lines.read_line(budget)? {
@@ -301,29 +308,29 @@ impl History {
 }
 
 pub(crate) fn read_header(path: &Path) -> anyhow::Result<Header> {
-    Lines::open(path)?.read_header(&mut SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
+    Lines::open(path)?.read_header(&SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
 }
 
 /// What is left of the limit on the size of the histories.
 pub(crate) struct SizeBudget {
     max_mib: u64,
-    used_bytes: u64,
+    used_bytes: AtomicU64,
 }
 
 impl SizeBudget {
     pub fn new(max_mib: u64) -> Self {
-        Self { max_mib, used_bytes: 0 }
+        Self { max_mib, used_bytes: AtomicU64::new(0) }
     }
 
     /// Accounts for list entries with a string each, whose memory far exceeds their text.
-    fn consume_entries(&mut self, entry_count: usize) -> anyhow::Result<()> {
+    fn consume_entries(&self, entry_count: usize) -> anyhow::Result<()> {
         self.consume_bytes(entry_count as u64 * MIN_EVENT_BYTES / 2)
     }
 
-    pub fn consume_bytes(&mut self, byte_count: u64) -> anyhow::Result<()> {
-        self.used_bytes = self.used_bytes.saturating_add(byte_count);
+    pub fn consume_bytes(&self, byte_count: u64) -> anyhow::Result<()> {
+        let used_bytes = self.used_bytes.fetch_add(byte_count, Ordering::Relaxed).saturating_add(byte_count);
         ensure!(
-            self.used_bytes <= self.max_mib.saturating_mul(1 << 20),
+            used_bytes <= self.max_mib.saturating_mul(1 << 20),
             "the run exceeds the limit of {} MiB of uncompressed history, which --max-history-mib raises",
             self.max_mib
         );
@@ -342,7 +349,7 @@ impl Lines {
     }
 
     /// Returns `None` after the last complete line.
-    fn read_line(&mut self, budget: &mut SizeBudget) -> anyhow::Result<Option<&[u8]>> {
+    fn read_line(&mut self, budget: &SizeBudget) -> anyhow::Result<Option<&[u8]>> {
         self.line.clear();
         let result = self.reader.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut self.line);
         let byte_count = self.line.len() as u64;
@@ -351,7 +358,7 @@ impl Lines {
         Ok((result.is_ok() && self.line.ends_with(b"\n")).then_some(&self.line[..]))
     }
 
-    fn read_header(&mut self, budget: &mut SizeBudget) -> anyhow::Result<Header> {
+    fn read_header(&mut self, budget: &SizeBudget) -> anyhow::Result<Header> {
         let header: Header = serde_json::from_slice(self.read_line(budget)?.context("it has no header")?)?;
         budget.consume_entries(
             header.hosts.len() + header.data_directories.len() + header.genesis.validators.len(),
@@ -360,6 +367,10 @@ impl Lines {
         ensure!(header.host < header.hosts.len().max(1), "it names the unknown host {}", header.host);
         Ok(header)
     }
+}
+
+pub(crate) fn is_history_name(name: &str) -> bool {
+    name.starts_with("history-") && name.ends_with(".jsonl.gz")
 }
 
 /// Returns `path` if it is a file, or else the histories in and below it, sorted.
@@ -371,7 +382,7 @@ pub(crate) fn find_histories(path: &Path) -> io::Result<Vec<PathBuf>> {
     for entry in fs::read_dir(path)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if entry.file_type()?.is_dir() || (name.starts_with("history-") && name.ends_with(".jsonl.gz")) {
+        if entry.file_type()?.is_dir() || is_history_name(&name) {
             paths.extend(find_histories(&entry.path())?);
         }
     }

@@ -36,6 +36,13 @@ pub fn format_summary(summary: &Summary) -> String {
         summary.serial_share_cost_ms,
         summary.floor_ms
     ));
+    lines.extend(summary.build.as_ref().map(|build| format!("build: {build}")));
+    lines.extend(summary.startup.map(|startup| {
+        format!(
+            "startup: first saved block {:.1} s after the launch; {} validators not ready after {:.1} s",
+            startup.first_saved_block_s, startup.unready_count, startup.ready_s
+        )
+    }));
     lines.extend(list_latency_lines(summary));
     lines.extend(list_load_lines(summary));
     lines.extend(list_network_lines(summary));
@@ -164,18 +171,19 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
     );
     let share_counts = if absence_reason.is_none() { &share_counts } else { "" };
     let validator_cost = format!(
-        "CPU {:.2} ms ({:.2} without combining), run queue {:.1} ms, {:.1} syncs of {:.1} ms",
+        "CPU {:.2} ms ({:.2} without combining, the busiest {}), run queue {:.1} ms, {:.1} syncs of {:.1} ms",
         resources.cpu_ms_per_validator_block,
         resources.cpu_ms_per_validator_block_without_combine,
+        format_value(resources.max_cpu_ms_per_validator_block_without_combine, "not measured"),
         resources.run_queue_wait_ms_per_validator_block,
         resources.syncs_per_validator_block,
         resources.sync_wait_ms
     );
     let cluster_usage = format!(
-        "{:.1} cores, max RSS {:.0} MB, amplification {:.1}, {} view timeouts, {} hedges",
+        "{:.1} cores, max RSS {:.0} MB, amplification {}, {} view timeouts, {} hedges",
         resources.cpu_cores,
         resources.max_validator_rss_mb,
-        resources.max_block_amplification,
+        format_value(Some(resources.max_block_amplification).filter(|&ratio| ratio > 0.0), "not measured"),
         resources.view_timeouts,
         resources.hedges
     );

@@ -140,11 +140,8 @@ impl Plan {
                     .collect()
             };
             let (hosts, client_hosts) = (select_hosts(false), select_hosts(true));
-            if client_hosts.is_empty() || hosts.len() > validators.len() {
-                return Err(InputError(format!(
-                    "region {name:?} needs from 1 to {} hosts, at least one with `clients = true`",
-                    validators.len()
-                )));
+            if client_hosts.is_empty() {
+                return Err(InputError(format!("region {name:?} needs a host with `clients = true`")));
             }
             for offset in 0..validators.len() {
                 let host = hosts[offset * hosts.len() / validators.len()];

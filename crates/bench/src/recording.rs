@@ -1,6 +1,6 @@
 //! The histories of all hosts of one run, and the facts that both the summary and the check derive from them.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, path::PathBuf, sync::OnceLock};
 
 use anyhow::{Context, ensure};
 
@@ -10,6 +10,7 @@ use crate::{
     history::{
         Event, Header, History, MIN_EVENT_BYTES, Observation, Outcome, Probe, SizeBudget, find_histories,
     },
+    parallel::map_in_parallel,
     plan::{Plan, PlannedFault},
     schedule::Schedule,
     time::convert_to_us,
@@ -19,6 +20,7 @@ pub struct Recording {
     pub(crate) plan: Plan,
     pub(crate) histories: Vec<History>,
     faults: Vec<(usize, PlannedFault)>,
+    transactions: OnceLock<Vec<RecordedTransaction>>,
 }
 
 /// A scheduled transaction, with what was recorded of it.
@@ -48,9 +50,9 @@ impl Recording {
         }
         files.sort();
         files.dedup();
-        let mut budget = SizeBudget::new(max_mib);
-        let histories = files.iter().map(|path| History::read_within(path, &mut budget));
-        let recording = Self::new(histories.collect::<Result<_, _>>()?)?;
+        let budget = SizeBudget::new(max_mib);
+        let histories = map_in_parallel(&files, |path| History::read_within(path, &budget));
+        let recording = Self::new(histories.into_iter().collect::<Result<_, _>>()?)?;
         let scenario = &recording.plan.scenario;
         let item_count = scenario.estimate_transaction_count() as u64 + 4 * scenario.get_round_count();
         SizeBudget::new(max_mib).consume_bytes(item_count.saturating_mul(MIN_EVENT_BYTES))?;
@@ -85,7 +87,7 @@ impl Recording {
             );
         }
         let plan = Plan::new(first.scenario.clone(), first.hosts.clone())?;
-        let mut recording = Self { plan, histories, faults: Vec::new() };
+        let mut recording = Self { plan, histories, faults: Vec::new(), transactions: OnceLock::new() };
         recording.faults = recording.collect_faults();
         Ok(recording)
     }
@@ -125,6 +127,12 @@ impl Recording {
         let Header { genesis, first_slot, .. } = self.get_header();
         let slot_count = (slot as i64).saturating_sub(*first_slot as i64);
         slot_count.saturating_mul(genesis.block_interval_ms as i64).saturating_mul(1000)
+    }
+
+    /// Returns the hosts of which there is no history at all.
+    pub fn list_missing_hosts(&self) -> Vec<usize> {
+        let is_missing = |host: &usize| self.histories.iter().all(|history| history.header.host != *host);
+        (0..self.plan.get_host_count()).filter(is_missing).collect()
     }
 
     /// Whether one process of `host` recorded the run from its start to its end.
@@ -185,13 +193,16 @@ impl Recording {
 
     /// Returns the transactions that were scheduled in the measured window.
     pub(crate) fn list_measured_transactions(&self) -> Vec<RecordedTransaction> {
-        let mut transactions = self.list_transactions();
-        transactions.retain(|transaction| transaction.time_us >= 0);
-        transactions
+        self.get_transactions().iter().filter(|transaction| transaction.time_us >= 0).copied().collect()
+    }
+
+    /// Returns the transactions of the warm-up and the measured window, ordered by their host.
+    pub(crate) fn get_transactions(&self) -> &[RecordedTransaction] {
+        self.transactions.get_or_init(|| self.list_transactions())
     }
 
     /// Regenerates the schedule of the warm-up and the measured window, and matches the recorded outcomes to it.
-    pub(crate) fn list_transactions(&self) -> Vec<RecordedTransaction> {
+    fn list_transactions(&self) -> Vec<RecordedTransaction> {
         let end_us = convert_to_us(self.plan.scenario.duration_s);
         let mut by_host = vec![Vec::new(); self.plan.get_host_count()];
         for scheduled in Schedule::new(&self.plan).take_while(|scheduled| scheduled.time_us < end_us) {

@@ -13,6 +13,8 @@ use crate::{
     time::{convert_to_seconds, convert_to_us},
 };
 
+const MAX_CACHED_SENDERS: u64 = 100_000;
+
 pub(crate) struct ScheduledTransaction {
     pub time_us: i64,
     /// The host that sends it.
@@ -61,6 +63,8 @@ struct Arrivals<'a> {
     named_sender: Option<u16>,
     generator: ChaCha8Rng,
     senders: Zipf<f64>,
+    /// The entry validators of the most frequent senders, once they are drawn.
+    cached_entries: Vec<Option<u32>>,
     time_s: f64,
 }
 
@@ -72,6 +76,7 @@ impl<'a> Arrivals<'a> {
             named_sender,
             generator: plan.create_generator("load", named_sender.map_or(0, |index| usize::from(index) + 1)),
             senders: Zipf::new(load.senders as f64, load.zipf_exponent).expect("the scenario is validated"),
+            cached_entries: vec![None; load.senders.min(MAX_CACHED_SENDERS) as usize + 1],
             time_s: -plan.scenario.warmup_s,
         }
     }
@@ -119,7 +124,10 @@ impl Iterator for Arrivals<'_> {
         let generator = &mut self.generator;
         let entry = named_entry.unwrap_or_else(|| {
             let sender = generator.sample(self.senders) as usize;
-            plan.create_generator("sender", sender).random_range(plan.iter_validators())
+            let draw_entry = || plan.create_generator("sender", sender).random_range(plan.iter_validators());
+            self.cached_entries
+                .get_mut(sender)
+                .map_or_else(draw_entry, |entry| *entry.get_or_insert_with(draw_entry))
         });
         let duplicate = generator.random_bool(plan.scenario.load.duplicate_fraction).then(|| {
             let neighbor = plan.find_neighbor(entry, 1);

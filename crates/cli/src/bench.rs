@@ -5,17 +5,16 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tiercert_bench::{
-    Distribution, InputError, Recording, RunOptions, audit_run, check_promises, format_summary,
-    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, read_hosts, read_secret, run_scenario,
-    scenario::Scenario, summarize,
+    InputError, Recording, RunOptions, Session, audit_run, check_promises, format_summary,
+    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, run_scenario, scenario::Scenario, summarize,
 };
 use tracing::info;
 
 use crate::{
     exit::BadInput,
-    interrupt::register_interrupt_flag,
     output::{print_json, print_line},
     report::{ReportArguments, SweepArguments, run_report, run_sweep},
+    session::SessionArguments,
 };
 
 #[derive(Subcommand)]
@@ -33,6 +32,9 @@ pub enum BenchCommand {
         /// The directory for the results.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// Accept that a host has no history. Its clients' rounds and transactions then count as timeouts.
+        #[arg(long)]
+        allow_missing_hosts: bool,
     },
     /// Check recorded histories against the promises P1 to P5.
     Check(Histories),
@@ -78,13 +80,10 @@ pub struct RunArguments {
     /// Keep the validators' data and logs after the run.
     #[arg(long)]
     keep_data: bool,
-    /// Run over the machines in this TOML file. Start the same command on each, with its own --host.
-    #[arg(long, value_name = "FILE", requires_all = ["host", "start_at"])]
-    hosts: Option<PathBuf>,
-    /// This machine's index in the hosts file.
-    #[arg(long, value_name = "INDEX", requires = "hosts")]
-    host: Option<usize>,
-    /// When the warm-up starts on all hosts: Unix seconds, or a UTC time such as 2030-01-31T12:00:00Z.
+    #[command(flatten)]
+    session: SessionArguments,
+    /// Start the warm-up at this time, in Unix seconds or as 2030-01-31T12:00:00Z. The hosts then run independently,
+    /// so that any may restart, and `bench merge` joins their histories.
     #[arg(long, value_name = "TIME", requires = "hosts", value_parser = parse_time_ms)]
     start_at: Option<u64>,
     /// Print summary.json instead of text.
@@ -106,8 +105,8 @@ pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
         BenchCommand::Run(arguments) => run_once(arguments),
         BenchCommand::Sweep(arguments) => run_sweep(arguments),
         BenchCommand::Report(arguments) => run_report(arguments),
-        BenchCommand::Merge { histories, out } => {
-            report_results(&histories.read_recording()?, &out, histories.json)
+        BenchCommand::Merge { histories, out, allow_missing_hosts } => {
+            merge_histories(&histories, &out, allow_missing_hosts)
         }
         BenchCommand::Check(histories) => check_histories(&histories),
         BenchCommand::Audit { directory } => audit_run(&directory).and_then(|count| {
@@ -119,29 +118,38 @@ pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
 
 fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
     let scenario = Scenario::read(&arguments.scenario, &arguments.overrides).map_err(BadInput::wrap)?;
-    let hosts = arguments.hosts.as_deref().map(read_hosts).transpose()?;
-    let distribution = hosts.zip(arguments.host).zip(arguments.start_at);
-    let secret = if distribution.is_some() { read_secret()? } else { None };
-    let is_interrupted = register_interrupt_flag()?;
+    let session_options = arguments.session.build_options(arguments.start_at)?;
+    let mut session = Session::open(session_options, std::slice::from_ref(&scenario))?;
     let options = RunOptions {
-        executable: &std::env::current_exe()?,
         output_directory: &arguments.out,
         data_directory: arguments.data_dir.as_ref().unwrap_or(&arguments.out),
         keeps_data: arguments.keep_data,
-        distribution: distribution.map(|((hosts, host), start_time_ms)| Distribution {
-            hosts,
-            host,
-            start_time_ms,
-            secret,
-        }),
-        is_interrupted: &is_interrupted,
     };
-    let history_path = run_scenario(&scenario, &options)?;
-    if options.distribution.is_some() {
-        info!("collect the history files of all hosts, and pass them to `tiercert bench merge`");
-        return print_line(history_path.display());
+    let history_paths = run_scenario(&mut session, &scenario, &options)?;
+    if session.collects_histories() {
+        return report_results(&Recording::read(&history_paths, u64::MAX)?, &arguments.out, arguments.json);
     }
-    report_results(&Recording::read(&[history_path], u64::MAX)?, &arguments.out, arguments.json)
+    match arguments.start_at {
+        Some(_) => info!("collect the history files of all hosts, and pass them to `tiercert bench merge`"),
+        None => info!("host 0 has this history, and writes the results"),
+    }
+    print_line(history_paths[0].display())
+}
+
+fn merge_histories(
+    histories: &Histories,
+    output_directory: &Path,
+    allows_missing_hosts: bool,
+) -> anyhow::Result<()> {
+    let recording = histories.read_recording()?;
+    let missing_hosts = recording.list_missing_hosts();
+    if !missing_hosts.is_empty() && !allows_missing_hosts {
+        return Err(BadInput::wrap(anyhow::anyhow!(
+            "found no history of hosts {missing_hosts:?}: add their files, or pass --allow-missing-hosts to count \
+             their clients' rounds and transactions as timeouts"
+        )));
+    }
+    report_results(&recording, output_directory, histories.json)
 }
 
 fn report_results(recording: &Recording, output_directory: &Path, json: bool) -> anyhow::Result<()> {

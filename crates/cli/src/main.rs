@@ -12,6 +12,7 @@ mod interrupt;
 mod node;
 mod output;
 mod report;
+mod session;
 mod setup;
 
 use std::process::ExitCode;

@@ -11,8 +11,8 @@ use tiercert_types::development::CombineMode;
 
 use crate::{
     exit::BadInput,
-    interrupt::register_interrupt_flag,
     output::{print_json, print_line},
+    session::SessionArguments,
 };
 
 #[derive(Args)]
@@ -46,7 +46,7 @@ pub struct SweepArguments {
     scenario: Option<PathBuf>,
     #[command(flatten)]
     verdict: VerdictArguments,
-    /// Validator counts [default: those of 10,50,100,250,500,750,1000 that fit this machine].
+    /// Validator counts [default: those of 10,50,100,250,500,750,1000 that fit this machine, or all with --hosts].
     #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = value_parser!(u16).range(4..=4000))]
     sizes: Vec<u16>,
     /// Combine modes [default: batch,individual,serial].
@@ -64,6 +64,8 @@ pub struct SweepArguments {
     /// Where to store the validators' blocks during a run [default: the --out directory].
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    session: SessionArguments,
 }
 
 fn parse_target(text: &str) -> Result<f64, &'static str> {
@@ -84,15 +86,15 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
         repeat_count: arguments.repeats,
         is_quick: arguments.quick,
     };
-    let is_interrupted = register_interrupt_flag()?;
     let options = SweepOptions {
-        executable: &std::env::current_exe()?,
         output_directory: &arguments.verdict.out,
         data_directory: arguments.data_dir.as_deref(),
-        is_interrupted: &is_interrupted,
     };
-    let run_set = sweep::run_sweep(&request, &options)?;
-    let published = publish_report(&run_set, &arguments.verdict);
+    let run_set = sweep::run_sweep(&request, arguments.session.build_options(None)?, &options)?;
+    let published = match arguments.session.is_first_host() {
+        true => publish_report(&run_set, &arguments.verdict),
+        false => Ok(()),
+    };
     if let Some(failure) = run_set.failures.first() {
         let failure_count = run_set.failures.len();
         anyhow::bail!(

@@ -66,7 +66,8 @@ pub fn calibrate(share_cost_ms: f64) -> Calibration {
     select_width(share_cost_ms, measure_share_cost(1))
 }
 
-fn select_width(share_cost_ms: f64, point_cost_ms: f64) -> Calibration {
+/// As [`calibrate`], for a share of width 1 that costs `point_cost_ms`.
+pub fn select_width(share_cost_ms: f64, point_cost_ms: f64) -> Calibration {
     let create_calibration = |share_width| Calibration {
         share_cost_ms,
         share_width,

@@ -106,6 +106,11 @@ impl Cluster {
         }
     }
 
+    /// As [`Self::kill`] for every process.
+    pub fn kill_all(&mut self) {
+        self.kill(&self.get_running_indices());
+    }
+
     /// Sends SIGSTOP.
     pub fn pause(&self, indices: &[u32]) {
         self.send_signal(indices, Signal::STOP);
@@ -141,29 +146,37 @@ impl Cluster {
     /// Returns the validators that were still not ready 20 s after the rise, normally none. Fails if no block
     /// is saved within `timeout`, if a process exits, or once `is_interrupted` is set.
     pub fn wait_until_saving(&mut self, timeout: Duration, is_interrupted: &AtomicBool) -> Result<Vec<u32>> {
+        Ok(self.measure_startup(timeout, || is_interrupted.load(Ordering::Relaxed))?.1)
+    }
+
+    /// As [`Self::wait_until_saving`], and also returns when a validator first reported a saved block.
+    pub fn measure_startup(
+        &mut self,
+        timeout: Duration,
+        mut is_interrupted: impl FnMut() -> bool,
+    ) -> Result<(Instant, Vec<u32>)> {
         let start_time = Instant::now();
         let mut unready_indices = self.get_running_indices();
-        let mut first_height = None;
-        let mut saving_time = None;
+        let (mut first_height, mut first_saved_time, mut saving_time) = (None, None, None);
         loop {
-            if is_interrupted.load(Ordering::Relaxed) {
+            if is_interrupted() {
                 return Err(Error::Interrupted);
             }
             if let Some(exit) = self.poll_exit() {
                 return Err(Error::Exited(exit));
             }
-            if let Some(saving_time) = saving_time {
+            if saving_time.is_none()
+                && let Some(height) = self.fetch_saved_height()
+            {
+                first_saved_time = first_saved_time.or((height > 0).then(Instant::now));
+                saving_time = (height > *first_height.get_or_insert(height)).then(Instant::now);
+            }
+            if let Some((first_saved_time, saving_time)) = first_saved_time.zip(saving_time) {
                 let is_unready = |index: &_| !is_ready(&self.layout.validators[index].api_url);
                 unready_indices = unready_indices.into_par_iter().filter(is_unready).collect();
-                if unready_indices.is_empty() || Instant::now() > saving_time + READINESS_TIMEOUT {
-                    return Ok(unready_indices);
+                if unready_indices.is_empty() || saving_time.elapsed() > READINESS_TIMEOUT {
+                    return Ok((first_saved_time, unready_indices));
                 }
-            } else if self
-                .fetch_saved_height()
-                .is_some_and(|height| height > *first_height.get_or_insert(height))
-            {
-                saving_time = Some(Instant::now());
-                continue;
             } else if start_time.elapsed() > timeout {
                 let log = unready_indices.first().map(|index| self.layout.validators[index].log.clone());
                 return Err(Error::Timeout { timeout, log: log.unwrap_or_default() });
@@ -221,6 +234,6 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.kill(&self.get_running_indices());
+        self.kill_all();
     }
 }

@@ -68,9 +68,8 @@ pub struct Link {
 }
 
 impl ClusterSpec {
-    /// Returns a loopback cluster with one correct validator for each item of `regions`: genesis time now,
-    /// 500 ms blocks, share width 1, no delays. Validator i of n gets the API port `base + i` and the peer
-    /// port `base + n + i`.
+    /// Returns a loopback cluster with one correct validator for each item of `regions`. Validator i of n gets
+    /// the API port `base + i` and the peer port `base + n + i`.
     ///
     /// # Panics
     ///
@@ -88,6 +87,11 @@ impl ClusterSpec {
                 faults: Faults::default(),
             }
         });
+        Self::new(validators.collect())
+    }
+
+    /// Returns a cluster of `validators`: genesis time now, 500 ms blocks, share width 1, no delays.
+    pub fn new(validators: Vec<ValidatorSpec>) -> Self {
         Self {
             genesis_time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             block_interval_ms: 500,
@@ -96,7 +100,7 @@ impl ClusterSpec {
             network: NetworkSpec::default(),
             api_limits: Limits::default(),
             seed: None,
-            validators: validators.collect(),
+            validators,
         }
     }
 

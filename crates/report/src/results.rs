@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiercert_types::{Level, Slot, development::CombineMode};
+use tiercert_types::{Hash, Level, Slot, development::CombineMode};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -14,6 +14,10 @@ pub struct Summary {
     pub validators: usize,
     pub threshold: usize,
     pub mode: CombineMode,
+    /// `None` in a summary of version 0.2.0 or earlier.
+    pub build: Option<Build>,
+    /// `None` there too, and if no host waited for the cluster, as with `--start-at`.
+    pub startup: Option<Startup>,
     pub share_width: usize,
     /// The measured serial cost of one share at `share_width`.
     pub serial_share_cost_ms: f64,
@@ -64,6 +68,37 @@ impl Summary {
     pub fn get_emulator(&self) -> Option<&EmulatorSummary> {
         self.network.as_ref()?.emulator.as_ref()
     }
+}
+
+/// The executable that ran the harness and the validators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    pub version: String,
+    /// It ends with `-modified` if the source differed from it. `None` for a source without a Git repository.
+    pub commit: Option<String>,
+    pub executable_sha256: Hash,
+}
+
+impl std::fmt::Display for Build {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let commit = self.commit.as_ref().map(|commit| format!("commit {commit}, ")).unwrap_or_default();
+        write!(
+            formatter,
+            "tiercert {} ({commit}executable {:.12})",
+            self.version,
+            self.executable_sha256.to_string()
+        )
+    }
+}
+
+/// Times from the launch of the validators.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Startup {
+    /// Until every host had a validator that reported a saved block.
+    pub first_saved_block_s: f64,
+    /// Until all validators but `unready_count` had been ready.
+    pub ready_s: f64,
+    pub unready_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -260,6 +295,8 @@ pub struct Resources {
     pub block_count: u64,
     pub cpu_ms_per_validator_block: f64,
     pub cpu_ms_per_validator_block_without_combine: f64,
+    /// The same for the busiest validator. `None` without a block, and in a summary of version 0.2.0 or earlier.
+    pub max_cpu_ms_per_validator_block_without_combine: Option<f64>,
     /// The largest ratio of the bytes that one validator sent for a block to that block's size.
     pub max_block_amplification: f64,
     /// The time that a validator's threads were runnable but waited for a core.

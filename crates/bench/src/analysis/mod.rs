@@ -9,7 +9,7 @@ mod ranking;
 mod resources;
 mod transactions;
 
-use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Subscribers, Summary};
+use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Startup, Subscribers, Summary};
 
 use self::ranking::compute_p99_without_timeouts;
 use crate::{
@@ -34,6 +34,8 @@ pub fn summarize(recording: &Recording) -> Summary {
         validators: scenario.validators,
         threshold: genesis.threshold,
         mode: scenario.combine.mode,
+        build: recording.get_header().build.clone(),
+        startup: summarize_startup(recording),
         share_width: genesis.share_width,
         serial_share_cost_ms: hosts
             .iter()
@@ -86,6 +88,14 @@ pub fn summarize(recording: &Recording) -> Summary {
     }
     summary.expectations = expectations::evaluate_expectations(recording, &summary);
     summary
+}
+
+fn summarize_startup(recording: &Recording) -> Option<Startup> {
+    recording.histories.iter().filter_map(|history| history.header.startup).reduce(|left, right| Startup {
+        first_saved_block_s: left.first_saved_block_s.max(right.first_saved_block_s),
+        ready_s: left.ready_s.max(right.ready_s),
+        unready_count: left.unready_count.saturating_add(right.unready_count),
+    })
 }
 
 fn describe_layout(scenario: &Scenario) -> Layout {

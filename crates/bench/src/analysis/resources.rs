@@ -72,6 +72,15 @@ impl<'a> ClusterUsage<'a> {
         self.validators.iter().map(|(usage, _)| get_value(usage)).fold(0.0, f64::max)
     }
 
+    /// Leaves out the combining.
+    fn find_max_cpu_ms_per_block(&self) -> Option<f64> {
+        let rates = self.validators.iter().map(|(usage, span_s)| {
+            divide_or_zero(usage.cpu_us.saturating_sub(usage.statistics.combine_cpu_us) as f64 / 1e3, *span_s)
+        });
+        let max_rate = rates.reduce(f64::max).filter(|_| self.block_count > 0)?;
+        Some(max_rate * self.recording.plan.scenario.duration_s / self.block_count as f64)
+    }
+
     pub fn summarize_combining(&self, observed_backlog: u64) -> Combine {
         let mut blamed: BTreeSet<u32> =
             self.validators.iter().flat_map(|(usage, _)| &usage.statistics.blamed).copied().collect();
@@ -108,6 +117,7 @@ impl<'a> ClusterUsage<'a> {
             block_count: self.block_count,
             cpu_ms_per_validator_block: cpu_ms,
             cpu_ms_per_validator_block_without_combine: cpu_ms - combine_ms,
+            max_cpu_ms_per_validator_block_without_combine: self.find_max_cpu_ms_per_block(),
             max_block_amplification: self.find_maximum(|usage| usage.statistics.max_block_amplification),
             run_queue_wait_ms_per_validator_block: self
                 .compute_per_validator_block(|usage| usage.run_queue_wait_us)

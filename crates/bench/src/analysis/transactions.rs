@@ -16,7 +16,7 @@ use crate::{
 pub(super) struct TransactionAnalysis<'a> {
     recording: &'a Recording,
     /// Those of the warm-up included.
-    transactions: Vec<RecordedTransaction>,
+    transactions: &'a [RecordedTransaction],
     /// By host and ordinal.
     refusals: HashMap<(usize, u64), &'a Refusal>,
 }
@@ -27,7 +27,7 @@ impl<'a> TransactionAnalysis<'a> {
             Event::Refusal(refusal) if !refusal.is_duplicate => Some(((host, refusal.ordinal), &**refusal)),
             _ => None,
         });
-        Self { recording, transactions: recording.list_transactions(), refusals: refusals.collect() }
+        Self { recording, transactions: recording.get_transactions(), refusals: refusals.collect() }
     }
 
     pub fn summarize_all(&self) -> Transactions {

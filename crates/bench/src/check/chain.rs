@@ -1,11 +1,7 @@
 //! P1 to P3: the certificates verify, and name one chain in order.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    thread::available_parallelism,
-};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use rayon::{ThreadPoolBuilder, prelude::*};
 use tiercert_client::Height;
 use tiercert_crypto::{Verifier, VerifyError};
 use tiercert_types::{Hash, Level};
@@ -13,29 +9,28 @@ use tiercert_types::{Hash, Level};
 use super::violations::{Violations, describe_observation};
 use crate::{
     history::{Event, Observation},
+    parallel::map_in_parallel,
     recording::Recording,
 };
 
-/// The allocator reserves 64 MiB of address space for each thread, which a memory limit may count.
-const MAX_THREAD_COUNT: usize = 8;
-
 /// Every certificate verifies against the genesis, and proves the level of its stream.
-pub(super) fn check_certificates<'a>(recording: &'a Recording, violations: &mut Violations) {
+pub(super) fn check_certificates(recording: &Recording, violations: &mut Violations) {
     let verifier = match Verifier::new(&recording.get_header().genesis) {
         Ok(verifier) => verifier,
         Err(error) => return violations.add("P2", format!("the genesis is invalid: {error}")),
     };
-    let observations: Vec<&Observation> = recording.iter_observations().collect();
-    let find_failure = |&observation: &&'a Observation| {
-        Some((observation, verifier.verify_finality(&observation.finality, observation.level).err()?))
-    };
-    let thread_count = available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
-    let failures: Vec<_> = match ThreadPoolBuilder::new().num_threads(thread_count).build() {
-        Ok(pool) => pool.install(|| observations.par_iter().filter_map(find_failure).collect()),
-        Err(_) => observations.iter().filter_map(find_failure).collect(),
-    };
+    // Most observers receive the same object, which is verified once.
+    let mut observations: Vec<&Observation> = recording.iter_observations().collect();
+    observations.sort_by_key(|observation| (observation.finality.header.height, observation.level));
+    let groups =
+        observations.chunk_by(|left, right| left.level == right.level && left.finality == right.finality);
+    let groups = Vec::from_iter(groups);
+    let errors =
+        map_in_parallel(&groups, |group| verifier.verify_finality(&group[0].finality, group[0].level).err());
+    let failures =
+        groups.iter().zip(&errors).flat_map(|(group, error)| group.iter().zip(error.iter().cycle()));
     for (observation, error) in failures {
-        let level = match error {
+        let level = match *error {
             VerifyError::InvalidSignature(level)
             | VerifyError::TooFewSigners { level, .. }
             | VerifyError::InvalidBitmap { level, .. } => level,

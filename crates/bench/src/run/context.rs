@@ -8,8 +8,8 @@ use tiercert_client::{Client, EndpointError, Failure, Height, Options};
 use tiercert_types::{Genesis, Transaction};
 use tokio::runtime::{Builder, Runtime};
 
-use super::clock::Clock;
 use crate::{
+    coordination::Clock,
     history::{Event, FinalTransaction, Recorder},
     plan::Plan,
 };

@@ -49,6 +49,11 @@ impl Observers {
         Ok(Self { slot_times_us, _runtimes: runtimes })
     }
 
+    /// Whether every stream of this host, if it has any, has reached `slot_time_us`.
+    pub fn has_seen_slot(&self, slot_time_us: i64) -> bool {
+        self.slot_times_us.iter().all(|(_, time_us)| time_us.load(Ordering::Relaxed) >= slot_time_us)
+    }
+
     /// Returns the latest slot time that every observer of this host has seen at `level`.
     pub fn get_slot_time_us(&self, level: Level) -> Option<i64> {
         let streams = self.slot_times_us.iter().filter(|(other, _)| *other == level);

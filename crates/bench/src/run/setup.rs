@@ -1,34 +1,20 @@
-//! Prepares this host's part of the cluster: addresses, the clock, the resource check and the files.
+//! Prepares this host's part of the cluster: the addresses, the resource check and the files.
 
 use std::{
     cell::Cell,
     fs::{self, File},
-    net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    net::SocketAddr,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resources, prepare};
 use tiercert_types::Hash;
 
-use super::{
-    clock::Clock,
-    control::{Channel, ControlPort},
-    disk_faults::empty_directory,
-};
-use crate::{
-    error::InputError,
-    hosts::{Distribution, Host},
-    plan::Plan,
-};
+use super::disk_faults::empty_directory;
+use crate::{error::InputError, hosts::Distribution, plan::Plan};
 
-/// On several hosts the genesis time is this long before the warm-up, and no validator starts earlier.
-const MAX_STARTUP_MS: u64 = 90_000;
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
 const BLOCK_OVERHEAD_BYTES: f64 = 8192.0;
 const TRANSACTION_OVERHEAD_BYTES: f64 = 12.0;
@@ -40,27 +26,22 @@ const PREPARED_FILE: &str = "prepared";
 
 /// Holds the secret that the hosts have shared, for a restart of this host.
 const SECRET_FILE: &str = "secret.json";
-/// How often host 0 asks the other hosts for the secret before it draws one.
-const SECRET_REQUEST_COUNT: u32 = 8;
 
 pub(super) struct Endpoints {
     pub spec: ClusterSpec,
     /// The `host:port` of each validator's API.
     pub api_addresses: Vec<String>,
-    pub clock: Arc<Clock>,
-    /// The secret that the hosts have shared, unless the user gave one.
-    pub secret: Option<Hash>,
     _ports: Option<PortRange>,
 }
 
 impl Endpoints {
-    pub fn reserve_local(plan: &Plan) -> anyhow::Result<Self> {
-        let ports = PortRange::reserve(2 * plan.scenario.validators, None)?;
+    pub fn reserve_local(plan: &Plan, base_port: Option<u16>) -> anyhow::Result<Self> {
+        let ports = PortRange::reserve(2 * plan.scenario.validators, base_port)?;
         let spec =
             plan.scenario.configure_cluster(ClusterSpec::new_local(plan.scenario.assign_regions(), &ports));
         let api_addresses =
             spec.validators.iter().map(|validator| validator.api_address.to_string()).collect();
-        Ok(Self { spec, api_addresses, clock: Arc::default(), secret: None, _ports: Some(ports) })
+        Ok(Self { spec, api_addresses, _ports: Some(ports) })
     }
 
     /// Returns a validator's address on each other host, or else the address at which validator 0 reaches another.
@@ -68,7 +49,7 @@ impl Endpoints {
         let get_api_address = |validator: u32| self.api_addresses[validator as usize].parse().ok();
         let other_hosts = (0..plan.get_host_count()).filter(|&host| host != own_host);
         let remote = Vec::from_iter(
-            other_hosts.filter_map(|host| get_api_address(plan.list_host_validators(host)[0])),
+            other_hosts.filter_map(|host| get_api_address(*plan.list_host_validators(host).first()?)),
         );
         if plan.scenario.network.is_emulated() {
             vec![self.spec.get_emulated_address(0, 1)]
@@ -79,18 +60,9 @@ impl Endpoints {
         }
     }
 
-    pub fn assign_distributed(
-        plan: &Plan,
-        distribution: &Distribution,
-        directory: &ClusterDirectory,
-        is_interrupted: &AtomicBool,
-    ) -> anyhow::Result<Self> {
-        let Distribution { ref hosts, host: own_host, start_time_ms, .. } = *distribution;
-        let addresses: Vec<IpAddr> = hosts.iter().map(resolve_host).collect::<Result<_, _>>()?;
-        // A listed address may be translated and so not bindable, unless it is a loopback one.
-        let is_loopback = addresses.iter().all(IpAddr::is_loopback);
-        let get_bind_address =
-            |host: usize| if is_loopback { addresses[host] } else { Ipv4Addr::UNSPECIFIED.into() };
+    /// The caller sets the spec's genesis time, share width and seed.
+    pub fn assign_distributed(plan: &Plan, distribution: &Distribution) -> anyhow::Result<Self> {
+        let hosts = &distribution.hosts;
         let (mut validators, mut api_addresses) = (Vec::new(), Vec::new());
         let mut last_ports: Vec<u16> = hosts.iter().map(|host| host.base_port).collect();
         for placement in &plan.placements {
@@ -99,76 +71,20 @@ impl Endpoints {
                 InputError(format!("key `hosts[{index}].base_port`: {} leaves too few ports", host.base_port))
             })?;
             last_ports[index] = peer_port;
-            api_addresses.push(SocketAddr::new(addresses[index], peer_port - 1).to_string());
+            api_addresses.push(
+                SocketAddr::new(distribution.get_control_address(index).ip(), peer_port - 1).to_string(),
+            );
             validators.push(ValidatorSpec {
                 region: host.region.clone(),
                 peer_address: format!("{}:{peer_port}", host.address),
-                listen_address: SocketAddr::new(get_bind_address(index), peer_port),
-                api_address: SocketAddr::new(get_bind_address(index), peer_port - 1),
+                listen_address: distribution.get_bind_address(index, peer_port),
+                api_address: distribution.get_bind_address(index, peer_port - 1),
                 faults: Default::default(),
             });
         }
-        let run_id = distribution.compute_run_id(plan.scenario.seed);
-        let control_address = SocketAddr::new(get_bind_address(own_host), hosts[own_host].base_port);
-        let socket =
-            UdpSocket::bind(control_address).with_context(|| format!("cannot bind UDP {control_address}"))?;
-        let get_control_address = |host: usize| SocketAddr::new(addresses[host], hosts[host].base_port);
-        let peers = (0..hosts.len()).filter(|&host| host != own_host).map(get_control_address);
-        let port = ControlPort::new(socket, run_id, peers.collect())?;
-        let secret = match distribution.secret {
-            Some(secret) => secret,
-            None if directory.is_prepared() => tiercert_config::read_json(&directory.path.join(SECRET_FILE))?,
-            None => obtain_secret(&port, plan, distribution, is_interrupted)?,
-        };
-        let channel = Channel::new(port, secret, distribution.secret.is_none());
-        let clock = Clock::start(channel, (own_host != 0).then(|| get_control_address(0)));
-        let seed = u128::from_be_bytes(Hash::compute(&[&secret.0, &run_id.to_be_bytes()]).0.as_chunks().0[0]);
-        let spec = ClusterSpec {
-            genesis_time_ms: start_time_ms.saturating_sub(MAX_STARTUP_MS),
-            block_interval_ms: plan.scenario.block_interval_ms,
-            share_width: 1,
-            parameters: plan.scenario.parameters.clone(),
-            network: plan.scenario.network.get_injected_spec(),
-            api_limits: Default::default(),
-            seed: Some(seed),
-            validators,
-        };
-        let secret = Some(secret).filter(|_| distribution.secret.is_none());
-        Ok(Self { spec, api_addresses, clock, secret, _ports: None })
+        let spec = plan.scenario.configure_cluster(ClusterSpec::new(validators));
+        Ok(Self { spec, api_addresses, _ports: None })
     }
-}
-
-/// Asks the other hosts for the secret. Host 0 draws it if none of them has it, as at the first start.
-fn obtain_secret(
-    port: &ControlPort,
-    plan: &Plan,
-    distribution: &Distribution,
-    is_interrupted: &AtomicBool,
-) -> anyhow::Result<Hash> {
-    for request_count in 1.. {
-        if let Some(secret) = port.fetch_secret() {
-            return Ok(secret);
-        }
-        ensure!(!is_interrupted.load(Ordering::Relaxed), "interrupted");
-        match request_count {
-            _ if distribution.is_over(&plan.scenario) => break,
-            SECRET_REQUEST_COUNT if distribution.host == 0 => {
-                return Ok(Hash::compute(&[&rand::random::<[u8; 32]>()]));
-            }
-            SECRET_REQUEST_COUNT => tracing::info!("waiting for host 0 to send the secret of the run"),
-            _ => {}
-        }
-    }
-    bail!(
-        "no host sent the secret of the run: host 0 must be running with the same seed and --start-at, and see this \
-         host's UDP datagrams come from its address in the hosts file. Otherwise set TIERCERT_RUN_SECRET on every host"
-    )
-}
-
-fn resolve_host(host: &Host) -> Result<IpAddr, InputError> {
-    let addresses = (host.address.as_str(), 0).to_socket_addrs().into_iter().flatten();
-    let address = addresses.map(|address| address.ip()).find(IpAddr::is_ipv4);
-    address.ok_or_else(|| InputError(format!("host {:?} has no IPv4 address", host.address)))
 }
 
 /// The validators' files. Dropping it deletes them, unless they are to be kept.
@@ -191,6 +107,10 @@ impl ClusterDirectory {
 
     pub fn is_prepared(&self) -> bool {
         self.path.join(PREPARED_FILE).exists()
+    }
+
+    pub fn read_secret(&self) -> anyhow::Result<Hash> {
+        Ok(tiercert_config::read_json(&self.path.join(SECRET_FILE))?)
     }
 
     /// Refuses a run that this machine cannot hold. Each validator stores every block.

@@ -110,9 +110,9 @@ impl Validators {
             write_faults(path, &faults).with_context(|| format!("cannot update {}", path.display()))?;
             anyhow::Ok((validator, faults))
         });
-        for result in configured_faults {
-            let (validator, faults) = result?;
-            self.cluster.spawn(validator)?;
+        let configured_faults = configured_faults.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+        self.cluster.spawn_all(&to_spawn)?;
+        for (validator, faults) in configured_faults {
             self.sampler.reset_readings(validator);
             self.applied_faults.insert(validator, faults);
             self.killed.remove(&validator);

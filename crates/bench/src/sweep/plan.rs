@@ -41,15 +41,17 @@ impl SweepRequest {
         scenario.map_err(|error: ScenarioError| InputError(error.to_string()))
     }
 
-    fn select_sizes(&self, hardware: &Hardware) -> Vec<usize> {
+    fn select_sizes(&self, hardware: Option<&Hardware>) -> Vec<usize> {
         let mut sizes = self.sizes.clone();
         if sizes.is_empty() {
-            let capacity = (hardware.core_count * VALIDATORS_PER_CORE)
-                .min((hardware.memory_mb / MEMORY_PER_VALIDATOR_MB) as usize)
-                .max(DEFAULT_SIZES[1]);
+            let capacity = hardware.map_or(usize::MAX, |hardware| {
+                (hardware.core_count * VALIDATORS_PER_CORE)
+                    .min((hardware.memory_mb / MEMORY_PER_VALIDATOR_MB) as usize)
+                    .max(DEFAULT_SIZES[1])
+            });
             sizes.extend(DEFAULT_SIZES.iter().filter(|&&size| size <= capacity));
             let largest = sizes[sizes.len() - 1];
-            if sizes.len() < DEFAULT_SIZES.len() {
+            if let Some(hardware) = hardware.filter(|_| sizes.len() < DEFAULT_SIZES.len()) {
                 tracing::warn!(
                     "this machine has {} cores and {} MB of memory, so the sweep stops at {largest} validators. \
                      1000 need 24 cores and 48000 MB. --sizes overrides this",
@@ -67,7 +69,8 @@ impl SweepRequest {
     }
 
     /// Returns the validated scenario of each run. Repeats are outermost, so a partial sweep has a whole curve.
-    pub(super) fn list_scenarios(&self, hardware: &Hardware) -> Result<Vec<Scenario>, InputError> {
+    /// The default sizes are those that fit `hardware`.
+    pub(super) fn list_scenarios(&self, hardware: Option<&Hardware>) -> Result<Vec<Scenario>, InputError> {
         for (key, option) in [("validators", "--sizes"), ("combine.mode", "--modes")] {
             if self.overrides.iter().any(|text| text.split('=').next().map(str::trim) == Some(key)) {
                 return Err(InputError(format!(
@@ -111,7 +114,7 @@ mod tests {
 
     #[test]
     fn the_default_sweep_has_each_size_and_mode_with_three_seeds() {
-        let scenarios = SweepRequest::default().list_scenarios(&create_hardware(32, 128_000)).unwrap();
+        let scenarios = SweepRequest::default().list_scenarios(Some(&create_hardware(32, 128_000))).unwrap();
         let runs =
             scenarios.iter().map(|scenario| (scenario.seed, scenario.validators, scenario.combine.mode));
         let runs = Vec::from_iter(runs);
@@ -123,11 +126,14 @@ mod tests {
     #[test]
     fn default_sizes_shrink_to_the_machine_and_explicit_sizes_do_not() {
         let quick = SweepRequest { is_quick: true, ..SweepRequest::default() };
-        assert_eq!(quick.select_sizes(&create_hardware(32, 128_000)), [10, 100, 500, 1000]);
-        assert_eq!(quick.select_sizes(&create_hardware(2, 24_000)), [10, 25, 50]);
-        assert_eq!(SweepRequest::default().select_sizes(&create_hardware(32, 16_000)), [10, 50, 100, 250]);
+        assert_eq!(quick.select_sizes(Some(&create_hardware(32, 128_000))), [10, 100, 500, 1000]);
+        assert_eq!(quick.select_sizes(Some(&create_hardware(2, 24_000))), [10, 25, 50]);
+        assert_eq!(
+            SweepRequest::default().select_sizes(Some(&create_hardware(32, 16_000))),
+            [10, 50, 100, 250]
+        );
         let explicit = SweepRequest { sizes: vec![2000, 4, 4], ..quick };
-        assert_eq!(explicit.select_sizes(&create_hardware(2, 24_000)), [4, 2000]);
+        assert_eq!(explicit.select_sizes(Some(&create_hardware(2, 24_000))), [4, 2000]);
     }
 
     #[test]
@@ -137,7 +143,7 @@ mod tests {
             overrides: vec!["duration_s=3".into()],
             ..SweepRequest::default()
         };
-        let scenario = &request.list_scenarios(&create_hardware(32, 128_000)).unwrap()[0];
+        let scenario = &request.list_scenarios(Some(&create_hardware(32, 128_000))).unwrap()[0];
         assert_eq!((scenario.duration_s, scenario.warmup_s), (3.0, 2.0));
     }
 }

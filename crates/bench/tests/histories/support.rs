@@ -48,6 +48,8 @@ impl Run {
             serial_share_cost_ms: 1.0,
             hardware: Default::default(),
             data_directories: Default::default(),
+            build: None,
+            startup: None,
         };
         let mut run = Self { chain, history: History { header, events: Vec::new() } };
         run.history.header.scenario.duration_s = (slots[slots.len() - 1] + 1) as f64 / 2.0;

@@ -235,7 +235,9 @@ fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
     let network = summary.network.unwrap();
     assert!(network.mtu.unwrap().is_measured && network.congestion_control.unwrap().is_measured);
     assert!(network.tcp_retransmission_percent.is_some());
-    bench.workspace.run("bench merge out/history-0-0.jsonl.gz --out out");
+    let partial_merge = "bench merge out/history-0-0.jsonl.gz --out out";
+    bench.workspace.spawn(partial_merge).assert_exit(2, "no history of hosts [1, 2]");
+    bench.workspace.run(&format!("{partial_merge} --allow-missing-hosts"));
     assert_eq!(bench.read_summary().rounds.timed_out, 32);
 }
 

@@ -7,6 +7,7 @@ mod development;
 mod devnet;
 mod disk_faults;
 mod emulation;
+mod hosts;
 mod monitoring;
 mod operations;
 mod overload;

@@ -17,7 +17,7 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_DATAGRAM_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum TimeMessage {
+pub(crate) enum TimeMessage {
     Request { client_time_us: i64 },
     Response { client_time_us: i64, server_time_us: i64 },
 }
@@ -29,7 +29,7 @@ enum Datagram {
     Time { message: TimeMessage, mac: [u8; 32] },
 }
 
-pub(super) struct ControlPort {
+pub(crate) struct ControlPort {
     socket: UdpSocket,
     /// It is public, and only tells the datagrams of different runs apart.
     run_id: u64,
@@ -78,7 +78,7 @@ fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// A control port whose host knows the secret.
-pub(super) struct Channel {
+pub(crate) struct Channel {
     port: ControlPort,
     key: hmac::Key,
     /// `None` if every host has the secret from its user, so that it never crosses the network.

@@ -1,0 +1,77 @@
+//! Runs the clients and the timeline, from the warm-up until the last round has ended.
+
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::ensure;
+use tiercert_types::Level;
+
+use super::{
+    TICK, context::Context, load::Load, observer::Observers, subscriber::Subscribers, timeline::Timeline,
+    validators::Validators,
+};
+use crate::{coordination::Sample, history::Event, session::Session, time::convert_to_seconds};
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(500);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) fn measure_run(
+    session: &mut Session,
+    context: &Arc<Context>,
+    validators: &mut Validators,
+    join_time_us: Option<i64>,
+    has_writer_failed: impl Fn() -> bool,
+) -> anyhow::Result<()> {
+    let scenario = &context.plan.scenario;
+    let mut timeline = Timeline::new(context, validators, join_time_us)?;
+    let observers = Observers::start(context)?;
+    let load = Load::start(context, join_time_us.unwrap_or(i64::MIN))?;
+    let subscribers = Subscribers::start(context)?;
+    let (mut supervision_time, mut progress_time) = (Instant::now(), Instant::now());
+    loop {
+        session.check_abort()?;
+        ensure!(!has_writer_failed(), "the history cannot be written");
+        let is_past_deadline = context.get_time_us() > scenario.get_last_deadline_us();
+        timeline.run_due_steps()?;
+        // With a fixed start time, this host cannot tell whether others still need its validators.
+        let is_complete = session.get_start_time_ms().is_none()
+            && observers.has_seen_slot(scenario.get_last_slot_us())
+            && timeline.is_settled();
+        if load.is_resolved()
+            && (is_past_deadline || (is_complete && session.coordinator.poll_barrier(0)?.is_some()))
+        {
+            break;
+        }
+        if supervision_time.elapsed() >= SUPERVISION_INTERVAL {
+            timeline.supervise_validators()?;
+            supervision_time = Instant::now();
+        }
+        if progress_time.elapsed() >= PROGRESS_INTERVAL {
+            report_progress(context, &observers);
+            progress_time = Instant::now();
+        }
+        thread::sleep(TICK.min(context.get_duration_until(timeline.get_next_time_us())));
+    }
+    timeline.supervise_validators()?;
+    timeline.collect_traces(true);
+    timeline.wait_for_audits()?;
+    report_progress(context, &observers);
+    context.recorder.record(Event::Subscribers(subscribers.get_counts()));
+    context.recorder.record(Event::Finished);
+    Ok(())
+}
+
+/// Logs the progress, and records the current clock correction.
+fn report_progress(context: &Context, observers: &Observers) {
+    let time_us = context.get_time_us();
+    let age = observers.get_slot_time_us(Level::Full).map_or(String::new(), |slot_time_us| {
+        format!(", the last full block's slot was {:.1} s ago", convert_to_seconds(time_us - slot_time_us))
+    });
+    tracing::info!("{:.0} of {} s{age}", convert_to_seconds(time_us), context.plan.scenario.duration_s);
+    if let Some(Sample { offset_us, round_trip_us, .. }) = context.clock.get_sample() {
+        context.recorder.record(Event::Clock { offset_us, round_trip_us });
+    }
+}
