@@ -23,7 +23,6 @@ mod recording;
 mod run;
 pub mod scenario;
 mod schedule;
-mod session;
 pub mod sweep;
 mod time;
 
@@ -34,5 +33,4 @@ pub use error::InputError;
 pub use hosts::{Distribution, Host};
 pub use output::format_summary;
 pub use recording::Recording;
-pub use run::{RunOptions, run_scenario};
-pub use session::{Session, SessionOptions};
+pub use run::{RunOptions, Session, SessionOptions, run_scenario};

@@ -13,7 +13,8 @@ use crate::{
     time::{convert_to_seconds, convert_to_us},
 };
 
-const MAX_CACHED_SENDERS: u64 = 100_000;
+const ENTRY_SAMPLE_COUNT: u32 = 20_000;
+const MAX_CACHED_SENDERS: usize = 100_000;
 
 pub(crate) struct ScheduledTransaction {
     pub time_us: i64,
@@ -57,6 +58,14 @@ impl Iterator for Schedule<'_> {
     }
 }
 
+/// Returns the part of the base load that enters at each validator, from a sample.
+pub(crate) fn estimate_entry_shares(plan: &Plan) -> Vec<f64> {
+    let (mut arrivals, mut shares) = (Arrivals::new(plan, None), vec![0.0; plan.scenario.validators]);
+    (0..ENTRY_SAMPLE_COUNT)
+        .for_each(|_| shares[arrivals.draw_entry() as usize] += 1.0 / f64::from(ENTRY_SAMPLE_COUNT));
+    shares
+}
+
 /// The Poisson arrivals of one named sender or of the base load, from the start of the warm-up to the last deadline.
 struct Arrivals<'a> {
     plan: &'a Plan,
@@ -76,13 +85,22 @@ impl<'a> Arrivals<'a> {
             named_sender,
             generator: plan.create_generator("load", named_sender.map_or(0, |index| usize::from(index) + 1)),
             senders: Zipf::new(load.senders as f64, load.zipf_exponent).expect("the scenario is validated"),
-            cached_entries: vec![None; load.senders.min(MAX_CACHED_SENDERS) as usize + 1],
+            cached_entries: vec![None; named_sender.map_or(MAX_CACHED_SENDERS + 1, |_| 0)],
             time_s: -plan.scenario.warmup_s,
         }
     }
 
     fn get_sender(&self) -> Option<&'a Sender> {
         self.named_sender.map(|index| &self.plan.scenario.load.named_senders[usize::from(index)])
+    }
+
+    /// Draws a sender of the base load, and returns its entry validator.
+    fn draw_entry(&mut self) -> u32 {
+        let (plan, sender) = (self.plan, self.generator.sample(self.senders) as usize);
+        let compute_entry = || plan.create_generator("sender", sender).random_range(plan.iter_validators());
+        self.cached_entries
+            .get_mut(sender)
+            .map_or_else(compute_entry, |entry| *entry.get_or_insert_with(compute_entry))
     }
 
     /// Advances to the next arrival, and returns the range of its size. Arrivals are memoryless, so a draw that
@@ -121,14 +139,8 @@ impl Iterator for Arrivals<'_> {
     fn next(&mut self) -> Option<ScheduledTransaction> {
         let [min_bytes, max_bytes] = self.advance_time()?;
         let (plan, named_entry) = (self.plan, self.get_sender().map(|sender| sender.entry));
+        let entry = named_entry.unwrap_or_else(|| self.draw_entry());
         let generator = &mut self.generator;
-        let entry = named_entry.unwrap_or_else(|| {
-            let sender = generator.sample(self.senders) as usize;
-            let draw_entry = || plan.create_generator("sender", sender).random_range(plan.iter_validators());
-            self.cached_entries
-                .get_mut(sender)
-                .map_or_else(draw_entry, |entry| *entry.get_or_insert_with(draw_entry))
-        });
         let duplicate = generator.random_bool(plan.scenario.load.duplicate_fraction).then(|| {
             let neighbor = plan.find_neighbor(entry, 1);
             let other = if neighbor == entry { (entry + 1) % plan.iter_validators().end } else { neighbor };

@@ -9,13 +9,12 @@ use std::{
 use anyhow::{bail, ensure};
 use tiercert_types::Hash;
 
-use super::{TICK, concurrency::map_concurrently, setup::ClusterDirectory};
+use super::{TICK, concurrency::map_concurrently, session::Session, setup::ClusterDirectory};
 use crate::{
     coordination::{Channel, Clock, ControlPort},
     error::InputError,
     hosts::Distribution,
     plan::Plan,
-    session::Session,
 };
 
 /// How often host 0 asks the other hosts for the secret before it draws one.

@@ -1,15 +1,14 @@
 //! The load generator. It is open loop: no transaction waits for another, and latency counts from the
 //! scheduled time, so a stall of the cluster or of the harness itself shows in the results.
 //!
-//! The entry validators are split among generators that share nothing, each with one thread, so a request
+//! The load is split among generators that share nothing, each with one thread, so a request
 //! never wakes another thread. Each named sender has generators of its own. See `journal/harness.md`.
 
 use std::{
     collections::HashSet,
     net::Ipv4Addr,
-    ops::RangeInclusive,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
@@ -24,7 +23,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::context::{Context, start_runtime};
+use super::{
+    context::{Context, start_runtime},
+    load_partition::LoadPartition,
+};
 use crate::{
     history::{Event, Outcome, Refusal, TIMEOUT_REASON, UNREACHABLE_REASON},
     schedule::{Schedule, ScheduledTransaction},
@@ -33,38 +35,15 @@ use crate::{
 
 /// The number of validators that a sender's client knows, its entry validator included.
 const ENDPOINT_COUNT: usize = 3;
-/// All proofs of a block arrive at once, so a thread must be idle most of the time to add little latency.
-const TRANSACTIONS_PER_THREAD_SECOND: f64 = 400.0;
-/// A larger payload costs a thread in proportion to its size.
-const MAX_LIGHT_BYTES: f64 = 4000.0;
-const MAX_THREAD_COUNT: usize = 12;
 const FIRST_SENDER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
-
-/// The transactions that one generator sends.
-enum Part {
-    /// The base load through these entry validators.
-    Base(RangeInclusive<u32>),
-    /// Those of one named sender whose ordinal leaves `remainder`.
-    Named { sender: u16, remainder: u64, modulus: u64 },
-}
-
-impl Part {
-    fn contains(&self, scheduled: &ScheduledTransaction) -> bool {
-        match *self {
-            Self::Base(ref entries) => scheduled.named_sender.is_none() && entries.contains(&scheduled.entry),
-            Self::Named { sender, remainder, modulus } => {
-                scheduled.named_sender == Some(sender) && scheduled.ordinal % modulus == remainder
-            }
-        }
-    }
-}
 
 pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
 
 struct Generator {
     context: Arc<Context>,
-    /// For each entry validator, the client of its senders and the validators that it uses.
-    clients: Vec<(Client, Vec<u32>)>,
+    /// For each entry validator, the client of its senders and the validators that it uses, once it is needed.
+    clients: Vec<OnceLock<(Client, Vec<u32>)>>,
+    shared_client: Client,
     proven_blocks: Mutex<HashSet<(Height, Hash)>>,
     /// The measured transactions without an outcome, plus one until the last of them is dispatched.
     pending_count: AtomicUsize,
@@ -73,28 +52,11 @@ struct Generator {
 impl Load {
     /// Sends this host's transactions that are scheduled from `first_time_us` on.
     pub fn start(context: &Arc<Context>, first_time_us: i64) -> anyhow::Result<Self> {
-        let (plan, load) = (&context.plan, &context.plan.scenario.load);
-        let is_own = |entry: &u32| plan.get_placement(*entry).client_host == context.host;
-        let entries: Vec<u32> = plan.iter_validators().filter(is_own).collect();
-        let count_threads = |rate: f64, sizes: Option<[usize; 2]>| {
-            let weight = (sizes.unwrap_or(load.transaction_bytes)[1] as f64 / MAX_LIGHT_BYTES).max(1.0);
-            ((rate * weight / TRANSACTIONS_PER_THREAD_SECOND).ceil() as usize).clamp(1, MAX_THREAD_COUNT)
-        };
-        let own_fraction = entries.len() as f64 / plan.scenario.validators as f64;
-        let bursts = load.bursts.iter().map(|burst| (burst.transactions_per_second, burst.transaction_bytes));
-        let thread_counts = bursts.map(|(rate, sizes)| count_threads(rate * own_fraction, sizes));
-        let thread_count =
-            thread_counts.fold(count_threads(load.transactions_per_second * own_fraction, None), usize::max);
-        let chunks = entries.chunks(entries.len().div_ceil(thread_count).max(1));
-        let base_parts = chunks.map(|entries| Part::Base(entries[0]..=entries[entries.len() - 1]));
-        let senders = (0..).zip(&load.named_senders).filter(|(_, sender)| is_own(&sender.entry));
-        let named_parts = senders.flat_map(|(index, sender)| {
-            let modulus = count_threads(sender.transactions_per_second, sender.transaction_bytes) as u64;
-            (0..modulus).map(move |remainder| Part::Named { sender: index, remainder, modulus })
-        });
-        let generators = base_parts.chain(named_parts).map(|part| {
-            let (generator, runtime) = (Arc::new(Generator::new(context, &part)?), start_runtime("load")?);
-            runtime.spawn(generator.clone().dispatch_transactions(part, first_time_us));
+        let partition = Arc::new(LoadPartition::new(&context.plan, context.host));
+        let generators = partition.list_senders().into_iter().enumerate().map(|(index, named_sender)| {
+            let (generator, runtime) =
+                (Arc::new(Generator::new(context, named_sender)?), start_runtime("load")?);
+            runtime.spawn(generator.clone().dispatch_transactions(partition.clone(), index, first_time_us));
             Ok((generator, runtime))
         });
         generators.collect::<anyhow::Result<_>>().map(Self)
@@ -107,40 +69,45 @@ impl Load {
 }
 
 impl Generator {
-    fn new(context: &Arc<Context>, part: &Part) -> anyhow::Result<Self> {
+    fn new(context: &Arc<Context>, named_sender: Option<u16>) -> anyhow::Result<Self> {
         let plan = &context.plan;
         let request_timeout = Duration::from_millis(plan.scenario.deadline_ms);
         // Validators tell senders apart by their addresses, of which only the loopback network has spare ones.
         let is_loopback = context.api_addresses.iter().all(|address| address.contains("127.0.0.1:"));
-        let local_address = match *part {
-            Part::Named { sender, .. } if is_loopback => {
-                Some(Ipv4Addr::from_bits(FIRST_SENDER_ADDRESS.to_bits() + u32::from(sender)).into())
-            }
-            _ => None,
-        };
+        let local_address = (named_sender.filter(|_| is_loopback))
+            .map(|sender| Ipv4Addr::from_bits(FIRST_SENDER_ADDRESS.to_bits() + u32::from(sender)).into());
         let options =
             Options { request_timeout, local_address, http2_prior_knowledge: true, ..Options::default() };
-        let client = context.create_client(options)?;
-        let clients = plan.iter_validators().map(|entry| {
-            let region_size = plan.regions[plan.get_placement(entry).region].len();
-            let endpoint_count = ENDPOINT_COUNT.min(region_size);
-            let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
-            let validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
-            (context.select_endpoints(&client, &validators), validators)
-        });
         Ok(Self {
             context: context.clone(),
-            clients: clients.collect(),
+            clients: plan.iter_validators().map(|_| OnceLock::new()).collect(),
+            shared_client: context.create_client(options)?,
             proven_blocks: Mutex::default(),
             pending_count: AtomicUsize::new(1),
         })
     }
 
-    async fn dispatch_transactions(self: Arc<Self>, part: Part, first_time_us: i64) {
+    fn get_client(&self, entry: u32) -> &(Client, Vec<u32>) {
+        self.clients[entry as usize].get_or_init(|| {
+            let plan = &self.context.plan;
+            let region_size = plan.regions[plan.get_placement(entry).region].len();
+            let endpoint_count = ENDPOINT_COUNT.min(region_size);
+            let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
+            let validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
+            (self.context.select_endpoints(&self.shared_client, &validators), validators)
+        })
+    }
+
+    async fn dispatch_transactions(
+        self: Arc<Self>,
+        partition: Arc<LoadPartition>,
+        index: usize,
+        first_time_us: i64,
+    ) {
         let context = &self.context;
         let end_us = convert_to_us(context.plan.scenario.duration_s);
         let is_own = |scheduled: &ScheduledTransaction| {
-            scheduled.host == context.host && part.contains(scheduled) && scheduled.time_us >= first_time_us
+            partition.find_generator(scheduled) == Some(index) && scheduled.time_us >= first_time_us
         };
         let mut schedule = Schedule::new(&context.plan).filter(is_own).peekable();
         while let Some(scheduled) = schedule.next_if(|scheduled| scheduled.time_us < end_us) {
@@ -230,7 +197,7 @@ impl Generator {
             .map(|other| plan.find_neighbor(plan.regions[other].start, entry as usize));
         let mut reasons = Vec::new();
         for validator in (0..3).map(|step| plan.find_neighbor(entry, step)).chain(remote_entries) {
-            let (client, endpoints) = &self.clients[validator as usize];
+            let (client, endpoints) = self.get_client(validator);
             let delay = Duration::from_micros(plan.get_client_delay_us(region, validator) as u64);
             let pay_delay = async || {
                 if !delay.is_zero() {

@@ -10,10 +10,10 @@ use anyhow::ensure;
 use tiercert_types::Level;
 
 use super::{
-    TICK, context::Context, load::Load, observer::Observers, subscriber::Subscribers, timeline::Timeline,
-    validators::Validators,
+    TICK, context::Context, load::Load, observer::Observers, session::Session, subscriber::Subscribers,
+    timeline::Timeline, validators::Validators,
 };
-use crate::{coordination::Sample, history::Event, session::Session, time::convert_to_seconds};
+use crate::{coordination::Sample, history::Event, time::convert_to_seconds};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);

@@ -6,12 +6,14 @@ mod disk_faults;
 pub(crate) mod emulation;
 mod fixed_start;
 mod load;
+mod load_partition;
 mod measurement;
 mod monitor;
 mod network_meter;
 mod observer;
 mod prober;
 mod sampler;
+mod session;
 mod setup;
 mod subscriber;
 pub(crate) mod system;
@@ -46,9 +48,9 @@ use crate::{
     history::{Header, Recorder, get_history_path, is_history_name, read_header},
     plan::Plan,
     scenario::Scenario,
-    session::Session,
     time::{convert_to_seconds, convert_to_us},
 };
+pub use session::{Session, SessionOptions};
 
 /// With a fixed start time, the genesis time is this long before the warm-up, and no validator starts earlier.
 const MAX_STARTUP_MS: u64 = 90_000;

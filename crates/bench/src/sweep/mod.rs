@@ -22,9 +22,8 @@ use crate::{
     analysis::summarize,
     error::InputError,
     recording::Recording,
-    run::{RunOptions, run_scenario, system::read_hardware},
+    run::{RunOptions, Session, SessionOptions, run_scenario, system::read_hardware},
     scenario::Scenario,
-    session::{Session, SessionOptions},
 };
 pub use plan::SweepRequest;
 

@@ -15,12 +15,12 @@ use serde_json::{Value, json};
 use tiercert_report::results::Build;
 use tiercert_types::Hash;
 
+use super::emulation;
 use crate::{
     coordination::{Channel, Clock, Coordinator, join_hosts},
     error::InputError,
     hosts::{Distribution, Host},
     plan::Plan,
-    run::emulation,
     scenario::Scenario,
 };
 
