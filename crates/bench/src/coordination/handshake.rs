@@ -18,10 +18,11 @@ use serde_json::Value;
 use tiercert_types::Hash;
 
 use super::{
-    Coordinator,
+    barrier::Coordinator,
+    distribution::Distribution,
     wire::{configure_stream, read_frame, write_frame},
 };
-use crate::{error::InputError, hosts::Distribution};
+use crate::error::InputError;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -11,9 +11,8 @@ use tiercert_types::Hash;
 
 use super::{TICK, concurrency::map_concurrently, session::Session, setup::ClusterDirectory};
 use crate::{
-    coordination::{Channel, Clock, ControlPort},
+    coordination::{Channel, Clock, ControlPort, Distribution},
     error::InputError,
-    hosts::Distribution,
     plan::Plan,
 };
 

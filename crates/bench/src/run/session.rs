@@ -17,9 +17,9 @@ use tiercert_types::Hash;
 
 use super::emulation;
 use crate::{
-    coordination::{Channel, Clock, Coordinator, join_hosts},
+    coordination::{Channel, Clock, Coordinator, Distribution, join_hosts},
     error::InputError,
-    hosts::{Distribution, Host},
+    hosts::Host,
     plan::Plan,
     scenario::Scenario,
 };

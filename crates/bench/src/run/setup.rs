@@ -13,7 +13,7 @@ use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resou
 use tiercert_types::Hash;
 
 use super::disk_faults::empty_directory;
-use crate::{error::InputError, hosts::Distribution, plan::Plan};
+use crate::{coordination::Distribution, error::InputError, plan::Plan};
 
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
 const BLOCK_OVERHEAD_BYTES: f64 = 8192.0;
