@@ -68,9 +68,12 @@ impl Topology {
         }
 
         // Small groups keep each process below a quarter of the shares, and bound the time of one check.
-        let max_group_size =
-            if validators.parameters.combine_mode == CombineMode::Individual { 4 } else { 8 };
-        let group_size = (validator_count / 32).clamp(1, max_group_size);
+        let group_size = match validators.parameters.combine_mode {
+            // A naive combiner puts all the shares of its shard into one batch.
+            CombineMode::NaiveRetry => validators.parameters.shard_size,
+            CombineMode::Individual => (validator_count / 32).clamp(1, 4),
+            CombineMode::Batch | CombineMode::Serial => (validator_count / 32).clamp(1, 8),
+        };
         let (mut shards, mut cells, mut groups) = (Vec::new(), Vec::new(), Vec::new());
         for (region, members) in regions.values_mut().enumerate() {
             // Validators on one host share a shard, which keeps most traffic on that host.
