@@ -91,6 +91,11 @@ pub enum Event {
     /// Why a submission had the outcome [`Outcome::Refused`].
     Refusal(Box<Refusal>),
     Exit(Box<UnexpectedExit>),
+    /// A validator has exited in order, after the SIGTERM of a `stop` fault.
+    Shutdown {
+        validator: u32,
+        time_us: i64,
+    },
     Trace(Box<BlockTrace>),
     Roles(Box<RoleAssignment>),
     ValidatorUsage(Box<ValidatorUsage>),

@@ -4,6 +4,7 @@ use crate::{
     connectivity::{Connectivity, Effect, Reachability},
     history::Event,
     recording::Recording,
+    scenario::FaultKind,
     time::convert_to_us,
 };
 
@@ -104,7 +105,8 @@ impl Phases {
 
 fn list_certain_disruptions(recording: &Recording) -> Vec<Disruption> {
     let mut disruptions = Vec::new();
-    for (_, fault) in recording.get_faults() {
+    // The targets of a `stop` take part until they have exited.
+    for (_, fault) in recording.get_faults().iter().filter(|(_, fault)| fault.spec.kind != FaultKind::Stop) {
         let span =
             Span { start_us: fault.start_us.unwrap_or(recording.get_start_us()), end_us: fault.end_us };
         let effect = Effect::from_fault(&fault.spec);
@@ -113,10 +115,13 @@ fn list_certain_disruptions(recording: &Recording) -> Vec<Disruption> {
     // A later harness process may have restarted the validators of an unfinished history.
     let finished = recording.histories.iter().filter(|history| history.is_finished());
     for event in finished.flat_map(|history| &history.events) {
-        let Event::Exit(exit) = event else { continue };
-        let start_us = convert_to_us(exit.time_s);
-        let span = Span { start_us, end_us: recording.find_restart_us(exit.validator, start_us) };
-        disruptions.push(Disruption { effect: Effect::Halt, span, targets: vec![exit.validator] });
+        let (validator, start_us) = match *event {
+            Event::Exit(ref exit) => (exit.validator, convert_to_us(exit.time_s)),
+            Event::Shutdown { validator, time_us } => (validator, time_us),
+            _ => continue,
+        };
+        let span = Span { start_us, end_us: recording.find_restart_us(validator, start_us) };
+        disruptions.push(Disruption { effect: Effect::Halt, span, targets: vec![validator] });
     }
     disruptions
 }

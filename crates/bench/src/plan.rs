@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use rand::{SeedableRng, seq::SliceRandom};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::Hash;
 
@@ -30,7 +30,7 @@ pub(crate) struct Plan {
     pub regions: Vec<Range<u32>>,
     pub placements: Vec<Placement>,
     pub observers: Vec<Observer>,
-    /// One for each of the scenario's faults, followed by the inner cuts of each staggered partition.
+    /// One for each occurrence of the scenario's faults, followed by the inner cuts of each staggered partition.
     pub faults: Vec<PlannedFault>,
 }
 
@@ -182,10 +182,15 @@ impl Plan {
     }
 
     fn draw_targets(&mut self) -> Result<(), InputError> {
-        self.faults = self.scenario.faults.iter().map(|fault| self.schedule_fault(fault)).collect();
-        let mut order: Vec<usize> = (0..self.faults.len()).collect();
-        order.sort_by_key(|&index| self.faults[index].start_us);
-        for index in order {
+        let occurrences =
+            Vec::from_iter(self.scenario.faults.iter().enumerate().flat_map(|(index, fault)| {
+                (0..fault.get_occurrence_count()).map(move |occurrence| (index, occurrence))
+            }));
+        self.faults =
+            occurrences.iter().map(|&(index, occurrence)| self.schedule_fault(index, occurrence)).collect();
+        let mut order = Vec::from_iter(occurrences.into_iter().enumerate());
+        order.sort_by_key(|&(planned_index, _)| self.faults[planned_index].start_us);
+        for (planned_index, (index, occurrence)) in order {
             let Fault { kind, target, .. } = &self.scenario.faults[index];
             if let Some(host) = target.host.filter(|&host| host >= self.get_host_count()) {
                 return Err(InputError(format!(
@@ -205,15 +210,19 @@ impl Plan {
                 let placement = self.get_placement(validator);
                 region.is_none_or(|region| region == placement.region)
                     && target.host.is_none_or(|host| host == placement.host)
+                    && target.validator.is_none_or(|selected| selected == validator)
             });
             let size = target.get_size(candidates.len(), self.scenario.validators);
             if kind.halts_process() {
-                candidates.retain(|&validator| !self.is_halted_at(validator, self.faults[index].start_us));
+                candidates
+                    .retain(|&validator| !self.is_halted_at(validator, self.faults[planned_index].start_us));
             }
             candidates.shuffle(&mut self.create_generator("fault", index));
+            let first_index = (occurrence * size).checked_rem(candidates.len()).unwrap_or(0);
+            candidates.rotate_left(first_index);
             candidates.truncate(size);
             candidates.sort_unstable();
-            self.faults[index].targets = candidates;
+            self.faults[planned_index].targets = candidates;
         }
         Ok(())
     }
@@ -238,9 +247,12 @@ impl Plan {
         self.faults.extend(inner_partitions);
     }
 
-    fn schedule_fault(&self, fault: &Fault) -> PlannedFault {
+    fn schedule_fault(&self, index: usize, occurrence: usize) -> PlannedFault {
+        let fault = &self.scenario.faults[index];
+        let jitter_fraction: f64 = self.create_generator(&format!("jitter {occurrence}"), index).random();
+        let jitter_s = jitter_fraction * fault.jitter_s.unwrap_or(0.0);
         let interval_us = self.scenario.block_interval_ms as i64 * 1000;
-        let mut start_us = fault.at_s.map(convert_to_us);
+        let mut start_us = fault.get_start_s(occurrence).map(|start_s| convert_to_us(start_s + jitter_s));
         if fault.target.role == Some(Role::Leader) {
             // Shortly before a slot the previous view is over, and the next proposal is not yet sent.
             let lead_us = (interval_us / 4).min(60_000);
@@ -302,6 +314,29 @@ mod tests {
         let [paused, killed, wiped] = [0, 1, 2].map(|index| &plan.faults[index].targets);
         assert_eq!((paused.len(), killed.len(), wiped), (7, 3, killed));
         assert!(paused.iter().all(|validator| !killed.contains(validator)));
+    }
+
+    #[test]
+    fn repeated_fault_reaches_every_validator_once_at_times_drawn_from_the_seed() {
+        let list_faults = |seed: u64| {
+            let fault = "kind = 'stop', target.fraction = 0.1, at_s = 1, duration_s = 2, jitter_s = 0.5";
+            let text = format!(
+                "validators = 50\nseed = {seed}\nfaults = [{{ {fault}, repeat = {{ count = 10, interval_s = 3 }} }}]"
+            );
+            create_plan(&text, &[]).unwrap().faults
+        };
+        let mut targets = Vec::from_iter(list_faults(1).into_iter().flat_map(|fault| fault.targets));
+        targets.sort_unstable();
+        assert_eq!(targets, Vec::from_iter(0..50));
+        for ((fault, other), earliest_us) in
+            list_faults(1).iter().zip(list_faults(2)).zip((1_000_000..).step_by(3_000_000))
+        {
+            let start_us = fault.start_us.unwrap();
+            assert!(
+                (earliest_us..earliest_us + 500_000).contains(&start_us) && fault.start_us != other.start_us
+            );
+            assert_eq!(fault.end_us, Some(start_us + 2_000_000));
+        }
     }
 
     #[test]

@@ -75,9 +75,9 @@ impl Recording {
                     targets.iter().all(|&index| (index as usize) < validator_count)
                 }
                 Event::Exit(exit) => (exit.validator as usize) < validator_count,
-                Event::Disk { validator, .. } | Event::DiskAtKill { validator, .. } => {
-                    (*validator as usize) < validator_count
-                }
+                Event::Shutdown { validator, .. }
+                | Event::Disk { validator, .. }
+                | Event::DiskAtKill { validator, .. } => (*validator as usize) < validator_count,
                 _ => true,
             };
             ensure!(

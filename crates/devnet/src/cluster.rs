@@ -48,12 +48,19 @@ pub struct Cluster {
     layout: Layout,
     /// A child stays here until it is reaped, so its pid cannot belong to another process.
     children: BTreeMap<u32, Child>,
+    /// The processes that [`Self::terminate`] has asked to exit. They no longer count as running.
+    terminating: BTreeMap<u32, Child>,
 }
 
 impl Cluster {
     /// Returns a cluster with no process yet. `executable` is the `tiercert` binary.
     pub fn new(executable: &Path, layout: Layout) -> Self {
-        Self { executable: executable.to_owned(), layout, children: BTreeMap::new() }
+        Self {
+            executable: executable.to_owned(),
+            layout,
+            children: BTreeMap::new(),
+            terminating: BTreeMap::new(),
+        }
     }
 
     /// Spawns every local validator.
@@ -99,6 +106,7 @@ impl Cluster {
 
     /// Sends SIGKILL to all of `indices` at once, then reaps them, which releases their ports and files.
     pub fn kill(&mut self, indices: &[u32]) {
+        self.children.extend(indices.iter().filter_map(|index| self.terminating.remove_entry(index)));
         self.send_signal(indices, Signal::KILL);
         for mut child in indices.iter().filter_map(|index| self.children.remove(index)) {
             // An error means that the child is already reaped.
@@ -108,7 +116,15 @@ impl Cluster {
 
     /// As [`Self::kill`] for every process.
     pub fn kill_all(&mut self) {
-        self.kill(&self.get_running_indices());
+        self.kill(&Vec::from_iter(self.layout.validators.keys().copied()));
+    }
+
+    /// Sends SIGTERM, and does not wait. [`Self::poll_termination`] reports the exits. Before a restart, call
+    /// [`Self::kill`] for a process that may not have exited.
+    pub fn terminate(&mut self, indices: &[u32]) {
+        self.send_signal(indices, Signal::TERM);
+        self.resume(indices);
+        self.terminating.extend(indices.iter().filter_map(|index| self.children.remove_entry(index)));
     }
 
     /// Sends SIGSTOP.
@@ -132,13 +148,12 @@ impl Cluster {
 
     /// Reaps and returns one process that has ended by itself or by another's signal, if there is one.
     pub fn poll_exit(&mut self) -> Option<Exit> {
-        let (index, status) =
-            self.children.iter_mut().find_map(|(&index, child)| Some((index, child.try_wait().ok()??)))?;
-        self.children.remove(&index);
-        let log = self.layout.validators[&index].log.clone();
-        let text = fs::read_to_string(&log).unwrap_or_default();
-        let last_log_line = text.trim_end().lines().next_back().unwrap_or("(nothing)").to_owned();
-        Some(Exit { index, status, log, last_log_line })
+        reap_exited_child(&mut self.children, &self.layout)
+    }
+
+    /// Reaps and returns one process that has ended after [`Self::terminate`], if there is one.
+    pub fn poll_termination(&mut self) -> Option<Exit> {
+        reap_exited_child(&mut self.terminating, &self.layout)
     }
 
     /// Waits until the saved height rises and every running validator has been ready.
@@ -230,6 +245,16 @@ impl Cluster {
             let _ = kill_process(Pid::from_child(child), signal);
         }
     }
+}
+
+fn reap_exited_child(children: &mut BTreeMap<u32, Child>, layout: &Layout) -> Option<Exit> {
+    let (index, status) =
+        children.iter_mut().find_map(|(&index, child)| Some((index, child.try_wait().ok()??)))?;
+    children.remove(&index);
+    let log = layout.validators[&index].log.clone();
+    let text = fs::read_to_string(&log).unwrap_or_default();
+    let last_log_line = text.trim_end().lines().next_back().unwrap_or("(nothing)").to_owned();
+    Some(Exit { index, status, log, last_log_line })
 }
 
 impl Drop for Cluster {

@@ -1,9 +1,9 @@
 //! Compares a summary with the limits in the scenario's `[expect]` table.
 
-use tiercert_report::results::{Expectation, Summary, Transactions};
+use tiercert_report::results::{Expectation, Percentiles, Summary, Transactions};
 
-use super::{faults::compute_catch_up_rate, ranking::find_slowest};
-use crate::recording::Recording;
+use super::{faults::compute_catch_up_rate, ranking::find_slowest, transactions::TransactionAnalysis};
+use crate::{recording::Recording, scenario::Settled};
 
 /// The error code of HTTP status 429.
 const OVERLOAD_REASON: &str = "overloaded";
@@ -12,8 +12,32 @@ fn compute_completed_fraction(transactions: &Transactions) -> Option<f64> {
     (transactions.scheduled > 0).then(|| transactions.completed as f64 / transactions.scheduled as f64)
 }
 
+/// Returns the key, the limit and the measured value of each limit in `settled`.
+fn measure_settled(
+    settled: &Settled,
+    analysis: &TransactionAnalysis,
+    summary: &Summary,
+) -> [(&'static str, Option<f64>, Option<f64>); 3] {
+    let rounds = summary.round_rows.iter().filter(|round| round.time_s >= settled.from_s);
+    let latency_ms = Percentiles::compute(rounds.map(|round| round.latency_ms.full));
+    let completed_fraction = compute_completed_fraction(&analysis.summarize_from(settled.from_s));
+    [
+        ("settled.max_full_p50_ms", settled.max_full_p50_ms, latency_ms.p50),
+        ("settled.max_round_ms", settled.max_round_ms, latency_ms.max),
+        (
+            "settled.min_completed_transaction_fraction",
+            settled.min_completed_transaction_fraction,
+            completed_fraction,
+        ),
+    ]
+}
+
 /// A limit on something that never happened, such as a recovery, is missed.
-pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) -> Vec<Expectation> {
+pub(super) fn evaluate_expectations(
+    recording: &Recording,
+    analysis: &TransactionAnalysis,
+    summary: &Summary,
+) -> Vec<Expectation> {
     let expect = &recording.plan.scenario.expect;
     let last_miss_s =
         summary.round_rows.iter().rfind(|round| round.is_missed).map_or(0.0, |round| round.time_s);
@@ -27,6 +51,7 @@ pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) ->
     let failure_count = transactions.scheduled - transactions.completed - overload_count;
     let refusal_p99_ms = if transactions.refused == 0 { Some(0.0) } else { transactions.refusal_ms.p99 };
     let missed_fraction = rounds.missed_slots as f64 / rounds.scheduled as f64;
+    let busiest_cpu_ms = summary.resources.max_cpu_ms_per_validator_block_without_combine;
     let measurements = [
         ("max_round_ms", expect.max_round_ms, summary.latency_ms.full.max),
         ("max_full_p99_ms", expect.max_full_p99_ms, summary.latency_ms.full.p99),
@@ -46,6 +71,17 @@ pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) ->
         ),
         ("max_failed_transactions", expect.max_failed_transactions, Some(failure_count as f64)),
         ("max_refusal_p99_ms", expect.max_refusal_p99_ms, refusal_p99_ms),
+        (
+            "max_first_saved_block_s",
+            expect.max_first_saved_block_s,
+            summary.startup.map(|startup| startup.first_saved_block_s),
+        ),
+        (
+            "max_mean_cpu_ms_per_block",
+            expect.max_mean_cpu_ms_per_block,
+            busiest_cpu_ms.and(Some(summary.resources.cpu_ms_per_validator_block_without_combine)),
+        ),
+        ("max_busiest_cpu_ms_per_block", expect.max_busiest_cpu_ms_per_block, busiest_cpu_ms),
     ];
     let best_mbit_s = transactions.best_warmup_throughput_mbit_s.filter(|&best_mbit_s| best_mbit_s > 0.0);
     let throughput_fraction = transactions.throughput_mbit_s.zip(best_mbit_s).map(|(own, best)| own / best);
@@ -69,11 +105,17 @@ pub(super) fn evaluate_expectations(recording: &Recording, summary: &Summary) ->
     let limits = measurements
         .into_iter()
         .chain(lower_bounds)
+        .chain(expect.settled.iter().flat_map(|settled| measure_settled(settled, analysis, summary)))
         .map(|(key, limit, value)| (key.to_owned(), limit, value));
     let expectations = limits.chain(sender_bounds).filter_map(|(key, limit, measured)| {
         let limit = limit?;
-        let is_met = measured
-            .is_some_and(|value| if key.starts_with("min_") { value >= limit } else { value <= limit });
+        let is_met = measured.is_some_and(|value| {
+            if key.trim_start_matches("settled.").starts_with("min_") {
+                value >= limit
+            } else {
+                value <= limit
+            }
+        });
         Some(Expectation { key, limit, measured, is_met })
     });
     expectations.collect()

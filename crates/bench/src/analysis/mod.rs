@@ -54,7 +54,7 @@ pub fn summarize(recording: &Recording) -> Summary {
         }),
         transactions: transactions.summarize_all(),
         named_senders: transactions.summarize_named_senders(),
-        disturbance: disturbance::summarize_disturbance(scenario, &round_rows),
+        disturbance: disturbance::summarize_disturbance(&recording.plan, &round_rows),
         network: Some(network::summarize_network(recording)),
         subscribers: Subscribers::default(),
         combine: usage.summarize_combining(streams.find_max_backlog()),
@@ -86,7 +86,7 @@ pub fn summarize(recording: &Recording) -> Summary {
             _ => {}
         }
     }
-    summary.expectations = expectations::evaluate_expectations(recording, &summary);
+    summary.expectations = expectations::evaluate_expectations(recording, &transactions, &summary);
     summary
 }
 

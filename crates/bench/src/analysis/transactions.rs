@@ -34,6 +34,12 @@ impl<'a> TransactionAnalysis<'a> {
         self.summarize_transactions(self.transactions.iter())
     }
 
+    pub fn summarize_from(&self, start_s: f64) -> Transactions {
+        self.summarize_transactions(
+            self.transactions.iter().filter(|transaction| transaction.time_us >= convert_to_us(start_s)),
+        )
+    }
+
     pub fn summarize_named_senders(&self) -> BTreeMap<String, Transactions> {
         let senders = (0..).zip(&self.recording.plan.scenario.load.named_senders);
         let summaries = senders.map(|(index, sender)| {

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context as _;
 use rayon::prelude::*;
 use tiercert_client::Height;
-use tiercert_devnet::LocalValidator;
+use tiercert_devnet::{Exit, LocalValidator};
 use tiercert_report::results::UnexpectedExit;
 use tiercert_types::development::Diagnostics;
 
@@ -172,17 +172,10 @@ impl<'a> Timeline<'a> {
     /// Records processes that have exited, passes the clock correction on, and repeats failed requests.
     pub fn supervise_validators(&mut self) -> anyhow::Result<()> {
         while let Some(exit) = self.validators.cluster.poll_exit() {
-            tracing::warn!("{exit}");
             self.update_probes();
-            let log = String::from_utf8_lossy(&fs::read(&exit.log).unwrap_or_default()).into_owned();
-            let lines: Vec<&str> = log.lines().collect();
-            self.context.recorder.record(Event::Exit(Box::new(UnexpectedExit {
-                validator: exit.index,
-                time_s: convert_to_seconds(self.context.get_time_us()),
-                status: exit.status.to_string(),
-                log_tail: lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"),
-            })));
+            self.record_unexpected_exit(&exit);
         }
+        self.record_shutdowns();
         let offset_us = self.context.clock.get_offset_us();
         if (offset_us - self.validators.clock_offset_us).abs() >= MIN_OFFSET_CHANGE_US {
             self.validators.clock_offset_us = offset_us;
@@ -190,6 +183,30 @@ impl<'a> Timeline<'a> {
             return Ok(());
         }
         self.validators.apply_faults()
+    }
+
+    fn record_shutdowns(&mut self) {
+        while let Some(exit) = self.validators.cluster.poll_termination() {
+            match exit.status.success() {
+                true => self
+                    .context
+                    .recorder
+                    .record(Event::Shutdown { validator: exit.index, time_us: self.context.get_time_us() }),
+                false => self.record_unexpected_exit(&exit),
+            }
+        }
+    }
+
+    fn record_unexpected_exit(&self, exit: &Exit) {
+        tracing::warn!("{exit}");
+        let log = String::from_utf8_lossy(&fs::read(&exit.log).unwrap_or_default()).into_owned();
+        let lines: Vec<&str> = log.lines().collect();
+        self.context.recorder.record(Event::Exit(Box::new(UnexpectedExit {
+            validator: exit.index,
+            time_s: convert_to_seconds(self.context.get_time_us()),
+            status: exit.status.to_string(),
+            log_tail: lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"),
+        })));
     }
 
     /// Records the new traces that are complete or too old to become so, or with `is_last` all new ones.
@@ -243,7 +260,7 @@ impl<'a> Timeline<'a> {
         };
         self.untraced.extend(targets.iter().filter(|_| kind.requires_catch_up()));
         let mut killed = self.validators.cluster.get_running_indices();
-        killed.retain(|validator| kind.kills_process() && targets.contains(validator));
+        killed.retain(|validator| kind.sends_sigkill() && targets.contains(validator));
         self.validators.active_faults.insert(fault, targets.clone());
         self.validators.apply_faults()?;
         self.update_probes();
@@ -260,6 +277,7 @@ impl<'a> Timeline<'a> {
         let (planned, kind) = (&context.plan.faults[fault], context.plan.faults[fault].spec.kind);
         if kind.kills_process() {
             self.wait_for_audits()?;
+            self.record_shutdowns();
         }
         self.change_disks(&targets, |validator, local| match kind {
             FaultKind::WipeDisk => Ok(empty_directory(&local.data_dir)?),

@@ -102,7 +102,12 @@ impl Validators {
             self.take_readings(&[&to_kill[..], &to_pause].concat(), Duration::ZERO);
         }
         let changes_pids = !to_kill.is_empty() || !to_spawn.is_empty();
-        self.cluster.kill(&to_kill);
+        let is_graceful = |validator: &u32| !self.has_fault(*validator, FaultKind::sends_sigkill);
+        let to_terminate = Vec::from_iter(to_kill.iter().copied().filter(is_graceful));
+        // A validator may still be shutting down when another fault kills it, or when it is due to restart.
+        let abrupt = self.select_local(|validator| !is_graceful(&validator));
+        self.cluster.terminate(&to_terminate);
+        self.cluster.kill(&[&abrupt[..], &to_spawn].concat());
         self.killed.extend(to_kill);
         let configured_faults = map_concurrently(&to_spawn, Duration::ZERO, |&validator| {
             let (path, faults) =

@@ -52,4 +52,25 @@ pub struct Expect {
     /// By the name of a sender: its completed divided by its scheduled transactions.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub min_completed_sender_fraction: BTreeMap<String, f64>,
+    /// From the launch of the validators until every host has a saved block.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_first_saved_block_s: Option<f64>,
+    /// The mean CPU time of a validator for a block, without the combining.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_mean_cpu_ms_per_block: Option<f64>,
+    /// The same for the busiest validator.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_busiest_cpu_ms_per_block: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled: Option<Settled>,
+}
+
+/// Further limits, on the rounds and transactions that are scheduled from `from_s` on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settled {
+    pub from_s: f64,
+    pub max_full_p50_ms: Option<f64>,
+    pub max_round_ms: Option<f64>,
+    pub min_completed_transaction_fraction: Option<f64>,
 }

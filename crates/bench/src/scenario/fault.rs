@@ -23,9 +23,31 @@ pub struct Fault {
     /// For `staggered_partition`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stagger_s: Option<f64>,
+    /// The start is later by a time below this, drawn from the seed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub jitter_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repeat: Option<Repeat>,
+}
+
+/// The fault occurs `count` times in all, each time on the next of the validators that its target allows.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Repeat {
+    pub count: u16,
+    pub interval_s: f64,
 }
 
 impl Fault {
+    pub fn get_occurrence_count(&self) -> usize {
+        self.repeat.map_or(1, |repeat| repeat.count.into())
+    }
+
+    /// Returns the start of the occurrence with index `occurrence`, without jitter.
+    pub fn get_start_s(&self, occurrence: usize) -> Option<f64> {
+        Some(self.at_s? + occurrence as f64 * self.repeat.map_or(0.0, |repeat| repeat.interval_s))
+    }
+
     /// Returns the time between the cuts of two groups of a staggered partition.
     pub fn get_stagger_s(&self) -> f64 {
         self.stagger_s.unwrap_or(2.0)
@@ -37,6 +59,7 @@ impl Fault {
             FaultKind::ForgeShares | FaultKind::StaleShares => {
                 self.probability.is_none_or(|probability| probability > 0.1)
             }
+            FaultKind::Stop => true,
             kind => !kind.halts_process() && !kind.is_partition(),
         }
     }
@@ -47,6 +70,7 @@ impl Fault {
 #[strum(serialize_all = "snake_case")]
 pub enum FaultKind {
     Kill,
+    Stop,
     Pause,
     Partition,
     StaggeredPartition,
@@ -64,8 +88,12 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    /// Whether the target's process is dead for the duration of the fault.
+    /// Whether the target's process ends, and is restarted at the end of the fault.
     pub fn kills_process(self) -> bool {
+        self == Self::Stop || self.sends_sigkill()
+    }
+
+    pub fn sends_sigkill(self) -> bool {
         self == Self::Kill || self.loses_data()
     }
 
@@ -121,6 +149,9 @@ pub struct Target {
     /// The index of a host in the hosts file.
     pub host: Option<usize>,
     pub role: Option<Role>,
+    /// The index of one validator.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub validator: Option<u32>,
 }
 
 /// A number of validators. The named ones follow the size of the cluster.
@@ -155,7 +186,7 @@ impl Target {
             (Some(Count::FaultBound), _) => get_fault_bound(validator_count),
             (Some(Count::AboveFaultBound), _) => get_fault_bound(validator_count) + 1,
             (None, Some(fraction)) => (fraction * group_size as f64).round() as usize,
-            (None, None) if self.role.is_some() => 1,
+            (None, None) if self.role.is_some() || self.validator.is_some() => 1,
             (None, None) => group_size,
         }
     }

@@ -15,7 +15,7 @@ use tiercert_types::{Parameters, development::CombineMode};
 
 use self::network::is_link_between;
 use crate::time::{convert_to_seconds, convert_to_us};
-pub use expect::Expect;
+pub use expect::{Expect, Settled};
 pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
 pub use load::{Burst, Load, Sender};
 pub use network::Network;

@@ -30,6 +30,15 @@ fn errors_name_the_key_and_the_line() {
         ),
         ("validators = 4\nregions = [{ name = \"x\" }, { name = \"y\" }]", "no link between \"x\" and \"y\""),
         ("validators = 4\nname = ", "line 2"),
+        ("validators = 4\nfaults = [{ kind = 'stop', target.validator = 4 }]", "must be from 0 to 3, not 4"),
+        (
+            "validators = 4\nfaults = [{ kind = 'stop', target.count = 1, jitter_s = 1 }]",
+            "at_s`: is required",
+        ),
+        (
+            "validators = 4\n[[faults]]\nkind = 'stop'\ntarget.count = 1\nat_s = 1\nrepeat = { count = 3, interval_s = 60 }",
+            "last occurrence at 121 s",
+        ),
         ("validators = 4\nexpect.min_completed_transaction_fraction = 25", "must be from 0 to 1, not 25"),
         (
             "validators = 4\nnetwork.loss_percent = 1",
@@ -92,7 +101,7 @@ fn floor_follows_shortest_paths_and_quorum_sizes() {
 #[test]
 fn every_shipped_scenario_is_valid_at_any_size() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let entries = ["", "failures", "faults", "ordinary"]
+    let entries = ["", "failures", "faults", "ordinary", "scale"]
         .into_iter()
         .flat_map(|name| root.join(name).read_dir().unwrap());
     let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();

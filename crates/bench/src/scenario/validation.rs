@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use tiercert_types::{MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS};
 
-use super::{Burst, Fault, FaultKind, Role, Scenario, network::is_link_between};
+use super::{Burst, Fault, FaultKind, Role, Scenario, Target, network::is_link_between};
 
 /// Each payload starts with a unique prefix of this size.
 const MIN_PAYLOAD_BYTES: usize = 16;
@@ -60,7 +60,7 @@ impl Scenario {
         check_range("combine.share_cost_ms", self.combine.share_cost_ms, 0.01..=100.0)?;
         check_range("combine.share_width", self.combine.share_width.map(|width| width as f64), 1.0..=64.0)?;
         for (key, count) in [
-            ("faults", self.faults.len()),
+            ("faults", self.faults.iter().map(|fault| fault.get_occurrence_count().max(1)).sum()),
             ("load.bursts", self.load.bursts.len()),
             ("load.named_senders", self.load.named_senders.len()),
         ] {
@@ -155,10 +155,16 @@ impl Scenario {
         for (name, fraction) in [
             ("min_completed_transaction_fraction", expect.min_completed_transaction_fraction),
             ("max_missed_slot_fraction", expect.max_missed_slot_fraction),
+            (
+                "settled.min_completed_transaction_fraction",
+                expect.settled.as_ref().and_then(|settled| settled.min_completed_transaction_fraction),
+            ),
             ("min_throughput_fraction", expect.min_throughput_fraction),
         ] {
             check_range(&format!("expect.{name}"), fraction, 0.0..=1.0)?;
         }
+        let settled_s = expect.settled.as_ref().map(|settled| settled.from_s);
+        check_range("expect.settled.from_s", settled_s, 0.0..=self.duration_s)?;
         for (name, &fraction) in &expect.min_completed_sender_fraction {
             let key = format!("expect.min_completed_sender_fraction.{name}");
             let is_known = self.load.named_senders.iter().any(|sender| sender.name == *name);
@@ -214,6 +220,18 @@ impl Scenario {
         Ok(())
     }
 
+    fn validate_occurrences(&self, key: &str, fault: &Fault) -> Result<(), KeyError> {
+        let is_timed = fault.at_s.is_some() || (fault.jitter_s.is_none() && fault.repeat.is_none());
+        require(is_timed, &format!("{key}.at_s"), "is required with `jitter_s` and `repeat`")?;
+        check_range(&format!("{key}.jitter_s"), fault.jitter_s, 0.0..=self.duration_s)?;
+        let Some(repeat) = fault.repeat else { return Ok(()) };
+        check_range(&format!("{key}.repeat.count"), f64::from(repeat.count), 1.0..=MAX_ENTRY_COUNT as f64)?;
+        check_range(&format!("{key}.repeat.interval_s"), repeat.interval_s, 0.001..=MAX_DURATION_S)?;
+        let last_start_s = fault.get_start_s(usize::from(repeat.count) - 1).unwrap_or_default();
+        let message = format!("starts the last occurrence at {last_start_s} s, after `duration_s`");
+        require(last_start_s <= self.duration_s, &format!("{key}.repeat"), &message)
+    }
+
     fn validate_fault(&self, key: &str, fault: &Fault) -> Result<(), KeyError> {
         check_range(&format!("{key}.at_s"), fault.at_s, -self.warmup_s..=self.duration_s)?;
         check_range(&format!("{key}.duration_s"), fault.duration_s, 0.0..=MAX_DURATION_S)?;
@@ -221,6 +239,7 @@ impl Scenario {
         check_range(&format!("{key}.delay_ms"), fault.delay_ms.map(|delay| delay as f64), 0.0..=600_000.0)?;
         check_range(&format!("{key}.offset_ms"), fault.offset_ms.map(|offset| offset as f64), -1e11..=1e11)?;
         check_range(&format!("{key}.stagger_s"), fault.stagger_s, 0.001..=MAX_DURATION_S)?;
+        self.validate_occurrences(key, fault)?;
         let kind = fault.kind;
         let is_staggered = kind == FaultKind::StaggeredPartition;
         let sends_bad_shares = matches!(kind, FaultKind::ForgeShares | FaultKind::StaleShares);
@@ -252,13 +271,23 @@ impl Scenario {
         )?;
         let message = "is required for a target with a `role`";
         require(target.role.is_none() || fault.at_s.is_some(), &format!("{key}.at_s"), message)?;
+        self.validate_target(format!("{key}.target"), target)
+    }
 
-        let key = format!("{key}.target");
+    fn validate_target(&self, key: String, target: &Target) -> Result<(), KeyError> {
+        check_range(
+            &format!("{key}.validator"),
+            target.validator.map(f64::from),
+            0.0..=(self.validators - 1) as f64,
+        )?;
+        let is_alone =
+            target.validator.is_none() || Target { validator: None, ..target.clone() } == Target::default();
+        require(is_alone, &key, "may combine `validator` with no other key")?;
         check_range(&format!("{key}.fraction"), target.fraction, 0.0..=1.0)?;
         require(
             *target != Default::default(),
             &key,
-            "needs `fraction`, `count`, `region`, `host` or `role`",
+            "needs `fraction`, `count`, `region`, `host`, `role` or `validator`",
         )?;
         require(
             target.fraction.is_none() || target.count.is_none(),

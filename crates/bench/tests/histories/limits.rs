@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use tiercert_bench::{
     format_summary,
-    history::{Event, KernelCounters, NetworkUsage, Outcome, Refusal},
+    history::{Event, HostUsage, KernelCounters, NetworkUsage, Outcome, Refusal, ValidatorUsage},
 };
-use tiercert_report::results::EmulatorSummary;
+use tiercert_report::results::{EmulatorSummary, Startup};
 
 use crate::support::Run;
 
@@ -170,4 +170,48 @@ fn measured_network_replaces_the_declared_one_and_each_value_is_marked() {
     })));
     assert_text(&run, "0.3% (measured)");
     assert_text(&run, "(BOTTLENECK)");
+}
+
+#[test]
+fn rounds_can_become_normal_after_a_fault_that_left_no_normal_round() {
+    let slots = Vec::from_iter((0..10).chain(22..40));
+    let mut run = create_disturbed_run(&slots, &[22, 23]);
+    run.history.header.scenario.faults[0].duration_s = Some(5.0);
+    assert_eq!(evaluate_limits(&run)["max_time_to_normal_s"], (Some(7.0), true));
+}
+
+#[test]
+fn settled_limits_cover_only_the_rounds_and_transactions_from_their_start() {
+    let mut run = create_disturbed_run(&Vec::from_iter(0..40), &[19]);
+    let limits = "max_round_ms = 250, min_completed_transaction_fraction = 1";
+    for event in &mut run.history.events {
+        if let Event::Transaction(100, outcome) = event {
+            *outcome = Outcome::Refused;
+        }
+    }
+    for (from_s, expected_ms, is_met) in [(1, 301.0, false), (10, 201.0, true)] {
+        run.override_scenario(&[&format!("expect.settled={{ from_s = {from_s}, {limits} }}")]);
+        let limits = evaluate_limits(&run);
+        assert_eq!(limits["settled.max_round_ms"], (Some(expected_ms), is_met));
+        assert_eq!(limits["settled.min_completed_transaction_fraction"].1, is_met);
+    }
+}
+
+#[test]
+fn limits_on_costs_and_the_start_are_missed_without_a_measurement() {
+    let mut run = Run::new();
+    run.override_scenario(&[
+        "expect={ max_first_saved_block_s = 9, max_mean_cpu_ms_per_block = 3, max_busiest_cpu_ms_per_block = 3 }",
+    ]);
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), [(None, false); 3]);
+    run.history.header.startup = Some(Startup { first_saved_block_s: 2.0, ready_s: 3.0, unready_count: 0 });
+    run.add_event(Event::HostUsage(HostUsage { span_s: 2.0, ..Default::default() }));
+    for (cpu_us, combine_cpu_us) in [(16_000, 0), (40_000, 36_000)] {
+        let mut usage = ValidatorUsage { running_s: 2.0, cpu_us, ..Default::default() };
+        usage.statistics.combine_cpu_us = combine_cpu_us;
+        run.add_event(Event::ValidatorUsage(Box::new(usage)));
+    }
+    let expected = [(Some(4.0), false), (Some(2.0), true), (Some(2.5), true)];
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), expected);
+    assert!(format_summary(&run.summarize()).contains("amplification not measured"));
 }

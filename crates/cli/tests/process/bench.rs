@@ -138,6 +138,21 @@ fn chain_continues_after_all_validators_restart_and_a_disk_is_wiped() {
 }
 
 #[test]
+fn stopped_validators_exit_in_order_and_are_restarted_on_the_given_ports() {
+    let bench = Bench::new(
+        r#"{ kind = "stop", target.count = 1, at_s = 0, duration_s = 7, repeat = { count = 2, interval_s = 0.5 } }"#,
+    );
+    let ports = PortRange::reserve(14, None).unwrap();
+    let summary = bench.run(&format!("--set validators=7 --keep-data --base-port {}", ports.get_port(0)));
+    assert!(summary.faults.len() == 2 && summary.faults.iter().all(|fault| fault.catch_up_s.is_some()));
+    let events = bench.read_events("history-0-0.jsonl.gz");
+    assert_eq!(events.iter().filter(|event| matches!(event, Event::Shutdown { .. })).count(), 2);
+    let manifest_path = bench.find_cluster_directory().unwrap().join("cluster.json");
+    let manifest: Manifest = tiercert_config::read_json(&manifest_path).unwrap();
+    assert_eq!(manifest.validators[0].api_url, format!("http://127.0.0.1:{}", ports.get_port(0)));
+}
+
+#[test]
 fn stages_leave_out_the_traces_of_a_validator_with_a_wrong_clock() {
     let bench = Bench::new(
         r#"{ kind = "clock_skew", target.role = "observer", offset_ms = 10_800_000, at_s = 0.5 }"#,
