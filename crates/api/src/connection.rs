@@ -4,7 +4,15 @@
 //! chunk of a response carries a guard that lives until the chunk is written, which reveals a client that does
 //! not read, whether it stalls TCP or withholds HTTP/2 flow-control credit.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Router,
@@ -16,13 +24,18 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep},
+};
 use tower::ServiceExt;
 
 use crate::{
     browser::RequestKind,
     budget::{Reservation, attach_guard},
-    error::{ApiError, Result},
+    error::{ApiError, ErrorCode, Result},
+    memory::{Account, Charge},
+    socket::MeteredSocket,
     state::ApiState,
 };
 
@@ -72,7 +85,24 @@ impl Activity {
 
 pub(crate) struct Connection {
     api: Arc<ApiState>,
+    pub account: Arc<Account>,
+    ended_request_count: Arc<AtomicUsize>,
     activity: Mutex<Activity>,
+}
+
+/// Accounts for a request from the arrival of its header until the end of its response.
+pub(crate) struct RequestGuard {
+    _charge: Charge,
+    /// `None` if the HTTP/2 library keeps the stream after the response.
+    ended_request_count: Option<Arc<AtomicUsize>>,
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        if let Some(count) = &self.ended_request_count {
+            count.fetch_add(1, Relaxed);
+        }
+    }
 }
 
 impl Connection {
@@ -86,7 +116,22 @@ impl Connection {
             transfers: Default::default(),
             transfer_count: 0,
         };
-        Self { api, activity: Mutex::new(activity) }
+        let account = Account::new(api.connection_memory.clone());
+        Self { api, account, ended_request_count: Arc::default(), activity: Mutex::new(activity) }
+    }
+
+    pub fn meter_socket(&self, socket: TcpStream) -> MeteredSocket {
+        MeteredSocket::new(socket, self.account.clone(), self.ended_request_count.clone())
+    }
+
+    pub fn begin_request(&self, request: &mut Request<Incoming>) -> RequestGuard {
+        let ended_request_count = Some(self.ended_request_count.clone());
+        RequestGuard { _charge: self.account.charge_request(request), ended_request_count }
+    }
+
+    /// The tasks of HTTP/2 requests can run before that of their closed connection has ended.
+    fn ensure_open(&self) -> io::Result<()> {
+        if self.activity.lock().is_closed { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
     }
 
     pub fn reserve_slot(&self) -> Result<()> {
@@ -176,17 +221,21 @@ impl Drop for Transfer {
 /// Keeps a connection busy from the routing of a request until the last chunk of its response is written.
 struct Exchange {
     connection: Arc<Connection>,
-    _reservation: Reservation,
+    _guards: (Reservation, RequestGuard),
 }
 
 impl Exchange {
-    fn begin(connection: Arc<Connection>, reservation: Reservation) -> Arc<Self> {
+    fn begin(connection: Arc<Connection>, guards: (Reservation, RequestGuard)) -> Arc<Self> {
         connection.activity.lock().exchange_count += 1;
-        Arc::new(Self { connection, _reservation: reservation })
+        Arc::new(Self { connection, _guards: guards })
     }
 
     fn track_chunk(self: &Arc<Self>, chunk: Bytes) -> Bytes {
-        attach_guard(chunk, (self.connection.begin_transfer(TransferKind::ResponseChunk), self.clone()))
+        let charge = self.connection.account.charge_bytes(chunk.len());
+        attach_guard(
+            chunk,
+            (self.connection.begin_transfer(TransferKind::ResponseChunk), charge, self.clone()),
+        )
     }
 }
 
@@ -203,26 +252,40 @@ impl Drop for Exchange {
 /// Answers one request. An error closes the HTTP/1 connection or resets the HTTP/2 stream.
 pub(crate) async fn handle_request(
     connection: Arc<Connection>,
+    mut guard: RequestGuard,
     router: Router,
     request: Request<Incoming>,
 ) -> io::Result<Response> {
+    connection.ensure_open()?;
     let api = connection.api.clone();
     let (kind, version) = (RequestKind::from_request(&request), request.version());
-    let (reservation, refusal) = match connection.admit_request().await {
-        Ok(reservation) => (reservation, None),
-        Err(error) => (api.refusals.reserve(1).map_err(io::Error::other)?, Some(error)),
+    let admission = async {
+        match connection.admit_request().await {
+            Ok(reservation) => io::Result::Ok((reservation, None)),
+            Err(error) => Ok((api.refusals.reserve(1).map_err(io::Error::other)?, Some(error))),
+        }
     };
+    // A refused body is read too, or its arrival could reset the connection before the response is read. It is read
+    // during the admission, or it would wait in the library, outside `max_request_bytes`.
+    let upload = async {
+        let _transfer = connection.begin_transfer(TransferKind::RequestBody);
+        Ok(api.uploads.buffer_request(request).await)
+    };
+    let result = tokio::try_join!(biased; admission, upload);
+    let is_body_unread =
+        |error: &ApiError| matches!(error.get_code(), ErrorCode::TooLarge | ErrorCode::Timeout);
+    if result.as_ref().map_or(true, |(_, request)| request.as_ref().is_err_and(is_body_unread)) {
+        guard.ended_request_count = None;
+    }
+    let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;
-    let transfer = connection.begin_transfer(TransferKind::RequestBody);
-    // A refused body is read too, or its arrival could reset the connection before the response is read.
-    let request = api.uploads.buffer_request(request).await;
-    drop(transfer);
-    let exchange = Exchange::begin(connection, reservation);
+    let exchange = Exchange::begin(connection, (reservation, guard));
     let response = match (kind.build_unrouted_response(), refusal.map_or(request, Err)) {
         (Some(response), _) => response,
         (None, Ok(request)) => router.oneshot(request).await.into_response(),
         (None, Err(error)) => error.into_response(),
     };
+    exchange.connection.ensure_open()?;
     if let Some(error) = response.extensions().get::<ApiError>() {
         api.error_counts[error.get_code() as usize].inc();
     }

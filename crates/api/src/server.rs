@@ -1,6 +1,12 @@
 //! The accept loop: the connection limit, eviction, timeouts and shutdown.
 
-use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BinaryHeap, HashMap},
+    io,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use hyper::service::service_fn;
@@ -21,6 +27,7 @@ use tokio::{
 use crate::{
     command::Command,
     connection::{Connection, handle_request},
+    forwarded::find_forwarded_address,
     ledger::Ledger,
     routes::{LocalClient, build_router},
     state::ApiState,
@@ -36,6 +43,8 @@ const EVICTION_BATCH_DIVISOR: usize = 64;
 /// Bounds a request's header, and the response data that is buffered for a connection or an HTTP/2 stream.
 const BUFFER_BYTES: usize = 16 << 10;
 const MAX_HTTP2_STREAMS: u32 = 16_384;
+/// The malformed streams after which an HTTP/2 connection is closed. The library keeps each for some seconds.
+const MAX_HTTP2_STREAM_ERRORS: usize = 64;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Serves the API on `listener` until `shutdown` completes, then ends streams and waits with `syncing`.
@@ -97,6 +106,7 @@ impl Server {
             .http2()
             .max_concurrent_streams(MAX_HTTP2_STREAMS)
             .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
+            .max_local_error_reset_streams(MAX_HTTP2_STREAM_ERRORS)
             .max_send_buf_size(BUFFER_BYTES);
         let router = build_router(api.clone());
         Self { api, router, builder: Arc::new(builder), tasks: JoinSet::new(), connections: HashMap::new() }
@@ -126,6 +136,7 @@ impl Server {
                     self.close_connection(result.map_or_else(|error| error.id(), |(id, ())| id));
                 }
                 () = sleep(ACCEPT_RETRY_DELAY), if !can_accept => self.evict_idle_connections(),
+                () = api.connection_memory.exhausted.notified() => self.evict_largest_connections(),
                 () = &mut exhaustion => {
                     self.evict_matching_connections(Connection::is_stalled);
                     exhaustion.set(wait_for_exhaustion(&api));
@@ -152,6 +163,7 @@ impl Server {
         let local_client = addresses.and_then(|(peer, own)| LocalClient::from_addresses(peer.ip(), own.ip()));
         let (router, builder, shared) = (self.router.clone(), self.builder.clone(), connection.clone());
         let handle = self.tasks.spawn(async move {
+            let socket = shared.meter_socket(socket);
             let service = service_fn(|mut request: hyper::Request<_>| {
                 if let Some(local_client) = local_client {
                     request.extensions_mut().insert(local_client);
@@ -159,7 +171,8 @@ impl Server {
                 let forwarded = local_client.and_then(|_| find_forwarded_address(request.headers()));
                 let address = forwarded.or(addresses.map(|(peer, _)| peer.ip()));
                 request.extensions_mut().insert(address.map(ClientId::from).unwrap_or_default());
-                Box::pin(handle_request(shared.clone(), router.clone(), request))
+                let guard = shared.begin_request(&mut request);
+                Box::pin(handle_request(shared.clone(), guard, router.clone(), request))
             });
             if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
                 tracing::trace!(%error, "an API connection failed");
@@ -197,24 +210,24 @@ impl Server {
         self.evict_connections(batch.take(batch_size).map(|(_, id)| id));
     }
 
+    /// Leaves a margin below `max_connection_bytes`, to amortize the search.
+    fn evict_largest_connections(&mut self) {
+        let connections = self.connections.iter();
+        let mut sizes: BinaryHeap<_> =
+            connections.map(|(id, (connection, _))| (connection.account.get_used_bytes(), *id)).collect();
+        let mut used_bytes: usize = sizes.iter().map(|(byte_count, _)| byte_count).sum();
+        let max_bytes = self.api.connection_memory.max_bytes;
+        while used_bytes > max_bytes - max_bytes / EVICTION_BATCH_DIVISOR
+            && let Some((byte_count, id)) = sizes.pop()
+        {
+            used_bytes -= byte_count;
+            self.evict_connections([id]);
+        }
+    }
+
     fn evict_matching_connections(&mut self, predicate: fn(&Connection, Instant) -> bool) {
         let now = Instant::now();
         let matching = self.connections.iter().filter(|(_, (connection, _))| predicate(connection, now));
         self.evict_connections(matching.map(|(id, _)| *id).collect::<Vec<_>>());
     }
-}
-
-/// The client for which a reverse proxy speaks. The proxy appends it, so only the last entry is not the client's own.
-fn find_forwarded_address(headers: &hyper::HeaderMap) -> Option<std::net::IpAddr> {
-    headers
-        .get_all("x-forwarded-for")
-        .iter()
-        .next_back()?
-        .to_str()
-        .ok()?
-        .rsplit(',')
-        .next()?
-        .trim()
-        .parse()
-        .ok()
 }

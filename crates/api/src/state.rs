@@ -13,6 +13,7 @@ use crate::{
     error::ErrorCode,
     history::History,
     ledger::Ledger,
+    memory::ConnectionMemory,
     uploads::Uploads,
     waits::Waits,
 };
@@ -33,6 +34,7 @@ pub(crate) struct ApiState {
     pub waits: Waits,
     pub uploads: Uploads,
     pub connections: Arc<Budget>,
+    pub connection_memory: Arc<ConnectionMemory>,
     pub requests: Arc<Budget>,
     /// Asks the accept loop to close the stalled connections.
     pub requests_exhausted: Notify,
@@ -66,6 +68,7 @@ impl ApiState {
             uploads: Uploads::new(&limits),
             waits: Waits::new(ledger.clone()),
             connections: Budget::new("connections", connection_limit),
+            connection_memory: ConnectionMemory::new(limits.max_connection_bytes),
             requests: Budget::new("requests in progress", request_limit),
             requests_exhausted: Notify::new(),
             refusals: Budget::new("unread refusals", MAX_SHORT_REQUESTS),

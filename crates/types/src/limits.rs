@@ -16,6 +16,8 @@ pub struct Limits {
     pub max_request_bytes: usize,
     /// Bytes of the blocks and replay batches that clients are reading. It refuses no request.
     pub max_response_bytes: usize,
+    /// Bytes of request headers, unread responses and HTTP/2 streams. Above it, the largest connections are closed.
+    pub max_connection_bytes: usize,
     /// The value to which a larger `timeout_ms` is lowered.
     pub max_wait_timeout_ms: u64,
     /// The time for a client to send a request's header or body, and to read 16 KiB of a response.
@@ -32,6 +34,7 @@ impl Default for Limits {
             max_waits: 8192,
             max_request_bytes: 8 << 20,
             max_response_bytes: 12 << 20,
+            max_connection_bytes: 256 << 20,
             max_wait_timeout_ms: 130_000,
             io_timeout_ms: 10_000,
             idle_timeout_ms: 120_000,

@@ -269,17 +269,24 @@ async fn a_wait_times_out_at_the_capped_timeout() {
 async fn a_submission_is_charged_to_the_address_that_a_local_proxy_appended() {
     let validator = Validator::start();
     let cases = [
-        (None, "127.0.0.1"),
-        (Some("unknown"), "127.0.0.1"),
-        (Some("192.0.2.1, 192.0.2.2"), "192.0.2.2"),
-        (Some("::ffff:192.0.2.3"), "192.0.2.3"),
-        (Some("2001:db8:0:1::5"), "2001:db8:0:1::"),
+        ("", "127.0.0.1"),
+        ("x-forwarded-for: unknown", "127.0.0.1"),
+        ("x-forwarded-for: 192.0.2.1, 192.0.2.2", "192.0.2.2"),
+        ("x-forwarded-for: \u{e9}, 192.0.2.2:4711", "192.0.2.2"),
+        ("x-forwarded-for: ::ffff:192.0.2.3", "192.0.2.3"),
+        ("x-forwarded-for: 2001:db8:0:1::5", "2001:db8:0:1::"),
+        ("x-forwarded-for: [2001:db8:0:1::5]", "2001:db8:0:1::"),
+        ("x-forwarded-for: [2001:db8:0:1::5]:4711", "2001:db8:0:1::"),
+        ("x-forwarded-for: 192.0.2.2\nforwarded: for=192.0.2.1", "192.0.2.2"),
+        ("forwarded: for=\"192.0.2.1, proto=https; For=192.0.2.3;by=192.0.2.1", "192.0.2.3"),
+        ("forwarded: for=192.0.2.1\nforwarded: for=\"[2001:db8:0:1::5]:_port\"", "2001:db8:0:1::"),
+        ("forwarded: for=192.0.2.1, for=_hidden", "127.0.0.1"),
     ];
-    for ((header, _), transaction) in cases.iter().zip(build_transactions(cases.len(), 16)) {
+    for ((headers, _), transaction) in cases.iter().zip(build_transactions(cases.len(), 16)) {
         let mut request = build_submission("", &transaction);
-        request.headers_mut().extend(header.map(|value| {
-            (hyper::header::HeaderName::from_static("x-forwarded-for"), value.parse().unwrap())
-        }));
+        for (name, value) in headers.lines().filter_map(|line| line.split_once(": ")) {
+            request.headers_mut().append(name, value.as_bytes().try_into().unwrap());
+        }
         assert_eq!(validator.send(request).await.status, 202);
     }
     let expected = cases

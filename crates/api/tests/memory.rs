@@ -1,0 +1,132 @@
+//! The server's heap stays within its limits, whatever HTTP/2 clients send. It has its own binary for the allocator.
+
+#[allow(dead_code, reason = "the tests of `server` use the rest")]
+#[path = "server/client.rs"]
+mod client;
+#[allow(dead_code, reason = "the tests of `server` use the rest")]
+#[path = "server/validator.rs"]
+mod validator;
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use client::{Reply, TEST_TIMEOUT, build_get, connect_http2};
+use tiercert_api::Limits;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    time::timeout,
+};
+use validator::Validator;
+
+const MAX_CONNECTION_BYTES: usize = 8 << 20;
+/// The buffers of the connections, and the requests of the one read that passes the limit.
+const MAX_EXCESS_BYTES: usize = 8 << 20;
+const CONNECTION_COUNT: usize = 40;
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+static HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
+static PEAK_HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+// SAFETY: both methods only count, and pass their arguments to `System`.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        PEAK_HEAP_BYTES.fetch_max(HEAP_BYTES.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+        // SAFETY: the caller meets the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        HEAP_BYTES.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: the caller meets the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// The type, flags and payload.
+type Frame = (u8, u8, Vec<u8>);
+
+fn encode_frame((kind, flags, payload): &Frame, stream_id: u32) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[*kind, *flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// Each of the `field_count` further fields takes one byte: the index of `accept-encoding` in HPACK's static table.
+fn build_headers(method: &str, path: &str, field_count: usize, flags: u8) -> Frame {
+    let encode_literal = |index, text: &str| [&[index, text.len() as u8], text.as_bytes()].concat();
+    let fields = [encode_literal(2, method), vec![0x86], encode_literal(4, path), vec![0x90; field_count]];
+    (HEADERS, END_HEADERS | flags, fields.concat())
+}
+
+/// Returns a connection's bytes: no flow-control credit for responses, `frames` on each stream, and a ping.
+fn encode_connection(stream_count: u32, frames: &[Frame]) -> Vec<u8> {
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend(encode_frame(&(SETTINGS, 0, vec![0, 4, 0, 0, 0, 0]), 0));
+    for index in 0..stream_count {
+        bytes.extend(frames.iter().flat_map(|frame| encode_frame(frame, 2 * index + 1)));
+    }
+    [bytes, encode_frame(&(PING, 0, vec![0; 8]), 0)].concat()
+}
+
+/// Returns once the server has answered the ping. Fails if it closes the connection.
+async fn send_frames(socket: &mut TcpStream, bytes: &[u8]) -> std::io::Result<()> {
+    let (reader, mut writer) = socket.split();
+    let read_until_ping = async {
+        let (mut reader, mut header) = (BufReader::new(reader), [0; 9]);
+        while header[3] != PING {
+            reader.read_exact(&mut header).await?;
+            reader.read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()]).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(writer.write_all(bytes), read_until_ping).map(drop)
+}
+
+#[tokio::test]
+async fn http2_clients_hold_bounded_memory_and_small_connections_continue() {
+    let post = |field_count| build_headers("POST", "/v1/transactions", field_count, 0);
+    let mut oversized_post = post(0);
+    oversized_post.2.extend(b"\x0f\x0d\x0899999999");
+    let cases = [
+        ("streams without a body", 16_000, vec![post(0)]),
+        ("streams that the client resets", 2000, vec![post(0), (RST_STREAM, 0, vec![0, 0, 0, 8])]),
+        ("many header fields", 100, vec![post(250)]),
+        ("an oversized content-length", 3000, vec![oversized_post]),
+        ("unread blocks", 100, vec![build_headers("GET", "/v1/blocks/1", 0, END_STREAM)]),
+        ("bodies in single bytes", 1, [vec![post(0)], vec![(DATA, 0, vec![0]); 2000]].concat()),
+    ];
+    let mut excesses = Vec::new();
+    for (name, stream_count, frames) in cases {
+        let limits = Limits { max_connection_bytes: MAX_CONNECTION_BYTES, ..Limits::default() };
+        let mut validator = Validator::start_with_limits(limits);
+        validator.save_block(None, &validator::build_transactions(1, 60_000));
+        let mut sender = connect_http2(validator.address, 65_535).await;
+        let (bytes, mut sockets) = (encode_connection(stream_count, &frames), Vec::new());
+        let initial_bytes = HEAP_BYTES.load(Relaxed);
+        PEAK_HEAP_BYTES.store(initial_bytes, Relaxed);
+        for _ in 0..CONNECTION_COUNT {
+            let mut socket = TcpStream::connect(validator.address).await.unwrap();
+            let _ = timeout(TEST_TIMEOUT, send_frames(&mut socket, &bytes)).await.expect(name);
+            sockets.push(socket);
+        }
+        let status =
+            Reply::read(sender.send_request(build_get("/v1/blocks/1")).await.expect(name)).await.status;
+        let peak_bytes = PEAK_HEAP_BYTES.load(Relaxed) - initial_bytes;
+        println!("{name}: {} KiB", peak_bytes >> 10);
+        if status != 200 || peak_bytes > MAX_CONNECTION_BYTES + MAX_EXCESS_BYTES {
+            excesses.push((name, status, peak_bytes));
+        }
+    }
+    assert_eq!(excesses, []);
+}
