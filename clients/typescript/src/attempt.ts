@@ -7,8 +7,19 @@ export class TimeoutError extends Error {
   override name = "TimeoutError";
 }
 
-export function sleep(delayMs: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, delayMs));
+/** Rejects when `signal` aborts. */
+export function sleep(delayMs: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const finish = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", finish);
+      if (signal?.aborted) reject(signal.reason);
+      else resolve();
+    };
+    const timer = setTimeout(finish, Math.max(0, Math.min(delayMs, MAX_TIMEOUT_MS)));
+    signal?.addEventListener("abort", finish);
+  });
 }
 
 /** Aborts with `parent`, or when a timeout passes. Call `close` to release the timer and the connection. */

@@ -1,7 +1,8 @@
 // A list of endpoints, and the failover rule of single requests.
 
-import { Attempt, sleep } from "./attempt.js";
+import { Attempt, sleep, TimeoutError } from "./attempt.js";
 import { Endpoint } from "./http.js";
+import { Liveness } from "./liveness.js";
 import type { Timing } from "./timing.js";
 
 export const RETRY_DELAY_MS = 200;
@@ -32,7 +33,17 @@ export function combineErrors(errors: Map<Endpoint, unknown>): AggregateError {
   return new AggregateError(errors.values(), `no endpoint gave a verified answer${details.join("")}`);
 }
 
+/** An endpoint answers no probe, whereas `substitute` does. */
+export class FrozenError extends TimeoutError {
+  constructor(readonly substitute: Endpoint) {
+    super(`no response, while ${substitute.url} answers`);
+  }
+}
+
+type Settled<T> = { endpoint: Endpoint } & ({ value: T } | { error: unknown });
+
 export class Endpoints {
+  readonly liveness: Liveness;
   readonly #list: Endpoint[];
   readonly #timing: Timing;
   readonly #onFailover: FailoverListener | undefined;
@@ -42,6 +53,7 @@ export class Endpoints {
     if (urls.length === 0) throw new RangeError("at least one endpoint is required");
     this.#list = urls.map((url, index) => new Endpoint(url, index, timing));
     this.#timing = timing;
+    this.liveness = new Liveness(timing.probeDelayMs);
     this.#onFailover = onFailover;
   }
 
@@ -55,15 +67,37 @@ export class Endpoints {
     return [...this.#list.slice(this.#preferredIndex), ...this.#list.slice(0, this.#preferredIndex)];
   }
 
-  /** Returns the endpoint after `endpoint`, which becomes the preferred one. */
+  /** Returns the substitute or the successor of `endpoint`, which becomes the preferred one. */
   leaveEndpoint(endpoint: Endpoint, error: unknown): Endpoint {
-    this.#preferredIndex = (this.#list.indexOf(endpoint) + 1) % this.#list.length;
+    this.#preferredIndex =
+      error instanceof FrozenError
+        ? this.#list.indexOf(error.substitute)
+        : (this.#list.indexOf(endpoint) + 1) % this.#list.length;
     const next = this.getPreferred();
     this.#onFailover?.(endpoint.url, error);
     return next;
   }
 
-  /** Runs `request` on the endpoints in turn, until it succeeds. */
+  /** Returns the result of `work`, unless `endpoint` freezes first while one of `candidates` answers. */
+  async rejectIfFrozen<T>(
+    work: Promise<T>,
+    endpoint: Endpoint,
+    candidates: Endpoint[],
+    delayMs?: number,
+  ): Promise<T> {
+    const controller = new AbortController();
+    const search = this.liveness.findSubstitute(endpoint, candidates, controller.signal, delayMs);
+    try {
+      return await Promise.race([
+        work,
+        search.then((substitute) => Promise.reject(new FrozenError(substitute))),
+      ]);
+    } finally {
+      controller.abort();
+    }
+  }
+
+  /** Runs `request` on the endpoints in turn, until it succeeds. The attempt at a frozen endpoint keeps running. */
   async requestAny<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
     { retryMs, timeoutMs = Infinity, isPermanent, signal }: RequestOptions = {},
@@ -71,20 +105,41 @@ export class Endpoints {
     const [operation, errors] = [new Attempt(signal), new Map<Endpoint, unknown>()];
     const deadlineMs = performance.now() + (retryMs ?? Infinity);
     operation.startTimeout(timeoutMs, "no response");
+    const running = new Map<Endpoint, Promise<Settled<T>>>();
+    const canStart = () => !operation.signal.aborted && performance.now() < deadlineMs;
+    let [latest, remaining] = [this.getPreferred(), this.listInOrder()];
+    const startAttempt = (endpoint: Endpoint) => {
+      [latest, remaining] = [endpoint, remaining.filter((other) => other !== endpoint)];
+      const result = request(endpoint, operation.signal).then((value) => ({ endpoint, value }));
+      running.set(
+        endpoint,
+        result.catch((error) => ({ endpoint, error })),
+      );
+    };
     try {
-      for (let endpoint = this.getPreferred(), attemptCount = 1; ; attemptCount++) {
-        try {
-          return { value: await request(endpoint, operation.signal), endpoint: endpoint.url };
-        } catch (error) {
-          signal?.throwIfAborted();
-          errors.set(endpoint, error);
-          endpoint = this.leaveEndpoint(endpoint, error);
+      for (startAttempt(latest); running.size > 0;) {
+        const candidates = canStart() ? remaining : [];
+        const settled: Settled<T> = await this.rejectIfFrozen(
+          Promise.race(running.values()),
+          latest,
+          candidates,
+        ).catch((error) => ({ endpoint: latest, error }));
+        if ("value" in settled) {
+          this.#preferredIndex = this.#list.indexOf(settled.endpoint);
+          return { value: settled.value, endpoint: settled.endpoint.url };
         }
-        if (attemptCount % this.#list.length === 0) {
+        signal?.throwIfAborted();
+        const { endpoint, error } = settled;
+        if (!(error instanceof FrozenError)) running.delete(endpoint);
+        errors.set(endpoint, error);
+        this.leaveEndpoint(endpoint, error);
+        if (running.size === 0 && remaining.length === 0) {
           if (retryMs === undefined || isPermanent?.([...errors.values()])) break;
           await sleep(RETRY_DELAY_MS);
+          remaining = this.listInOrder();
         }
-        if (operation.signal.aborted || performance.now() >= deadlineMs) break;
+        const next = error instanceof FrozenError ? error.substitute : remaining[0];
+        if (next && canStart()) startAttempt(next);
       }
     } finally {
       operation.close();

@@ -57,6 +57,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
       `/v1/finality/stream?level=${level}${start}`,
       attempt.signal,
     );
+    const others = endpoints.listInOrder().filter((other) => other !== endpoint);
     // The time spent waiting, less the chain time delivered. It also exposes a steady, but slow endpoint.
     let lagMs = 0;
     let slotTimeMs: number | undefined;
@@ -64,7 +65,9 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
       for (;;) {
         const startMs = performance.now();
         attempt.startTimeout(genesis.block_interval_ms + timing.maxStreamLagMs - lagMs, "no block");
-        const events = (await stream.next()).value;
+        const delayMs =
+          slotTimeMs === undefined ? undefined : genesis.block_interval_ms + endpoints.liveness.periodMs;
+        const events = (await endpoints.rejectIfFrozen(stream.next(), endpoint, others, delayMs)).value;
         attempt.stopTimeout();
         lagMs += performance.now() - startMs;
         for (const segment of coverage === "each" ? events.map((event) => [event]) : [events]) {

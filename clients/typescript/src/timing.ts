@@ -8,6 +8,8 @@ const DEFAULT_MAX_DELAY_MS = 150;
 export interface TimeoutOptions {
   /** The time for one endpoint to answer, and to send each further MiB. Default 4,000. */
   requestTimeoutMs?: number;
+  /** How long a request may be unanswered before the client checks whether its endpoint is frozen. Default 300. */
+  probeDelayMs?: number;
   /** How long a stream may deliver no byte. Validators send a heartbeat every second. Default 2,000. */
   heartbeatTimeoutMs?: number;
   /** How far a stream may fall behind the block schedule before the next endpoint is tried. Default 2,000. */
@@ -24,6 +26,7 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
   return {
     heartbeatTimeoutMs,
     requestTimeoutMs: requestTimeoutMs + extraConnectMs,
+    probeDelayMs: (options.probeDelayMs ?? 300) + extraConnectMs,
     streamOpenTimeoutMs: heartbeatTimeoutMs + extraConnectMs,
     maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
     /** The wait for finality at one endpoint. The cap leaves time for other endpoints before the expiry. */

@@ -8,7 +8,12 @@ import { Client, type ClientOptions } from "../../src/index.js";
 import { vectors } from "./fixtures.js";
 
 /** Timeouts that no test reaches. Each test shortens only the one that it exercises. */
-const LONG_TIMEOUTS = { requestTimeoutMs: 60_000, heartbeatTimeoutMs: 60_000, maxStreamLagMs: 60_000 };
+const LONG_TIMEOUTS = {
+  requestTimeoutMs: 60_000,
+  probeDelayMs: 60_000,
+  heartbeatTimeoutMs: 60_000,
+  maxStreamLagMs: 60_000,
+};
 
 export async function startServer(context: TestContext, handler: RequestListener): Promise<string> {
   const server = createServer(handler).listen(0, "127.0.0.1");

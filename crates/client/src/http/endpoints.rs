@@ -1,6 +1,7 @@
 //! A list of endpoints, and the failover rule of single requests.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -78,7 +79,7 @@ impl Endpoints {
     }
 
     /// Runs `request` on one endpoint after another until one succeeds. The next attempt starts when an
-    /// attempt fails or after `hedge_delay`, and earlier attempts keep running.
+    /// attempt fails, its endpoint freezes, or `hedge_delay` passes. Earlier attempts keep running.
     pub(super) async fn request_any<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         request: impl Fn(usize) -> F,
@@ -90,27 +91,43 @@ impl Endpoints {
     /// downloads of a large block do not compete for the client's link.
     pub(super) async fn request_with_hedging<T, F: Future<Output = Result<T, Failure>>>(
         &self,
-        hedge_delay: Duration,
+        mut hedge_delay: Duration,
         has_progress: &AtomicBool,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
         let (first_index, endpoint_count) = (self.preferred_index.load(Ordering::Relaxed), self.list.len());
-        let mut indices = (first_index..endpoint_count).chain(0..first_index);
+        let mut remaining: VecDeque<_> = (first_index + 1..endpoint_count).chain(0..first_index).collect();
         let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
+        let (mut next_index, mut latest_index) = (Some(first_index), first_index);
+        let probe_delay = self.options.probe_delay.saturating_add(self.timing.extra_connect);
         while errors.len() < endpoint_count {
-            let is_progressing = has_progress.swap(false, Ordering::Relaxed) && !attempts.is_empty();
-            if !is_progressing && let Some(index) = indices.next() {
+            if let Some(index) = next_index.take() {
                 let attempt = request(index);
                 attempts.push(async move { (index, attempt.await) });
+                remaining.retain(|&other| other != index);
+                latest_index = index;
             }
-            match tokio::time::timeout(hedge_delay, attempts.next()).await {
-                Ok(Some((endpoint_index, Ok(value)))) => {
-                    self.preferred_index.store(endpoint_index, Ordering::Relaxed);
-                    return Ok(Served { value, endpoint_index });
+            next_index = tokio::select! {
+                biased;
+                Some((endpoint_index, result)) = attempts.next() => match result {
+                    Ok(value) => {
+                        self.preferred_index.store(endpoint_index, Ordering::Relaxed);
+                        return Ok(Served { value, endpoint_index });
+                    }
+                    Err(failure) => {
+                        errors.push(self.create_error(endpoint_index, failure));
+                        remaining.front().copied()
+                    }
+                },
+                index = self.find_substitute(latest_index, remaining.iter().copied(), probe_delay) => Some(index),
+                () = tokio::time::sleep(hedge_delay) => {
+                    if has_progress.swap(false, Ordering::Relaxed) {
+                        continue;
+                    }
+                    hedge_delay = hedge_delay.saturating_mul(2);
+                    remaining.front().copied()
                 }
-                Ok(Some((index, Err(failure)))) => errors.push(self.create_error(index, failure)),
-                Ok(None) | Err(_) => {}
-            }
+            };
         }
         Err(Error::Endpoints(errors))
     }

@@ -126,6 +126,7 @@ impl Cursor {
             biased;
             result = self.read_finality(&mut stream, self.next_height) => (result, self.endpoint_index),
             (finality, index) = self.probe_endpoints() => (Ok(finality), index),
+            index = self.find_substitute() => return Ok(self.fail_over(Failure::Timeout, index)),
         };
         let finality = match result {
             Ok(finality) => finality,
@@ -172,6 +173,22 @@ impl Cursor {
         self.client.get_options().heartbeat_timeout.saturating_add(self.client.endpoints.timing.extra_connect)
     }
 
+    fn iter_other_indices(&self) -> impl Iterator<Item = usize> + Clone + use<> {
+        (self.endpoint_index + 1..self.client.endpoints.get_count()).chain(0..self.endpoint_index)
+    }
+
+    /// Completes if the endpoint is frozen, whether or not the chain advances.
+    async fn find_substitute(&self) -> usize {
+        let endpoints = &self.client.endpoints;
+        let has_delivered = self.parent_slot.is_some() && self.failure_count == 0;
+        let interval = Duration::from_millis(self.client.get_genesis().block_interval_ms);
+        let delay = match has_delivered {
+            true => interval.saturating_add(endpoints.get_probe_period()),
+            false => endpoints.options.probe_delay,
+        };
+        endpoints.find_substitute(self.endpoint_index, self.iter_other_indices(), delay).await
+    }
+
     /// Counts from the schedule and not from the last delivery, which also exposes an endpoint that delivers
     /// steadily, but late. The bounds make a wrong local clock harmless.
     fn compute_probe_delay(&self) -> Duration {
@@ -186,9 +203,8 @@ impl Cursor {
     /// Completes once the stream lags and another endpoint proves the next height. A halted chain or a
     /// future height therefore causes no failover.
     async fn probe_endpoints(&self) -> (Finality, usize) {
-        let endpoint_count = self.client.endpoints.get_count();
         sleep(self.compute_probe_delay()).await;
-        let indices = (self.endpoint_index + 1..endpoint_count).chain(0..self.endpoint_index).cycle();
+        let indices = self.iter_other_indices().cycle();
         // Probes overlap, because the other endpoints may have fallen silent together with this one.
         let probes = stream::iter(indices.zip(0..)).then(|(index, count)| async move {
             sleep(if count < IMMEDIATE_PROBE_COUNT { Duration::ZERO } else { PROBE_INTERVAL }).await;

@@ -7,8 +7,11 @@ use std::time::Duration;
 pub struct Options {
     /// The time for one endpoint to answer, including a wait for finality, and to send each further MiB.
     pub request_timeout: Duration,
-    /// How long a request may be unanswered before it is also sent to the next endpoint.
+    /// How long a request may be unanswered before it is also sent to the next endpoint. It doubles each time.
     pub hedge_delay: Duration,
+    /// How long a request may be unanswered before its endpoint is probed. If that stays silent for a third of this
+    /// time while another one answers, the request is sent there too. Streams are probed when a block is late.
+    pub probe_delay: Duration,
     /// How long a stream may deliver no byte. Validators send a heartbeat every second.
     pub heartbeat_timeout: Duration,
     /// How long after its slot a block may be missing from a stream before other endpoints are asked for it.
@@ -26,6 +29,7 @@ impl Default for Options {
         Self {
             request_timeout: Duration::from_secs(10),
             hedge_delay: Duration::from_secs(2),
+            probe_delay: Duration::from_millis(300),
             heartbeat_timeout: Duration::from_secs(2),
             max_stream_lag: Duration::from_secs(1),
             http2_prior_knowledge: false,

@@ -5,7 +5,10 @@ use std::{collections::HashMap, net::IpAddr, pin::pin, time::Duration};
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response, Url, redirect};
 use serde::de::DeserializeOwned;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep},
+};
 
 use super::{Error, Failure, Options};
 
@@ -18,14 +21,32 @@ const PROGRESS_BYTES: usize = 1 << 20;
 /// An HTTP/2 connection that answers no ping within this time is replaced, so it cannot absorb retries.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Connection pools by `(is_loopback, is_https)`, created on demand: loading root certificates is slow.
+/// What the probes of one endpoint have shown.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Liveness {
+    /// The arrival time and the response time.
+    pub last_answer: Option<(Instant, Duration)>,
+    /// The usual response time.
+    pub response_time: Duration,
+    /// The start of the first probe after `last_answer`.
+    pub silent_since: Option<Instant>,
+    pub is_probing: bool,
+    /// A request has left the endpoint since `last_answer`.
+    pub is_suspected: bool,
+}
+
+/// What the clients of one [`Client::new`](super::Client::new) share.
 #[derive(Default)]
-pub(super) struct Pools(Mutex<HashMap<(bool, bool), reqwest::Client>>);
+pub(super) struct Pools {
+    /// By `(is_loopback, is_https)`, created on demand: loading root certificates is slow.
+    clients: Mutex<HashMap<(bool, bool), reqwest::Client>>,
+    liveness_by_url: Mutex<HashMap<String, watch::Sender<Liveness>>>,
+}
 
 impl Pools {
     fn get_pool(&self, url: &Url, options: &Options) -> reqwest::Result<reqwest::Client> {
         let key @ (is_loopback, is_https) = (is_loopback(url), url.scheme() == "https");
-        let mut pools = self.0.lock();
+        let mut pools = self.clients.lock();
         if let Some(pool) = pools.get(&key) {
             return Ok(pool.clone());
         }
@@ -74,6 +95,7 @@ pub(super) struct Endpoint {
     /// The base URL for messages, without credentials.
     pub(super) display_url: String,
     pool: reqwest::Client,
+    pub(super) liveness: watch::Sender<Liveness>,
 }
 
 impl Endpoint {
@@ -91,9 +113,10 @@ impl Endpoint {
         let pool =
             pools.get_pool(&url, options).map_err(|error| create_error(Failure::from(error).to_string()))?;
         let base_url = url.as_str().trim_end_matches('/').to_owned();
+        let liveness = pools.liveness_by_url.lock().entry(base_url.clone()).or_default().clone();
         // Both calls succeed for every http or https URL.
         let _ = (url.set_username(""), url.set_password(None));
-        Ok(Self { base_url, display_url: url.as_str().trim_end_matches('/').to_owned(), pool })
+        Ok(Self { base_url, display_url: url.as_str().trim_end_matches('/').to_owned(), pool, liveness })
     }
 
     pub(super) fn get(&self, path: &str) -> RequestBuilder {

@@ -4,6 +4,7 @@ mod cache;
 mod contract_fixture;
 mod follow;
 mod identity;
+mod liveness;
 mod outcome;
 mod requests;
 mod settings;
@@ -25,6 +26,7 @@ fn get_options() -> Options {
     Options {
         request_timeout: LONG_TIMEOUT,
         hedge_delay: LONG_TIMEOUT,
+        probe_delay: LONG_TIMEOUT,
         heartbeat_timeout: LONG_TIMEOUT,
         max_stream_lag: LONG_TIMEOUT,
         http2_prior_knowledge: false,

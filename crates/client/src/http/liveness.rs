@@ -1,0 +1,118 @@
+//! Tells a frozen endpoint from a slow chain or a slow link, by comparing the response times of status requests.
+//!
+//! A request moves only if its endpoint is silent while another one answers. All requests of a client share the
+//! probes, so their rate does not depend on the load. See `journal/client.md`.
+
+use std::{future, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::de::IgnoredAny;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{Endpoints, Failure, transport::fetch_json};
+
+/// The endpoints that are probed in the first round. Each further round triples their total.
+const FIRST_CANDIDATE_COUNT: usize = 4;
+const MAX_CANDIDATE_COUNT: usize = 36;
+
+/// Orders by index: the first few, then the powers of two, because neighbours in a list tend to fail together.
+fn select_candidates(indices: impl Iterator<Item = usize>) -> Vec<usize> {
+    let (first, rest): (Vec<_>, Vec<_>) = indices
+        .enumerate()
+        .partition(|(position, _)| *position < FIRST_CANDIDATE_COUNT || position.is_power_of_two());
+    first.into_iter().chain(rest).map(|(_, index)| index).take(MAX_CANDIDATE_COUNT).collect()
+}
+
+impl Endpoints {
+    /// The least time that an endpoint gets to answer a probe, and the time for which an answer counts.
+    pub(super) fn get_probe_period(&self) -> Duration {
+        self.options.probe_delay / 3
+    }
+
+    /// Completes once the endpoint at `index` is silent and one of `candidates` answers, and returns that one.
+    ///
+    /// The first probe starts after `delay`, and the time until each further one doubles.
+    pub(super) async fn find_substitute(
+        &self,
+        index: usize,
+        candidates: impl Iterator<Item = usize> + Clone,
+        delay: Duration,
+    ) -> usize {
+        if candidates.clone().next().is_none() {
+            return future::pending().await;
+        }
+        let (mut liveness, mut interval) = (self.list[index].liveness.subscribe(), self.options.probe_delay);
+        let _ = timeout(delay, liveness.wait_for(|liveness| liveness.is_suspected)).await;
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.wait_for_answer(index) => {}
+                substitute = self.probe_candidates(index, candidates.clone()) => return substitute,
+            }
+            sleep(interval).await;
+            interval = interval.saturating_mul(2);
+        }
+    }
+
+    /// Runs beside a probe of `index`. Completes when that has taken twice as long as the probe of a candidate.
+    async fn probe_candidates(&self, index: usize, candidates: impl Iterator<Item = usize>) -> usize {
+        let (liveness, period) = (&self.list[index].liveness, self.get_probe_period());
+        let state = *liveness.borrow();
+        let start = state.silent_since.unwrap_or_else(Instant::now);
+        sleep(period.saturating_add(state.response_time).saturating_sub(start.elapsed())).await;
+        let probes =
+            select_candidates(candidates).into_iter().enumerate().map(|(position, index)| async move {
+                let round =
+                    (position / FIRST_CANDIDATE_COUNT).checked_ilog(3).map_or(0, |exponent| exponent + 1);
+                sleep(period.saturating_mul(round)).await;
+                sleep_until(start + 2 * self.wait_for_answer(index).await).await;
+                index
+            });
+        let mut probes: FuturesUnordered<_> = probes.collect();
+        let substitute = probes.next().await.expect("candidates is not empty");
+        liveness.send_if_modified(|liveness| !std::mem::replace(&mut liveness.is_suspected, true));
+        substitute
+    }
+
+    /// Returns the endpoint's response time, once it has a recent answer to a probe.
+    async fn wait_for_answer(&self, index: usize) -> Duration {
+        let (mut liveness, start) = (self.list[index].liveness.subscribe(), Instant::now());
+        loop {
+            let answer = liveness.borrow_and_update().last_answer;
+            match answer {
+                Some((time, response_time)) if start - time <= self.get_probe_period() => {
+                    return response_time;
+                }
+                _ => self.start_probe(index),
+            }
+            liveness.changed().await.expect("self owns the sender");
+        }
+    }
+
+    /// Does nothing while a probe is outstanding. The probe is a task, since it outlives a cancelled request.
+    fn start_probe(&self, index: usize) {
+        let (liveness, start) = (self.list[index].liveness.clone(), Instant::now());
+        let is_first = liveness.send_if_modified(|liveness| {
+            liveness.silent_since.get_or_insert(start);
+            !std::mem::replace(&mut liveness.is_probing, true)
+        });
+        if !is_first {
+            return;
+        }
+        let probe = fetch_json::<IgnoredAny>(self.list[index].get("/v1/status"), self.get_request_timeout());
+        let (period, retry_delay) = (self.get_probe_period(), self.options.probe_delay);
+        tokio::spawn(async move {
+            if let Err(Failure::Timeout | Failure::Connection(_)) = probe.await {
+                sleep(retry_delay).await;
+                return liveness.send_modify(|liveness| liveness.is_probing = false);
+            }
+            liveness.send_modify(|liveness| {
+                // The answer at the end of a freeze must not become the usual response time.
+                liveness.response_time =
+                    start.elapsed().min(period.saturating_add(2 * liveness.response_time));
+                liveness.last_answer = Some((Instant::now(), start.elapsed()));
+                (liveness.is_probing, liveness.is_suspected, liveness.silent_since) = (false, false, None);
+            });
+        });
+    }
+}

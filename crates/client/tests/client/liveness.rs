@@ -1,0 +1,60 @@
+//! Frozen endpoints are left long before any timeout, and slow ones cause no further submissions.
+
+use std::{array, time::Duration};
+
+use futures::future::try_join_all;
+use tiercert_client::{
+    Level, Options, Start,
+    testing::{Behavior, MockEndpoint, build_chain, build_transaction},
+};
+use tokio::time::{Instant, timeout};
+
+use crate::{LONG_TIMEOUT, get_options, start_endpoints};
+
+fn get_probing_options() -> Options {
+    Options { probe_delay: Options::default().probe_delay, ..get_options() }
+}
+
+fn count_requests(endpoints: &[MockEndpoint], expected_path: &str) -> usize {
+    let requests = endpoints.iter().flat_map(|endpoint| endpoint.state.requests.lock().clone());
+    requests.filter(|(_, path, _)| path == expected_path).count()
+}
+
+#[tokio::test]
+async fn submissions_skip_frozen_endpoints_and_share_their_probes() {
+    let behaviors: [_; 8] =
+        array::from_fn(|index| if index < 7 { Behavior::Silent } else { Behavior::Honest });
+    let (client, endpoints) = start_endpoints(&build_chain(1), behaviors, get_probing_options());
+    let transaction = build_transaction(1, 0);
+    let submissions = (0..20).map(|_| client.submit_and_wait(&transaction, Level::Full, LONG_TIMEOUT / 2));
+    assert!(try_join_all(submissions).await.unwrap().iter().all(|served| served.endpoint_index == 7));
+    assert_eq!(count_requests(&endpoints[1..], "/v1/transactions"), 20);
+    assert!(count_requests(&endpoints[..7], "/v1/status") <= 7);
+}
+
+#[tokio::test]
+async fn equally_slow_endpoints_get_each_submission_once() {
+    let delay = Duration::from_millis(1500);
+    let behaviors: [_; 4] = array::from_fn(|_| Behavior::Delayed(delay));
+    let (client, endpoints) = start_endpoints(&build_chain(1), behaviors, get_probing_options());
+    let (transaction, start) = (build_transaction(1, 0), Instant::now());
+    try_join_all((0..20).map(|_| client.try_submit_and_wait(&transaction, Level::Full))).await.unwrap();
+    assert_eq!(count_requests(&endpoints, "/v1/transactions"), 20);
+    let probe_count = count_requests(&endpoints, "/v1/status");
+    assert!(probe_count <= 4 * start.elapsed().div_duration_f64(delay).ceil() as usize, "{probe_count}");
+}
+
+#[tokio::test]
+async fn a_follower_skips_frozen_endpoints() {
+    let behaviors: [_; 20] = array::from_fn(|_| Behavior::Honest);
+    let (client, endpoints) = start_endpoints(&build_chain(2), behaviors, get_probing_options());
+    endpoints[0].set_tip_height(1);
+    endpoints[1..].iter().for_each(|endpoint| endpoint.set_behavior(Behavior::Silent));
+    endpoints[19].set_behavior(Behavior::Honest);
+    let mut follower = client.follow(Level::Full, Start::Height(1));
+    follower.next_finality().await.unwrap();
+    endpoints[0].set_behavior(Behavior::Silent);
+    let served = timeout(LONG_TIMEOUT / 2, follower.next_finality()).await.unwrap().unwrap();
+    assert_eq!((served.value.header.height, served.endpoint_index), (2, 19));
+    assert_eq!(count_requests(&endpoints, "/v1/finality/stream"), 2);
+}
