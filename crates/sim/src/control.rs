@@ -106,7 +106,8 @@ impl Simulation {
             disk.sync(self.rng.random_range(disk.get_synced_count()..=disk.get_appended_count()));
         }
         disk.discard_unsynced();
-        if instance.take().is_none() {
+        // A twin's second process has no address of its own that could refuse a connection.
+        if instance.take().is_none() || process >= self.config.regions.len() {
             return;
         }
         for peer in 0..self.processes.len() {
