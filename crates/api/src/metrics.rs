@@ -209,6 +209,11 @@ fn register_protocol(registry: &mut Registry, statistics: &Statistics) {
         ),
         ("view_timeouts", "Views that timed out", statistics.view_timeouts),
         ("hedges", "Votes and shares sent again because a certificate was late", statistics.hedges),
+        (
+            "signature_checks",
+            "Certificates, proposals and batches of votes verified",
+            statistics.signature_checks,
+        ),
         ("shares_checked", "Threshold shares checked", statistics.shares_checked),
         ("shares_rejected", "Invalid threshold shares found", statistics.bad_shares_rejected),
         ("signatures_rejected", "Invalid vote signatures found", statistics.bad_signatures_rejected),

@@ -93,6 +93,7 @@ impl Driver {
         match completion {
             Completion::Input(input) => self.handle_input(input),
             Completion::FinalBlock { recipient, bytes } => {
+                self.handle_input(Input::FinalBlockSent { recipient, byte_count: bytes.len() });
                 self.network.send(recipient, bytes, Priority::Stored)
             }
         }

@@ -1,52 +1,176 @@
-//! Limits on the work that peers can cause.
+//! The total budget for the work that peers cause beyond what the chain needs.
+//!
+//! Work is priced in estimated CPU time, and becomes a debt of the peer that caused it. Each [`Account`] repays its debts
+//! at a constant total rate, in max-min fair shares. A peer is refused while it owes more than its share of four seconds'
+//! repayment. So the total does not grow with the number of peers, and faulty ones can lower a correct peer's share only
+//! to that of each of them. A peer without debt is always served. See `journal/work-budget.md`.
 
 use std::collections::BTreeMap;
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{Height, Statement, ValidatorIndex};
 
-/// The interval and the burst of the invalid inputs, beyond which a peer is ignored.
-const FAILURE_LIMIT: (u64, u64) = (200_000, 24);
-/// Likewise for requests whose answer is expensive.
-const REQUEST_LIMIT: (u64, u64) = (20_000, 64);
+use crate::message::Message;
 
-/// Kept as the time at which the bucket is full again. A limit is the interval of one token, and the burst.
-#[derive(Clone, Copy, Default)]
-struct TokenBucket {
-    full_at_us: u64,
+/// Each account has this percentage of one core.
+const CPU_PERCENTAGE: u64 = 10;
+const MAX_TOTAL_DEBT_US: u64 = 400_000;
+const REPAYMENT_INTERVAL_US: u64 = 100_000;
+/// One failed verification.
+const INVALID_INPUT_US: u64 = 500;
+/// Receiving or sending one message.
+const MESSAGE_US: u64 = 50;
+/// The rate of reading, hashing or encrypting, and copying.
+const BYTES_PER_US: u64 = 250;
+/// Smaller messages are never charged to [`Account::Unneeded`].
+pub const LARGE_MESSAGE_BYTES: usize = 64 << 10;
+
+/// Each kind of work has its own part of the budget, so that a debt for a large answer blocks no vote and no pull.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Account {
+    /// Invalid input. A refused peer's messages are dropped unread.
+    Invalid,
+    /// Requests with small answers.
+    Requests,
+    /// Requests for blocks and stripes: 25 MB/s.
+    Transfers,
+    /// Large messages that were rejected. A refused peer's large messages are dropped unread.
+    Unneeded,
 }
 
-impl TokenBucket {
-    fn is_empty(&self, now_us: u64, (interval_us, burst): (u64, u64)) -> bool {
-        self.full_at_us > now_us + interval_us * burst
-    }
-
-    fn try_acquire(&mut self, now_us: u64, limit: (u64, u64)) -> bool {
-        let is_available = !self.is_empty(now_us, limit);
-        if is_available {
-            self.full_at_us = self.full_at_us.max(now_us) + limit.0;
+impl Account {
+    /// One peer gets at most one of this many shares.
+    fn get_min_share_count(self) -> u64 {
+        match self {
+            Self::Invalid => 32,
+            Self::Requests => 16,
+            Self::Transfers | Self::Unneeded => 1,
         }
-        is_available
+    }
+}
+
+/// The price of receiving or sending a message of `byte_count` bytes.
+pub fn get_message_cost_us(byte_count: usize) -> u64 {
+    MESSAGE_US + byte_count as u64 / BYTES_PER_US
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// None is 0.
+    debts_us: BTreeMap<ValidatorIndex, u64>,
+    repaid_at_us: u64,
+}
+
+impl Ledger {
+    fn repay_debts(&mut self, mut total_us: u64, max_share_us: u64) {
+        let mut debts_us = Vec::from_iter(self.debts_us.values_mut());
+        debts_us.sort_unstable();
+        for (remaining_count, debt_us) in (1..=debts_us.len() as u64).rev().zip(debts_us) {
+            let repaid_us = (total_us / remaining_count).min(max_share_us).min(*debt_us);
+            (*debt_us, total_us) = (*debt_us - repaid_us, total_us - repaid_us);
+        }
+        self.debts_us.retain(|_, debt_us| *debt_us > 0);
     }
 }
 
 #[derive(Default)]
 pub struct Budget {
-    failures: BTreeMap<ValidatorIndex, TokenBucket>,
-    requests: BTreeMap<ValidatorIndex, TokenBucket>,
+    /// By account.
+    ledgers: [Ledger; 4],
+    /// The highest heights of each peer's shares and of its merge requests.
+    highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }
 
 impl Budget {
+    fn update_ledger(&mut self, account: Account, now_us: u64) -> &mut Ledger {
+        let ledger = &mut self.ledgers[account as usize];
+        if now_us >= ledger.repaid_at_us + REPAYMENT_INTERVAL_US {
+            let total_us =
+                (now_us - std::mem::replace(&mut ledger.repaid_at_us, now_us)) * CPU_PERCENTAGE / 100;
+            ledger.repay_debts(total_us, total_us / account.get_min_share_count());
+        }
+        ledger
+    }
+
+    pub fn charge_work(&mut self, account: Account, peer: ValidatorIndex, cost_us: u64, now_us: u64) {
+        *self.update_ledger(account, now_us).debts_us.entry(peer).or_default() += cost_us.max(1);
+    }
+
     pub fn charge_invalid_input(&mut self, peer: ValidatorIndex, now_us: u64) {
-        self.failures.entry(peer).or_default().try_acquire(now_us, FAILURE_LIMIT);
+        self.charge_work(Account::Invalid, peer, INVALID_INPUT_US, now_us);
     }
 
-    /// Whether `peer` has sent so much invalid input that its messages are dropped unread.
-    pub fn is_ignored(&self, peer: ValidatorIndex, now_us: u64) -> bool {
-        self.failures.get(&peer).is_some_and(|bucket| bucket.is_empty(now_us, FAILURE_LIMIT))
+    pub fn is_refused(&mut self, account: Account, peer: ValidatorIndex, now_us: u64) -> bool {
+        let debts_us = &self.update_ledger(account, now_us).debts_us;
+        let share_count = account.get_min_share_count().max(debts_us.len() as u64);
+        debts_us.get(&peer).is_some_and(|debt_us| debt_us * share_count >= MAX_TOTAL_DEBT_US)
     }
 
-    /// Whether an expensive request of `peer` is within its rate limit.
-    pub fn admit_request(&mut self, peer: ValidatorIndex, now_us: u64) -> bool {
-        self.requests.entry(peer).or_default().try_acquire(now_us, REQUEST_LIMIT)
+    /// Returns the account that pays for `message` and its answer, unless the chain needs it or it causes no work.
+    pub fn select_account(&mut self, sender: ValidatorIndex, message: &Message) -> Option<Account> {
+        use Message::*;
+        // Of these two kinds, only a repetition at one height is a request.
+        let (kind, height) = match message {
+            Share { block_id, .. } => (0, block_id.height),
+            MergeRequest { preliminary, .. }
+                if let Statement::Commit { height, .. } = preliminary.statement =>
+            {
+                (1, height)
+            }
+            FinalRequest { .. } | BlockRequest { .. } | StripeRequest { .. } => {
+                return Some(Account::Transfers);
+            }
+            Progress(_)
+            | Probe { .. }
+            | ResendRequest { .. }
+            | VoteReminder
+            | RecoveryRequest { .. }
+            | AttestationRequest { .. }
+            | Attestations { .. } => {
+                return Some(Account::Requests);
+            }
+            _ => return None,
+        };
+        let highest_height = &mut self.highest_heights.entry(sender).or_default()[kind];
+        (std::mem::replace(highest_height, height.max(*highest_height)) >= height)
+            .then_some(Account::Requests)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+
+    /// Peer 0 asks for 1 ms of work every `interval_ms`, and `greedy_count` others every 10 ms, for 100 s. Returns how
+    /// often peer 0 is refused, and the work for all.
+    fn serve_peers(account: Account, greedy_count: u32, interval_ms: u64) -> (u64, u64) {
+        let (mut budget, mut refusal_count, mut total_us) = (Budget::default(), 0, 0);
+        for now_ms in (0..100_000).step_by(10) {
+            for peer in (u32::from(now_ms % interval_ms != 0)..=greedy_count).rev().map(ValidatorIndex) {
+                if budget.is_refused(account, peer, now_ms * 1000) {
+                    refusal_count += u64::from(peer.0 == 0);
+                } else {
+                    budget.charge_work(account, peer, 1000, now_ms * 1000);
+                    total_us += 1000;
+                }
+            }
+        }
+        (refusal_count, total_us)
+    }
+
+    #[test]
+    fn total_is_constant_and_a_peer_within_its_share_is_never_refused() {
+        for (greedy_count, interval_ms) in [(1, 30), (33, 400), (333, 4000), (1333, 15_000)] {
+            let (refusal_count, total_us) = serve_peers(Account::Transfers, greedy_count, interval_ms);
+            assert_eq!(refusal_count, 0, "beside {greedy_count} peers");
+            assert!((10 * SECOND..12 * SECOND).contains(&total_us), "{greedy_count} peers got {total_us} us");
+        }
+    }
+
+    #[test]
+    fn one_peer_gets_a_small_part_of_the_budget_for_invalid_input() {
+        let (_, total_us) = serve_peers(Account::Invalid, 0, 10);
+        assert!((SECOND / 4..SECOND / 3).contains(&total_us), "the peer got {total_us} us");
     }
 }

@@ -11,7 +11,7 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, ValidatorIndex};
 
 use crate::{
-    budget::Budget,
+    budget::{Account, Budget, LARGE_MESSAGE_BYTES, get_message_cost_us},
     chain::Chain,
     config::Config,
     data::{Proposals, is_scheduled},
@@ -52,33 +52,44 @@ pub struct Ingress<'a> {
 }
 
 impl Ingress<'_> {
-    /// Returns `None` for a rejected message, after charging `sender` if it is at fault.
+    /// Returns the message, and for a request the account that pays for its answer. Charges `sender` for a rejected one.
     pub fn admit(
         &mut self,
         sender: ValidatorIndex,
         bytes: &[u8],
         context: &Context,
         outbox: &mut Outbox,
-    ) -> Option<VerifiedMessage> {
+    ) -> Option<(VerifiedMessage, Option<Account>)> {
         let now_us = context.now.monotonic_us;
-        if self.budget.is_ignored(sender, now_us) {
+        let (is_large, cost_us) = (bytes.len() >= LARGE_MESSAGE_BYTES, get_message_cost_us(bytes.len()));
+        if self.budget.is_refused(Account::Invalid, sender, now_us)
+            || (is_large && self.budget.is_refused(Account::Unneeded, sender, now_us))
+        {
             return None;
         }
         let result = Message::decode_with_hint(bytes).map_err(|_| Invalid).and_then(|(message, hint)| {
             if let Some((signature, hint)) = message.get_hinted_signature().zip(hint) {
                 self.verifier.record_hint(signature, hint);
             }
-            require(!is_expensive_request(&message) || self.budget.admit_request(sender, now_us), Unneeded)?;
+            let account =
+                self.budget.select_account(sender, &message).filter(|_| sender != self.config.index);
+            if let Some(account) = account {
+                require(!self.budget.is_refused(account, sender, now_us), Unneeded)?;
+                self.budget.charge_work(account, sender, cost_us, now_us);
+            }
             require(self.is_well_formed(sender, &message), Invalid)?;
             if let Message::Final { proof, .. } = &message {
                 self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, context);
             }
-            self.verify(message)
+            Ok((self.verify(message)?, account))
         });
         match result {
-            Ok(message) => return Some(message),
+            Ok(admitted) => return Some(admitted),
             Err(Unneeded) => {}
             Err(Invalid) => outbox.blame_relay(sender),
+        }
+        if is_large {
+            self.budget.charge_work(Account::Unneeded, sender, cost_us, now_us);
         }
         None
     }
@@ -288,24 +299,6 @@ impl Ingress<'_> {
         let proofs = self.verify_certificates(proofs)?;
         Ok(Proposal { header, metadata, layout, transits, evidence, signature, proofs })
     }
-}
-
-fn is_expensive_request(message: &Message) -> bool {
-    use Message::*;
-    matches!(
-        message,
-        FinalRequest { .. }
-            | BlockRequest { .. }
-            | StripeRequest { .. }
-            | Progress(_)
-            | Share { .. }
-            | MergeRequest { .. }
-            | Probe { .. }
-            | VoteReminder
-            | RecoveryRequest { .. }
-            | AttestationRequest { .. }
-            | Attestations { .. }
-    )
 }
 
 fn verify_body(BlockParts { header, metadata, body }: BlockParts) -> Result<Arc<Block>, Rejection> {

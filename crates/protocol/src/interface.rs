@@ -47,6 +47,11 @@ pub enum Input {
     },
     /// The stored heights that fail their checksum. They are fetched again, and store votes pause meanwhile.
     DamagedHeights(Vec<Height>),
+    /// One block of an [`Output::SendFinalBlocks`] was sent. It counts against the budget of `recipient`.
+    FinalBlockSent {
+        recipient: ValidatorIndex,
+        byte_count: usize,
+    },
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
 }

@@ -1,6 +1,12 @@
 //! The only code that creates a [`Verified`] value, and the only code that signs.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
@@ -63,12 +69,13 @@ pub struct Verifier {
     scheme: Arc<dyn Scheme>,
     /// The hint of the latest message that had one, with the signature that it accompanied.
     received_hint: Arc<Mutex<Option<(Signature, Hint)>>>,
+    check_count: Arc<AtomicU64>,
 }
 
 impl Verify<Certificate> for Verifier {
     fn verify(&self, Certificate { statement, aggregate }: &Certificate) -> bool {
         let (claim, hint) = (Claim::Aggregate(statement, aggregate), self.find_hint(&aggregate.signature));
-        self.has_quorum(statement, aggregate) && self.scheme.verify_with_hint(claim, hint.as_ref())
+        self.has_quorum(statement, aggregate) && self.count_check().verify_with_hint(claim, hint.as_ref())
     }
 }
 
@@ -76,13 +83,26 @@ impl Verify<FullProof> for Verifier {
     fn verify(&self, FullProof { preliminary, full, block_id }: &FullProof) -> bool {
         let statement = block_id.to_statement();
         let claims = [Claim::Aggregate(&statement, preliminary), Claim::Group(&statement, &full.signature)];
-        self.has_quorum(&statement, preliminary) && self.has_contributors(full) && self.scheme.verify(&claims)
+        self.has_quorum(&statement, preliminary)
+            && self.has_contributors(full)
+            && self.count_check().verify(&claims)
     }
 }
 
 impl Verifier {
     pub fn new(config: Arc<Config>, scheme: Arc<dyn Scheme>) -> Self {
-        Self { config, scheme, received_hint: Arc::default() }
+        Self { config, scheme, received_hint: Arc::default(), check_count: Arc::default() }
+    }
+
+    /// The number of verifications by this value and its clones.
+    pub fn get_check_count(&self) -> u64 {
+        self.check_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the scheme for one verification.
+    fn count_check(&self) -> &dyn Scheme {
+        self.check_count.fetch_add(1, Ordering::Relaxed);
+        &*self.scheme
     }
 
     /// Keeps `hint` until the next call, to verify `signature` and to pass it on.
@@ -121,7 +141,8 @@ impl Verifier {
         let statement = &preliminary.statement;
         let block_id = BlockId::from_statement(statement)?;
         let (claim, hint) = (Claim::Group(statement, &full.signature), self.find_hint(&full.signature));
-        let is_valid = self.has_contributors(&full) && self.scheme.verify_with_hint(claim, hint.as_ref());
+        let is_valid =
+            self.has_contributors(&full) && self.count_check().verify_with_hint(claim, hint.as_ref());
         is_valid.then(|| derive(FullProof { preliminary: preliminary.aggregate.clone(), full, block_id }))
     }
 
@@ -133,7 +154,7 @@ impl Verifier {
 
     /// Whether the signers of `votes`, however few, have signed its statement.
     pub fn verify_votes(&self, votes: &Certificate) -> bool {
-        self.scheme.verify(&[Claim::Aggregate(&votes.statement, &votes.aggregate)])
+        self.count_check().verify(&[Claim::Aggregate(&votes.statement, &votes.aggregate)])
     }
 
     pub fn verify_digest(
@@ -142,12 +163,12 @@ impl Verifier {
         digest: &Hash,
         signature: &TransportSignature,
     ) -> bool {
-        self.scheme.verify_digest(signer, digest, signature)
+        self.count_check().verify_digest(signer, digest, signature)
     }
 
     /// Adds disjoint `parts`, and finds the invalid ones.
     pub fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
-        self.scheme.aggregate(statement, parts)
+        self.count_check().aggregate(statement, parts)
     }
 
     /// As [`Verifier::aggregate`]. Returns the sum if it is a certificate, and the indices of the invalid parts.

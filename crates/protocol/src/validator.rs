@@ -13,7 +13,7 @@ use tiercert_types::{
 
 use crate::{
     agreement::{Agreement, Permit},
-    budget::Budget,
+    budget::{Account, Budget, get_message_cost_us},
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
@@ -135,6 +135,15 @@ impl Validator {
                 self.context.failures.set_reachable(peer, is_reachable)
             }
             Input::DamagedHeights(heights) => self.chain.damage.set_heights(heights),
+            Input::FinalBlockSent { recipient, byte_count } => {
+                self.budget.charge_work(
+                    Account::Transfers,
+                    recipient,
+                    get_message_cost_us(byte_count),
+                    now.monotonic_us,
+                );
+                self.settled_at = settled_at;
+            }
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -185,7 +194,7 @@ impl Validator {
             }
             if let Report::InvalidVote { statement, is_share } = report
                 && context.has_thin_margin()
-                && !budget.is_ignored(peer, now_us)
+                && !budget.is_refused(Account::Invalid, peer, now_us)
             {
                 outbox.send([peer], Message::ResendRequest { statement, is_share });
             }
@@ -239,6 +248,7 @@ impl Validator {
         let mut statistics = Statistics {
             view: self.chain.get_view().0,
             view_timeouts: self.agreement.get_timeout_count(),
+            signature_checks: self.verifier.get_check_count(),
             max_backlog: self.max_backlog,
             pool_transactions: self.transactions.get_count() as u64,
             max_block_amplification: self.proposals.max_amplification,
@@ -258,8 +268,9 @@ impl Validator {
         let Self { config, budget, verifier, chain, proposals, fetcher, queries, context, outbox, .. } = self;
         let (was_avoided, revision) = (context.failures.is_avoided(sender), chain.get_revision());
         context.failures.set_reachable(sender, true);
-        let message = Ingress { config, budget, verifier, chain, proposals, fetcher, queries }
-            .admit(sender, bytes, context, outbox);
+        let (message, account) = Ingress { config, budget, verifier, chain, proposals, fetcher, queries }
+            .admit(sender, bytes, context, outbox)
+            .unzip();
         let needs_pass = was_avoided
             || match &message {
                 // The fetcher notes the arrival of a stored block, even if it is rejected.
@@ -272,6 +283,10 @@ impl Validator {
             };
         if let Some(message) = message {
             self.handle_message(sender, message);
+        }
+        if let Some(account) = account.flatten() {
+            let cost_us = self.outbox.iter_message_sizes(sender).map(get_message_cost_us).sum();
+            self.budget.charge_work(account, sender, cost_us, self.context.now.monotonic_us);
         }
         needs_pass || self.chain.get_revision() != revision
     }

@@ -92,6 +92,8 @@ pub struct Statistics {
     /// check of its own share does not count.
     pub max_share_fraction: f64,
     pub shares_checked: u64,
+    /// Verifications of a certificate, a proposal or a batch of votes.
+    pub signature_checks: u64,
     pub bad_shares_sent: u64,
     /// Equal to the number of bad shares that this process found.
     pub bad_shares_rejected: u64,

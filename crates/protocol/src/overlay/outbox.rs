@@ -80,6 +80,14 @@ impl Outbox {
         self.outputs.push_back(Output::Peers(peers));
     }
 
+    /// Iterates over the sizes of the messages to `recipient` that the driver has not taken yet.
+    pub fn iter_message_sizes(&self, recipient: ValidatorIndex) -> impl Iterator<Item = usize> {
+        self.outputs.iter().filter_map(move |output| match output {
+            Output::Send { recipients, bytes, .. } if recipients.contains(&recipient) => Some(bytes.len()),
+            _ => None,
+        })
+    }
+
     pub fn has_output(&self) -> bool {
         !self.outputs.is_empty()
     }

@@ -88,7 +88,14 @@ impl Simulation {
                     answer.push(Message::encode_stored(&encoded).expect("a stored block has a header"));
                 }
                 drop(blocks);
-                answer.into_iter().for_each(|bytes| self.send(process, &[recipient], bytes));
+                for bytes in answer {
+                    let (input, clocks) = (
+                        Input::FinalBlockSent { recipient, byte_count: bytes.len() },
+                        self.get_clocks(process),
+                    );
+                    self.get_instance(process).call(|validator| validator.handle(input, clocks));
+                    self.send(process, &[recipient], bytes);
+                }
             }
             Output::Peers(peers) => {
                 for peer in peers {
