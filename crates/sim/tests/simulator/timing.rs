@@ -1,8 +1,7 @@
 //! The cost of each fault at 100 validators, with one-way delays of 20, 80 and 150 ms.
 //!
 //! Every correct validator is an observer. Time is simulated, so the limits do not depend on the machine.
-//! A seed selects the proposer order, the targets and the moment of the fault. `docs/promises.md` lists the
-//! figures.
+//! A seed selects the proposer order, the targets and the moment of the fault.
 
 use rand::RngExt;
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Tactics, Violation};
