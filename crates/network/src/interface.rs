@@ -48,6 +48,8 @@ pub struct NetworkStatistics {
     pub connections: u64,
     /// Handshakes completed since the start.
     pub handshakes: u64,
+    /// Messages given to `send` or `enqueue`, whether or not they arrived.
+    pub messages_sent: u64,
     /// Bytes written to sockets, TLS and QUIC overhead included.
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,

@@ -151,6 +151,8 @@ impl Driver {
         let (mut diagnostics, network) = (self.validator.get_diagnostics(), self.network.get_statistics());
         let statistics = &mut diagnostics.statistics;
         statistics.connections = network.connections;
+        statistics.handshakes = network.handshakes;
+        statistics.messages_sent = network.messages_sent;
         statistics.bytes_sent = network.bytes_sent;
         statistics.cross_region_bytes_sent = network.cross_region_bytes_sent;
         statistics.foreign_chain_handshakes = network.foreign_chain_handshakes;

@@ -116,6 +116,10 @@ pub struct Statistics {
     pub duplicate_key_validators: Vec<u32>,
     pub pool_transactions: u64,
     pub connections: u64,
+    /// Peer connections that were opened, in either direction.
+    pub handshakes: u64,
+    /// Messages handed to the network, one for each recipient.
+    pub messages_sent: u64,
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,
     /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of at least 8 data stripes.

@@ -16,6 +16,7 @@ const MIN_TRANSFER_BYTES: usize = 1 << 20;
 
 impl Engine {
     pub fn enqueue(&mut self, peer: ValidatorIndex, bytes: Bytes, priority: Priority) {
+        self.statistics.messages_sent += 1;
         if !self.is_peer(peer) || bytes.len() > self.limits.message_bytes {
             tracing::warn!(%peer, length = bytes.len(), "dropped a message with an invalid destination or length");
             self.statistics.dropped_messages += 1;
