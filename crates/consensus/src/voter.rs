@@ -12,107 +12,24 @@
 //! A vote is durable before it is permitted, with the blocks and proofs that allowed it. A store vote is permitted
 //! once the blocks up to its height are durable.
 
-use std::{
-    collections::{BTreeSet, HashSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use tiercert_types::{
-    Block, DurableState, Epoch, Hash, Header, Height, IdHasher, MAX_BLOCK_EXPIRY_MS, Record, Slot, Statement,
-    TransactionIndex, View, Vote, VoteKind,
+    DurableState, FinalBlock, Hash, Header, Height, Record, Statement, View, Vote, VoteKind,
 };
 
 use crate::{
-    block_tree::{BlockId, BlockTree, Missing},
+    block_tree::{BlockId, BlockTree},
+    metadata::MetadataVersion,
     permit::{ProposalPermit, SharePermit, VotePermit},
     recovery::{Phase, Recovery, RecoveryEvent},
-    slots::SlotSchedule,
+    validity::{ValidBlock, find_parent},
 };
 
 /// Bounds the memory of a validator that follows the chain and never gets enough answers.
 const MAX_RETAINED_VOTES: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ProposalError {
-    Invalid,
-    /// The block's slot has not come.
-    Early,
-    Missing(Missing),
-}
-
-impl From<Missing> for ProposalError {
-    fn from(missing: Missing) -> Self {
-        Self::Missing(missing)
-    }
-}
-
-/// Rule 1: returns the parent of a block of `view`, which must be `expected_hash` if that is given.
-///
-/// The result is held with all its ancestors. A hash that no proof names is never reported as missing.
-pub fn find_parent(
-    tree: &BlockTree,
-    view: View,
-    expected_hash: Option<Hash>,
-) -> Result<&Arc<Block>, ProposalError> {
-    let root_view = tree.get_root().header.get_view();
-    if view <= root_view {
-        return Err(ProposalError::Invalid);
-    }
-    for earlier_view in root_view.iter_through(view - 1).rev() {
-        let prepared_hash = tree.get_prepared_hash(earlier_view);
-        if let Some(hash) =
-            prepared_hash.filter(|&hash| expected_hash.is_none_or(|expected| expected == hash))
-        {
-            let is_descendant = tree.is_descendant(hash)?;
-            return tree.get_block(&hash).filter(|_| is_descendant).ok_or(ProposalError::Invalid);
-        }
-        if earlier_view > root_view && tree.get_skip_proof(earlier_view).is_none() {
-            return Err(Missing::Proof(earlier_view).into());
-        }
-    }
-    Err(ProposalError::Invalid)
-}
-
-/// The expiry rule for a transaction in a block with `slot_time_ms`.
-pub fn is_includable(expires_at_ms: u64, slot_time_ms: u64) -> bool {
-    (slot_time_ms..=slot_time_ms.saturating_add(MAX_BLOCK_EXPIRY_MS)).contains(&expires_at_ms)
-}
-
-/// A block that may get a prepare vote.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ValidBlock(Arc<Block>);
-
-impl ValidBlock {
-    pub fn get_block(&self) -> &Arc<Block> {
-        &self.0
-    }
-}
-
-/// Judges `block` for rule 2. `included` must hold every unexpired transaction up to the root of `tree`.
-pub fn validate_block(
-    block: &Arc<Block>,
-    tree: &BlockTree,
-    included: &TransactionIndex,
-    (epoch, slots, current_slot): (Epoch, &SlotSchedule, Slot),
-) -> Result<ValidBlock, ProposalError> {
-    let header = &block.header;
-    let Header { height, slot, .. } = find_parent(tree, header.get_view(), Some(header.parent_hash))?.header;
-    if header.get_epoch() != epoch || header.height != height + 1 || header.slot <= slot {
-        return Err(ProposalError::Invalid);
-    }
-    if header.slot > current_slot {
-        return Err(ProposalError::Early);
-    }
-    let mut ids: HashSet<_, IdHasher> =
-        tree.iter_branch(header.parent_hash).flat_map(|ancestor| &ancestor.transaction_ids).collect();
-    ids.reserve(block.transaction_ids.len());
-    let is_valid = block.iter_expiries().all(|(id, expires_at_ms)| {
-        is_includable(expires_at_ms, slots.get_time_ms(header.slot))
-            && ids.insert(id)
-            && included.get_height(id, expires_at_ms).is_none()
-    });
-    if is_valid { Ok(ValidBlock(block.clone())) } else { Err(ProposalError::Invalid) }
-}
+/// How far above its tip the first release voted.
+const FIRST_RELEASE_WINDOW: u64 = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -130,6 +47,8 @@ pub enum Event {
     Stored(Height),
     /// The records of the oldest outstanding [`Action::Persist`], and all records before them, are durable.
     Synced,
+    /// Must occur at least once for each root, which shows the heights that a recorded floor covers.
+    RootChanged,
     Recovery(RecoveryEvent),
     /// This validator's signature on the statement has been verified: a commit vote within a certificate, any
     /// other also within a smaller aggregate.
@@ -163,8 +82,14 @@ pub struct Voter {
     horizon: (View, Height),
     unsynced: VecDeque<Unsynced>,
     proposed_view: View,
-    /// A bound on this validator's store votes, unless the log is known to have lost blocks.
-    stored_height: Option<Height>,
+    /// A bound on the store votes that the log accounts for.
+    stored_height: Height,
+    /// An upper bound on the heights of the views up to the recorded floor, at which the log may lack votes.
+    floor_height: Height,
+    /// The highest commit or store vote of this validator that a peer has shown and that the log lacks.
+    unlogged_height: Height,
+    /// The log may lack the votes of rule 5 up to this height, because the first release wrote it.
+    first_release_height: Height,
 }
 
 impl Voter {
@@ -176,7 +101,13 @@ impl Voter {
             horizon: (tree.get_root().header.get_view(), tree.get_root_height()),
             unsynced: VecDeque::new(),
             proposed_view: View::ZERO,
-            stored_height: (log.floor <= tree.get_root().header.get_view()).then(|| log.get_tip_height()),
+            stored_height: log.get_tip_height(),
+            floor_height: bound_height(log.floor, &tree.get_root().header),
+            unlogged_height: Height::ZERO,
+            first_release_height: match &log.tip {
+                Some(tip) if is_first_release(tip) => log.get_tip_height() + FIRST_RELEASE_WINDOW,
+                _ => Height::ZERO,
+            },
         };
         let statements = log.votes.iter().filter_map(|&vote| get_statement(vote, tree));
         (voter, statements.flat_map(permit_vote).collect())
@@ -188,7 +119,8 @@ impl Voter {
 
     pub fn handle(&mut self, event: Event, tree: &mut BlockTree) -> Vec<Action> {
         self.prune_votes(tree);
-        match event {
+        let mut actions = Vec::from_iter(self.check_unlogged_height(tree));
+        actions.extend(match event {
             Event::ProposerTurn => self.propose(tree).into_iter().collect(),
             Event::Proposal(block) => self.prepare(block, tree).into_iter().collect(),
             Event::Prepared(view) => self.commit(view, tree).into_iter().collect(),
@@ -196,17 +128,16 @@ impl Voter {
             Event::Final(height) => self.commit_final(height, tree),
             Event::Stored(height) => self.store(height, tree).into_iter().collect(),
             Event::Synced => self.release(),
+            Event::RootChanged => Vec::new(),
             Event::Recovery(event) => self.recover(event, tree).into_iter().collect(),
             Event::OwnVote(statement) => self.check_log(&statement, tree).into_iter().collect(),
-        }
+        });
+        actions
     }
 
     fn prune_votes(&mut self, tree: &BlockTree) {
         let root_view = tree.get_root().header.get_view();
-        if !self.recovery.is_trusting_log(root_view)
-            || self.horizon.0 < self.recovery.get_recorded_floor()
-            || self.votes.len() > MAX_RETAINED_VOTES
-        {
+        if !self.recovery.is_trusting_log(root_view) || self.votes.len() > MAX_RETAINED_VOTES {
             self.horizon = (root_view, tree.get_root_height());
             self.votes.extract_if(..=Vote { view: root_view, kind: VoteKind::Skip }, |_| true).for_each(drop);
         }
@@ -262,7 +193,7 @@ impl Voter {
 
     fn store(&mut self, height: Height, tree: &BlockTree) -> Option<Action> {
         (height <= tree.get_root_height() && self.can_store()).then(|| {
-            self.stored_height = self.stored_height.map(|stored_height| stored_height.max(height));
+            self.stored_height = self.stored_height.max(height);
             self.persist(Vec::new(), Unsynced::Vote(Statement::Store { height }))
         })
     }
@@ -346,7 +277,8 @@ impl Voter {
         None
     }
 
-    /// Whether this validator's signature on `statement` would show that its log is old.
+    /// Whether this validator's signature on `statement` would show that its log is old. For a vote at a height,
+    /// that holds only once the height turns out to lie above the recorded floor.
     pub fn lacks_vote(&self, statement: &Statement, tree: &BlockTree) -> bool {
         let ((pruned_view, pruned_height), floor) = (self.horizon, self.recovery.get_recorded_floor());
         let is_unlogged = |vote: Vote| vote.view > pruned_view.max(floor) && !self.votes.contains(&vote);
@@ -359,18 +291,48 @@ impl Voter {
                 // A certified block above the horizon is of a later view than the horizon.
                 Statement::Commit { height, block_hash } => {
                     height > pruned_height
-                        && floor <= pruned_view
+                        && height > self.first_release_height
                         && self.votes.iter().all(|vote| vote.kind != VoteKind::Commit(block_hash))
                 }
-                Statement::Store { height } => self.stored_height.is_some_and(|stored| height > stored),
+                Statement::Store { height } => height > self.stored_height,
             }
     }
 
     fn check_log(&mut self, statement: &Statement, tree: &BlockTree) -> Option<Action> {
-        self.lacks_vote(statement, tree).then(|| {
-            self.recovery.mark_log_lost();
-            self.persist(vec![Record::StateLost], Unsynced::Loss)
-        })
+        match *statement {
+            _ if !self.lacks_vote(statement, tree) => None,
+            Statement::Prepare { .. } | Statement::Skip { .. } => Some(self.record_loss()),
+            Statement::Commit { height, .. } | Statement::Store { height } => {
+                self.unlogged_height = self.unlogged_height.max(height);
+                self.check_unlogged_height(tree)
+            }
+        }
+    }
+
+    /// The floor is a view, so only the blocks tell whether it explains a missing vote at a height.
+    fn check_unlogged_height(&mut self, tree: &BlockTree) -> Option<Action> {
+        let root = &tree.get_root().header;
+        self.floor_height = self.floor_height.min(bound_height(self.recovery.get_recorded_floor(), root));
+        (self.unlogged_height > self.floor_height && self.recovery.is_trusting_log(root.get_view()))
+            .then(|| self.record_loss())
+    }
+
+    fn record_loss(&mut self) -> Action {
+        self.recovery.mark_log_lost();
+        self.persist(vec![Record::StateLost], Unsynced::Loss)
+    }
+}
+
+fn is_first_release(FinalBlock { block, preliminary, .. }: &FinalBlock) -> bool {
+    MetadataVersion::detect(&block.metadata, preliminary.signers.as_bytes().len())
+        == Some(MetadataVersion::V1)
+}
+
+/// Returns an upper bound on the height of a final block of at most `view`, given the final block `root`.
+fn bound_height(view: View, root: &Header) -> Height {
+    match view.0.checked_sub(root.view) {
+        Some(view_count) => root.get_height().saturating_add(view_count),
+        None => root.get_height().saturating_sub(1),
     }
 }
 

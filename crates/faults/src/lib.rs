@@ -31,6 +31,7 @@ fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
         Message::Transactions { hop, .. } => matches!(hop, Hop::Region | Hop::Direct),
         Message::ShardVotes { .. }
         | Message::Certificate(_)
+        | Message::ProposalSignature(_)
         | Message::Full(_)
         | Message::CheckedShares { .. }
         | Message::MergeRequest { .. }

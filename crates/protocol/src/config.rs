@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tiercert_consensus::SlotSchedule;
+use tiercert_consensus::{Schedule, SlotSchedule};
 use tiercert_types::{Epoch, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
 
 use crate::{
@@ -19,6 +19,7 @@ pub struct Config {
     pub share_width: usize,
     pub parameters: Parameters,
     pub topology: Arc<Topology>,
+    pub schedule: Schedule,
     /// This validator, its shard and its region.
     pub index: ValidatorIndex,
     pub shard: usize,
@@ -28,7 +29,9 @@ pub struct Config {
 impl Config {
     pub fn new(chain: ChainIdentity, validators: ValidatorSet, index: ValidatorIndex) -> Self {
         let topology = Arc::new(Topology::new(&chain.chain_id, &validators));
+        let view_ms = chain.slots.interval_ms.max(2 * validators.parameters.max_delay_ms);
         Self {
+            schedule: Schedule::new(topology.proposer_order.clone(), validators.threshold, view_ms),
             chain_id: chain.chain_id,
             slots: chain.slots,
             epoch: validators.epoch,

@@ -22,7 +22,7 @@ use crate::{
     },
     overlay::{context::Context, outbox::Outbox},
     recovery::PeerQueries,
-    schedule::{MAX_EVIDENCE_COUNT, Metadata},
+    schedule::MAX_EVIDENCE_COUNT,
     sync::Fetcher,
 };
 
@@ -208,6 +208,7 @@ impl Ingress<'_> {
             }
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
             Message::ShardVotes { votes, is_relayed } => Message::ShardVotes { votes, is_relayed },
+            Message::ProposalSignature(signature) => Message::ProposalSignature(signature),
             Message::Activity(votes) => Message::Activity(votes),
             Message::VoteReminder => Message::VoteReminder,
             Message::Probe { sent_at_us } => Message::Probe { sent_at_us },
@@ -289,12 +290,12 @@ impl Ingress<'_> {
         // A new proof may change the schedule. It can do so only once.
         let has_new_proof =
             proposal.proofs.iter().any(|proof| self.chain.needs_certificate(&proof.statement));
-        require(has_new_proof || is_scheduled(&proposal.header, self.chain, self.config), Unneeded)?;
+        require(has_new_proof || is_scheduled(&proposal.header, self.chain), Unneeded)?;
         let (proposer, digest) =
             (proposal.header.get_proposer(), proposal.compute_digest(&self.config.chain_id));
         let Proposal { header, metadata, layout, transits, evidence, signature, proofs } = proposal;
         require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
-        let is_valid = Metadata::decode(&metadata, self.config).is_some();
+        let is_valid = self.config.schedule.decode_metadata(&metadata).is_some();
         require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
         let proofs = self.verify_certificates(proofs)?;
         Ok(Proposal { header, metadata, layout, transits, evidence, signature, proofs })

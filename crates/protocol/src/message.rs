@@ -76,6 +76,21 @@ pub struct Proposal<C = Certificate> {
     pub proofs: Vec<C>,
 }
 
+/// What shows that `proposer` signed some proposal for `view`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProposalSignature {
+    pub view: View,
+    pub proposer: ValidatorIndex,
+    pub content_hash: Hash,
+    pub signature: TransportSignature,
+}
+
+impl ProposalSignature {
+    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        Hash::compute(&[b"tiercert/v3/proposal", &chain_id.0, &encode(&(self.view, self.content_hash))])
+    }
+}
+
 impl<C> Proposal<C> {
     /// The most views whose proofs accompany a proposal. Older proofs are pulled.
     pub const MAX_ATTACHED_VIEWS: usize = 8;
@@ -95,8 +110,18 @@ impl<C> Proposal<C> {
 
     /// Returns the digest that the proposer signs.
     pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        self.get_signature().compute_digest(chain_id)
+    }
+
+    pub fn get_signature(&self) -> ProposalSignature {
         let signed = (self.header.compute_hash(), &self.layout, &self.transits, &self.evidence);
-        Hash::compute(&[b"tiercert/v2/proposal", &chain_id.0, &encode(&signed)])
+        let (view, proposer) = (self.header.get_view(), self.header.get_proposer());
+        ProposalSignature {
+            view,
+            proposer,
+            content_hash: Hash::compute(&[&encode(&signed)]),
+            signature: self.signature,
+        }
     }
 
     /// Returns the region that passes the proposal on to `region`.
@@ -250,6 +275,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         is_relayed: bool,
     },
     Certificate(C),
+    /// Answers a vote for another block of the view, or is one half of a proof of equivocation.
+    ProposalSignature(ProposalSignature),
     /// The commit votes that reached an aggregator in time. They need not be a quorum.
     Activity(Certificate),
     /// The sender, an aggregator, lacks the recipient's vote and many others of its shard.

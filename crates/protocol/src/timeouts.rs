@@ -38,8 +38,6 @@ pub struct Timeouts {
     pub quorum_us: u64,
     /// For how long a final block counts as the latest one: 2,800 ms.
     pub freshness_us: u64,
-    /// From a slot to its full certificate, beyond which the roles have failed: 650 ms.
-    pub slow_round_us: u64,
     /// The time from a submission to its block, with one slot to spare: 1,600 ms.
     pub inclusion_us: u64,
 }
@@ -66,7 +64,6 @@ impl Timeouts {
             view_us: 8 * delay_us + 300_000,
             quorum_us: block_interval_us + (8 * delay_us).max(1_700_000),
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
-            slow_round_us: 3 * delay_us + 200_000,
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
         }
     }

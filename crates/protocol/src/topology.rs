@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tiercert_consensus::compute_proposer_order;
 use tiercert_types::{Hash, ValidatorIndex, development::CombineMode};
 
 use crate::identity::ValidatorSet;
@@ -99,8 +100,7 @@ impl Topology {
             }
         }
 
-        let mut proposer_order: Vec<_> = ValidatorIndex::iter_all(validator_count).collect();
-        proposer_order.sort_by_cached_key(|index| Hash::compute(&[&chain_id.0, &index.0.to_be_bytes()]));
+        let proposer_order = compute_proposer_order(chain_id, regions.values());
         let redundancy = validators.parameters.redundancy;
         Self {
             validator_count,
@@ -116,7 +116,7 @@ impl Topology {
         }
     }
 
-    /// How long roles last, unless they are drawn anew. A change opens connections at every validator and slows about
+    /// How long roles last. A change opens connections at every validator and slows about
     /// ten rounds, by more in a larger set.
     pub fn get_term_views(&self) -> u64 {
         (4 * self.validator_count as u64).max(256)

@@ -186,7 +186,6 @@ impl Validator {
                 Report::Suspected => context.failures.suspect(peer),
                 Report::InvalidSignature | Report::InvalidVote { .. } => context.failures.blame_signer(peer),
                 Report::InvalidRelay => context.failures.blame_relay(peer),
-                Report::FalseAbsence => context.failures.distrust_absences(),
             }
             if matches!(report, Report::InvalidSignature | Report::InvalidVote { .. } | Report::InvalidRelay)
             {
@@ -293,11 +292,28 @@ impl Validator {
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
         let condition = self.get_condition();
+        if let Message::Vote { statement, .. }
+        | Message::ShardVotes { votes: Certificate { statement, .. }, .. } = message
+        {
+            self.agreement.equivocation.observe_vote(
+                (sender, statement),
+                &self.proposals,
+                &self.chain,
+                &mut self.outbox,
+            );
+        }
         let Self { chain, context, outbox, overlay, threshold, proposals, responder, .. } = self;
         match message {
             Message::Final { block, proof } => {
                 self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, context)
             }
+            Message::ProposalSignature(signature) => self.agreement.equivocation.handle_signature(
+                (sender, signature),
+                proposals,
+                chain,
+                context,
+                outbox,
+            ),
             Message::Block(block) => _ = chain.insert_block(&block),
             Message::Stripe { proposal, index, bytes, hop } => {
                 proposal.proofs.iter().for_each(|proof| self.accept_certificate(proof, sender));
@@ -512,9 +528,6 @@ impl Validator {
         }
         while let Some(height) = chain.deliver_full(log) {
             traces.record_height(height, |trace| &mut trace.full_us, now);
-            if let Some(header) = chain.get_delivered_header(height) {
-                self.overlay.record_full(header, &self.context);
-            }
         }
         let previous_height = chain.get_saved_height();
         chain.deliver_saved(log);

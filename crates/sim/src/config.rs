@@ -1,9 +1,10 @@
 //! What is fixed for one simulation, and the keys that follow from it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tiercert_consensus::{Schedule, compute_proposer_order};
 use tiercert_crypto::{Scheme, testing::TestChain};
 use tiercert_types::{
     Aggregate, Bitmap, FullCertificate, Genesis, GenesisValidator, Hash, Parameters, Statement,
@@ -116,9 +117,16 @@ impl Keys {
 
     /// The permutation that the schedule follows.
     pub fn compute_proposer_order(&self) -> Vec<ValidatorIndex> {
-        let mut order = Vec::from_iter(ValidatorIndex::iter_all(self.schemes.len()));
-        order.sort_by_cached_key(|index| Hash::compute(&[&self.genesis.chain_id.0, &index.0.to_be_bytes()]));
-        order
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for (index, validator) in ValidatorIndex::iter_all(self.schemes.len()).zip(&self.genesis.validators) {
+            regions.entry(&validator.region).or_default().push(index);
+        }
+        compute_proposer_order(&self.genesis.chain_id, regions.values())
+    }
+
+    pub fn build_schedule(&self) -> Schedule {
+        let view_ms = self.genesis.block_interval_ms.max(2 * self.genesis.parameters.max_delay_ms);
+        Schedule::new(self.compute_proposer_order(), self.genesis.threshold, view_ms)
     }
 
     /// Signatures are deterministic, so this equals the sum of the votes that `signers` sent.

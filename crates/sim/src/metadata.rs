@@ -6,37 +6,35 @@ use tiercert_types::Bitmap;
 
 /// The highest age, in views or heights, of the votes that may make a validator active.
 pub const MAX_EVIDENCE_AGE: u64 = 8;
-/// Roles that a block draws anew begin this many views after it.
-pub const REDRAW_LEAD_VIEWS: u64 = 5;
+const VERSION: u8 = 3;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Metadata {
-    pub position: u64,
-    pub debt: u32,
+    pub version: u8,
     pub report: Bitmap,
     pub parent_report: Bitmap,
-    pub proposers: Bitmap,
-    pub redraw_count: u64,
-    pub redraw_view: u64,
+    pub grandparent_report: Bitmap,
+    pub pass_count: u8,
+    pub parent_pass_count: u8,
 }
 
 impl Metadata {
     pub fn for_genesis(validator_count: usize) -> Self {
-        let all = Bitmap::full(validator_count);
-        Self {
-            position: 0,
-            debt: 0,
-            report: all.clone(),
-            parent_report: all.clone(),
-            proposers: all,
-            redraw_count: 0,
-            redraw_view: 0,
-        }
+        Self::from_reports(Bitmap::full(validator_count), Bitmap::full(validator_count))
     }
 
-    /// The first release wrote no redraw fields. They are then 0.
-    pub fn decode(bytes: &[u8]) -> Self {
-        Self::deserialize(&mut &[bytes, &[0; 16]].concat()[..]).expect("the protocol accepted the metadata")
+    fn from_reports(report: Bitmap, parent_report: Bitmap) -> Self {
+        let (grandparent_report, (pass_count, parent_pass_count)) = (parent_report.clone(), (0, 0));
+        Self { version: VERSION, report, parent_report, grandparent_report, pass_count, parent_pass_count }
+    }
+
+    /// The unversioned forms start with a cursor of 12 bytes.
+    pub fn decode(mut bytes: &[u8]) -> Self {
+        borsh::from_slice(bytes).unwrap_or_else(|_| {
+            let (_, report, parent_report): ([u8; 12], _, _) =
+                BorshDeserialize::deserialize(&mut bytes).expect("the protocol accepted the metadata");
+            Self::from_reports(report, parent_report)
+        })
     }
 
     pub fn encode(&self) -> Bytes {

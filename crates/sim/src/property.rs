@@ -18,7 +18,7 @@ pub enum Property {
     Recovery,
     /// A correct validator sends only certificates and stripes that verify.
     Verification,
-    /// A block gets a vote only with recent evidence for each validator that it makes active, and with legal redraws.
+    /// A block gets a vote only with recent evidence for each validator that it makes active, and if its metadata continues its parent's.
     Roles,
     /// A validator's heap is bounded.
     Memory,

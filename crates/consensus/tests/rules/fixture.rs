@@ -22,16 +22,32 @@ pub fn certify(statement: Statement) -> Verified<Certificate> {
 }
 
 pub fn build_genesis() -> Arc<Block> {
-    Arc::new(Block::seal(Header::default(), Default::default(), []))
+    Arc::new(Block::seal(Header::default(), Metadata::for_genesis(4).encode().into(), []))
+}
+
+pub fn build_schedule() -> Schedule {
+    Schedule::new(ValidatorIndex::iter_all(4).collect(), 3, SLOTS.interval_ms)
+}
+
+pub fn seal_child(
+    parent: &Block,
+    header: Header,
+    report: Bitmap,
+    transactions: &[Transaction],
+) -> Arc<Block> {
+    let schedule = build_schedule();
+    let metadata =
+        schedule.build_metadata(&schedule.decode_metadata(&parent.metadata).unwrap(), &header, report);
+    Arc::new(Block::seal(header, metadata.encode().into(), transactions))
 }
 
 pub fn build_header(parent: &Block, view: u64) -> Header {
     let (height, slot) = (parent.header.height + 1, parent.header.slot + 1);
-    Header { height, view, slot, parent_hash: parent.hash, ..Header::default() }
+    Header { height, view, slot, proposer: (view % 4) as u32, parent_hash: parent.hash, ..Header::default() }
 }
 
 pub fn build_child(parent: &Block, view: u64, transactions: &[Transaction]) -> Arc<Block> {
-    Arc::new(Block::seal(build_header(parent, view), Default::default(), transactions))
+    seal_child(parent, build_header(parent, view), Bitmap::full(4), transactions)
 }
 
 pub fn build_transaction(payload: u8) -> Transaction {
@@ -93,7 +109,16 @@ impl Node {
     }
 
     pub fn validate(&self, block: &Arc<Block>) -> Result<ValidBlock, ProposalError> {
-        validate_block(block, &self.tree, &self.included, (EPOCH, &SLOTS, CURRENT_SLOT))
+        let validation = Validation {
+            epoch: EPOCH,
+            slots: SLOTS,
+            schedule: &build_schedule(),
+            tree: &self.tree,
+            included: Some(&self.included),
+            now_ms: SLOTS.get_time_ms(CURRENT_SLOT),
+            verify_votes: &|_| true,
+        };
+        validation.validate_block(block, &[])
     }
 
     pub fn receive_proposal(&mut self, block: &Arc<Block>) -> Vec<Statement> {
@@ -102,6 +127,12 @@ impl Node {
 
     pub fn insert_certificate(&mut self, statement: Statement) {
         self.tree.insert_certificate(certify(statement));
+    }
+
+    pub fn advance_root(&mut self, block: &Arc<Block>) {
+        self.insert_certificate(build_commit(block));
+        self.tree.insert_proven_block(block);
+        self.tree.advance_root().unwrap();
     }
 
     pub fn insert_prepared(&mut self, block: &Arc<Block>) {

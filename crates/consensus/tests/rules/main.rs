@@ -3,4 +3,5 @@
 mod block_tree;
 mod fixture;
 mod recovery;
+mod schedule;
 mod voting;

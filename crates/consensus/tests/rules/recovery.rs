@@ -83,8 +83,11 @@ fn logged_votes_and_votes_below_the_floor_are_no_evidence() {
     statements.extend(node.handle(Event::Final(Height(1))));
     assert_eq!(statements.len(), 3);
     for log in [node.log, DurableState { floor: View(1), ..DurableState::default() }] {
-        let node = Node::restart(log);
-        assert!(statements.iter().all(|statement| !node.voter.lacks_vote(statement, &node.tree)));
+        let mut node = Node::restart(log);
+        statements.iter().for_each(|&statement| _ = node.handle(Event::OwnVote(statement)));
+        node.advance_root(&block);
+        node.handle(Event::RootChanged);
+        assert!(!node.log.is_lost);
     }
 }
 
@@ -93,11 +96,37 @@ fn catching_up_erases_no_evidence() {
     let block = build_child(&build_genesis(), 1, &[]);
     for statement in [build_prepare(&block), build_commit(&block), Statement::Store { height: Height(1) }] {
         let mut node = Node::restart(DurableState::default());
-        node.insert_certificate(build_commit(&block));
-        node.tree.insert_proven_block(&block);
-        node.tree.advance_root().unwrap();
+        node.advance_root(&block);
         assert_eq!(node.handle(Event::Stored(Height(1))), []);
         node.handle(Event::OwnVote(statement));
         assert!(node.log.is_lost, "{statement:?}");
+    }
+}
+
+/// The recorded floor is view 4, and the blocks have views 2, 5 and 6. So only votes at height 1 may be missing.
+#[test]
+fn votes_above_a_recorded_floor_are_evidence_at_any_point_of_catching_up() {
+    let first = build_child(&build_genesis(), 2, &[]);
+    let second = build_child(&first, 5, &[]);
+    let blocks = [&first, &second, &build_child(&second, 6, &[])];
+    for (block, arrival_index) in
+        blocks.into_iter().flat_map(|block| (0..=3).map(move |index| (block, index)))
+    {
+        let (view, height) = (block.header.view, block.header.get_height());
+        for statement in
+            [build_prepare(block), build_skip(view), build_commit(block), Statement::Store { height }]
+        {
+            let mut node = Node::restart(DurableState { floor: View(4), ..DurableState::default() });
+            let catch_up = |node: &mut Node, blocks: &[&std::sync::Arc<Block>]| {
+                for block in blocks {
+                    node.advance_root(block);
+                    node.handle(Event::RootChanged);
+                }
+            };
+            catch_up(&mut node, &blocks[..arrival_index]);
+            node.handle(Event::OwnVote(statement));
+            catch_up(&mut node, &blocks[arrival_index..]);
+            assert_eq!(node.log.is_lost, view > 4, "{statement:?} after {arrival_index} blocks");
+        }
     }
 }

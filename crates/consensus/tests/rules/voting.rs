@@ -1,7 +1,5 @@
 //! Rules 1 to 5, block validity and durability.
 
-use std::sync::Arc;
-
 use tiercert_consensus::*;
 use tiercert_types::*;
 
@@ -65,7 +63,7 @@ fn rule_2_applies_only_in_the_current_view() {
 #[test]
 fn valid_header_follows_its_parent_and_its_slot_has_come() {
     let (node, header) = (Node::start_voting(), build_header(&build_genesis(), 1));
-    let validate = |header| node.validate(&Arc::new(Block::seal(header, Default::default(), []))).err();
+    let validate = |header| node.validate(&seal_child(&build_genesis(), header, Bitmap::full(4), &[])).err();
     assert_eq!(validate(Header { slot: CURRENT_SLOT, ..header.clone() }), None);
     assert_eq!(validate(Header { slot: CURRENT_SLOT + 1, ..header.clone() }), Some(ProposalError::Early));
     assert_eq!(validate(Header { slot: 0, ..header.clone() }), Some(ProposalError::Invalid));

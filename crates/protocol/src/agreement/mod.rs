@@ -1,37 +1,34 @@
 //! Connects the voter to the clock, the log and the proposer schedule.
 //!
-//! It decides only when the voter gets each event, so nothing here can break safety.
+//! It decides when the voter gets each event. Every rule on what may be signed is in `tiercert_consensus`, which lists
+//! the facts that it takes on trust from here.
 
+mod equivocation;
 mod pacemaker;
+mod slowness;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use tiercert_consensus::{
-    Action, BlockId, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit, ValidBlock,
-    VotePermit, Voter, find_parent, validate_block,
+    Action, CLOCK_SKEW_MS, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit,
+    ValidBlock, Validation, VotePermit, Voter, find_parent,
 };
-use tiercert_types::{Block, Certificate, DurableState, Hash, Height, Slot, Statement, View};
+use tiercert_types::{Block, Certificate, DurableState, Hash, Height, Record, Slot, Statement, View};
 
-use self::pacemaker::Pacemaker;
+use self::{equivocation::Equivocation, pacemaker::Pacemaker};
 use crate::{
     chain::Chain,
     config::Config,
-    data::{MAX_PENDING_DEPTH, Proposals},
+    data::{Arrival, Proposals},
     interface::SyncId,
     keys::Verifier,
     log::Log,
     overlay::{context::Context, outbox::Outbox},
-    schedule::{Metadata, Parent},
     time::Timers,
 };
 
-/// The tolerated lead of a block's slot over the voter's clock.
-const CLOCK_SKEW_MS: u64 = 25;
 /// Rule 3 is tried in this many of the latest prepared views.
 const COMMIT_VIEW_COUNT: usize = 4;
-
-/// How far above its tip the first release voted.
-const FIRST_RELEASE_WINDOW: u64 = 32;
 
 pub enum Permit {
     Proposal(ProposalPermit),
@@ -53,6 +50,7 @@ pub struct Agreement {
     verifier: Verifier,
     voter: Voter,
     pacemaker: Pacemaker,
+    pub equivocation: Equivocation,
     view_state: ViewState,
     /// The sync of each outstanding [`Action::Persist`].
     sync_ids: VecDeque<SyncId>,
@@ -64,9 +62,6 @@ pub struct Agreement {
     /// The highest height for which a store vote was cast.
     store_vote_height: Height,
     was_voting: bool,
-    /// The first release did not log the votes of rule 5. So up to this height, a commit
-    /// vote that its log lacks does not show that the log is old.
-    unlogged_commit_height: Height,
 }
 
 impl Agreement {
@@ -79,15 +74,10 @@ impl Agreement {
     ) -> Self {
         let (voter, actions) = Voter::restore(config.threshold, state, chain.get_tree());
         let (pacemaker, view_state, sync_ids, permits, store_vote_height) = Default::default();
-        let is_first_release = Metadata::is_first_release(&chain.get_tree().get_root().metadata, &config);
         let mut agreement = Self {
             config,
+            equivocation: Equivocation::new(verifier.clone()),
             verifier,
-            unlogged_commit_height: if is_first_release {
-                state.get_tip_height() + FIRST_RELEASE_WINDOW
-            } else {
-                Height::ZERO
-            },
             voter,
             pacemaker,
             view_state,
@@ -142,6 +132,11 @@ impl Agreement {
         for action in actions {
             match action {
                 Action::Persist(records) => {
+                    if records == [Record::StateLost] {
+                        tracing::warn!(
+                            "the log lacks a vote that this validator sent: waiting for t running peers"
+                        );
+                    }
                     records.into_iter().for_each(|record| log.append(record));
                     self.sync_ids.push_back(log.request_sync());
                 }
@@ -158,15 +153,7 @@ impl Agreement {
 
     /// Takes a verified signature of this validator on `statement`.
     pub fn handle_own_vote(&mut self, statement: Statement, chain: &mut Chain, log: &mut Log) {
-        let is_exempt =
-            BlockId::from_statement(&statement).is_some_and(|id| id.height <= self.unlogged_commit_height);
-        if !is_exempt && self.voter.lacks_vote(&statement, chain.get_tree()) {
-            tracing::warn!(
-                ?statement,
-                "the log lacks a vote that this validator sent: waiting for t running peers"
-            );
-            self.dispatch(Event::OwnVote(statement), chain, log);
-        }
+        self.dispatch(Event::OwnVote(statement), chain, log);
     }
 
     /// Rule 5, for a final block whose full certificate may not exist yet.
@@ -178,8 +165,8 @@ impl Agreement {
 
     /// Must precede the delivery of `height`, after which the voter no longer sees its block.
     pub fn handle_preliminary(&mut self, height: Height, chain: &mut Chain, log: &mut Log) {
+        self.dispatch(Event::RootChanged, chain, log);
         self.vote_for_final(height, chain, log);
-        self.pacemaker.record_final_block();
     }
 
     pub fn poll(
@@ -194,8 +181,7 @@ impl Agreement {
             self.dispatch(Event::Synced, chain, log);
         }
         let (view, now_us, is_voting) = (chain.get_view(), context.now.monotonic_us, self.is_voting(chain));
-        self.pacemaker.observe_proposals(proposals, outbox);
-        if self.pacemaker.enter_view(view, now_us) {
+        if self.pacemaker.enter_view(chain, context) {
             self.view_state = ViewState::default();
         }
         if is_voting != std::mem::replace(&mut self.was_voting, is_voting) && is_voting {
@@ -213,7 +199,7 @@ impl Agreement {
             return outbox.timers.wake_at(now_us);
         }
         self.try_propose(view, chain, log, &mut outbox.timers);
-        self.try_prepare(proposals, chain, log, &mut outbox.timers);
+        self.try_prepare(proposals, chain, log, context, &mut outbox.timers);
         self.try_skip(proposals, chain, log, context, &mut outbox.timers);
         self.cast_store_votes(chain, log);
     }
@@ -226,9 +212,9 @@ impl Agreement {
         let final_heights =
             tree.iter_final().map(|id| id.height).take_while(|&height| windows.is_near_full_height(height));
         let final_heights: Vec<_> = final_heights.collect();
-        let parent = find_parent(tree, view, None).ok().map(|parent| Parent::new(parent, &self.config));
-        let own_parent = parent.filter(|parent| parent.get_proposer(&self.config, view) == self.config.index);
-        self.own_slot = own_parent.map(|parent| parent.block.header.slot + 1);
+        let own_parent =
+            find_parent(tree, view, None).ok().filter(|_| chain.get_proposer(view) == self.config.index);
+        self.own_slot = own_parent.map(|parent| parent.header.slot + 1);
         prepared_views.into_iter().for_each(|view| self.dispatch(Event::Prepared(view), chain, log));
         final_heights.into_iter().for_each(|height| self.vote_for_final(height, chain, log));
     }
@@ -243,18 +229,24 @@ impl Agreement {
         }
     }
 
-    fn try_prepare(&mut self, proposals: &Proposals, chain: &mut Chain, log: &mut Log, timers: &mut Timers) {
+    fn try_prepare(
+        &mut self,
+        proposals: &Proposals,
+        chain: &mut Chain,
+        log: &mut Log,
+        context: &Context,
+        timers: &mut Timers,
+    ) {
         self.view_state.missing = None;
         for block in proposals.iter_blocks(chain.get_view()) {
-            let depth = chain.get_pending_depth(&block.header);
-            let is_affordable = block.body.is_empty() || depth <= 2 * MAX_PENDING_DEPTH;
             let is_judged =
                 self.view_state.valid_block.is_some() || self.view_state.invalid_hashes.contains(&block.hash);
-            if is_affordable && !is_judged && chain.damage.is_index_complete() {
+            if !is_judged {
                 match self.validate(block, proposals.get_evidence(&block.header), chain, timers) {
                     Ok(valid_block) => self.view_state.valid_block = Some(valid_block),
                     Err(ProposalError::Invalid) => self.view_state.invalid_hashes.push(block.hash),
                     Err(ProposalError::Missing(missing)) => self.view_state.missing = Some(missing),
+                    Err(ProposalError::Deferred) => {}
                     Err(ProposalError::Early) => {
                         let slot_time_ms = self.config.slots.get_time_ms(block.header.slot);
                         timers.wake_at(timers.now.to_monotonic_us(slot_time_ms - CLOCK_SKEW_MS));
@@ -263,6 +255,7 @@ impl Agreement {
             }
         }
         if let Some(valid_block) = self.view_state.valid_block.clone() {
+            self.pacemaker.record_vote(chain, context);
             chain.insert_block(valid_block.get_block());
             self.dispatch(Event::Proposal(valid_block), chain, log);
         }
@@ -275,19 +268,17 @@ impl Agreement {
         chain: &Chain,
         timers: &Timers,
     ) -> Result<ValidBlock, ProposalError> {
-        let Config { epoch, slots, .. } = &*self.config;
-        let current_slot = slots.get_slot_at(timers.now.wall_us / 1000 + CLOCK_SKEW_MS);
-        let valid_block = validate_block(
-            block,
-            chain.get_tree(),
-            &chain.read_transaction_index(),
-            (*epoch, slots, current_slot),
-        )?;
-        let parent = chain.get_tree().get_block(&block.header.parent_hash);
-        let is_scheduled = parent.is_some_and(|parent| {
-            Parent::new(parent, &self.config).is_scheduled_child(block, evidence, &self.config)
-        }) && evidence.iter().all(|votes| self.verifier.verify_votes(votes));
-        if is_scheduled { Ok(valid_block) } else { Err(ProposalError::Invalid) }
+        let included = chain.read_transaction_index();
+        let validation = Validation {
+            epoch: self.config.epoch,
+            slots: self.config.slots,
+            schedule: &self.config.schedule,
+            tree: chain.get_tree(),
+            included: chain.damage.is_index_complete().then_some(&included),
+            now_ms: timers.now.wall_us / 1000,
+            verify_votes: &|votes| self.verifier.verify_votes(votes),
+        };
+        validation.validate_block(block, evidence)
     }
 
     fn try_skip(
@@ -306,13 +297,12 @@ impl Agreement {
             !self.view_state.invalid_hashes.contains(&block.hash)
                 && timers.now.to_monotonic_us(self.config.slots.get_time_ms(block.header.slot)) <= latest_us
         });
-        if timers.poll(self.pacemaker.get_deadline_us(
-            [view - 1, view].map(|view| proposals.get_arrival(view)),
-            may_get_vote,
-            chain,
-            context,
-        )) {
-            self.pacemaker.record_timeout(proposals.get_arrival(view), chain, context);
+        if (proposals.get_arrival(view) == Arrival::Complete && !may_get_vote)
+            || self.equivocation.is_proven(view)
+            || timers.poll(self.pacemaker.get_deadline_us(proposals, chain, context))
+        {
+            self.pacemaker.timeout_count += 1;
+            self.pacemaker.record_vote(chain, context);
             self.dispatch(Event::Timeout(view), chain, log);
         }
     }

@@ -13,10 +13,12 @@ use std::{
 };
 
 use parking_lot::{RwLock, RwLockReadGuard};
-use tiercert_consensus::{BlockId, BlockTree, Missing, ProposalError, Verified, find_parent};
+use tiercert_consensus::{
+    BlockId, BlockTree, Missing, ProposalError, Verified, find_parent, get_pending_depth,
+};
 use tiercert_types::{
     Bitmap, Block, Certificate, DurableState, FinalBlock, Hash, Header, Height, Record, SavedCertificate,
-    Statement, TransactionIndex, View,
+    Statement, TransactionIndex, ValidatorIndex, View,
 };
 
 pub use self::{
@@ -29,20 +31,20 @@ use crate::{
     keys::{LoggedCertificates, get_preliminary},
     log::Log,
     message::{FullProof, Message, Progress, VerifiedMessage},
-    schedule::{Parent, build_genesis_block},
+    schedule::{CONNECT_AHEAD_VIEWS, Parent, build_genesis_block},
 };
 
 const RECENT_HEADER_COUNT: usize = 64;
-/// The most views that do not count towards the pending depth. It bounds the blocks of skipped views for any n.
-const MAX_UNCOUNTED_VIEWS: usize = 16;
 /// The most certificates of one level in one answer.
 const MAX_ANSWER_COUNT: usize = 16;
 
 pub struct Chain {
     config: Arc<Config>,
     tree: BlockTree,
-    /// The latest prepared block that is held. Roles and upcoming proposers derive from it.
+    /// The latest prepared block that is held. The roles derive from it.
     latest: Parent,
+    /// The root of the tree. The proposers derive from it.
+    root: Parent,
     /// The blocks that are preliminary but not yet full, in order.
     backlog: VecDeque<(Arc<Block>, Verified<Certificate>)>,
     full_proofs: BTreeMap<Height, Verified<FullProof>>,
@@ -77,6 +79,7 @@ impl Chain {
         let mut chain = Self {
             tree: BlockTree::restore(root.clone(), state.blocks.values().cloned(), pending),
             latest: Parent::new(&root, &config),
+            root: Parent::new(&root, &config),
             backlog: VecDeque::new(),
             full_proofs: BTreeMap::new(),
             recent_headers: BTreeMap::from([(root.header.get_height(), root.header.clone())]),
@@ -127,6 +130,27 @@ impl Chain {
         &self.latest
     }
 
+    /// The proposer of the current view, or the expected one of a later `view`.
+    pub fn get_proposer(&self, view: View) -> ValidatorIndex {
+        let Parent { block, metadata } = &self.root;
+        self.config.schedule.predict_proposer(view, self.get_view(), block.header.get_view(), metadata)
+    }
+
+    /// Whether `header` names the proposer that its view has by the present root.
+    pub fn is_scheduled(&self, header: &Header) -> bool {
+        let Parent { block, metadata } = &self.root;
+        header.get_proposer()
+            == self.config.schedule.get_proposer(header.get_view(), block.header.get_view(), metadata)
+    }
+
+    /// Whether `validator` may have to propose in the next views, by the reports or by the plain rotation.
+    pub fn is_turn_near(&self, validator: ValidatorIndex) -> bool {
+        self.get_view().iter_through(self.get_view() + CONNECT_AHEAD_VIEWS).any(|view| {
+            self.get_proposer(view) == validator
+                || self.config.schedule.iter_candidates(view).next() == Some(validator)
+        })
+    }
+
     pub fn get_missing(&self) -> Option<Missing> {
         self.missing
     }
@@ -135,14 +159,8 @@ impl Chain {
         self.tree.get_root_height()
     }
 
-    /// The distance of `header` from the root in heights, or in views beyond a few failed ones if that is more.
-    /// Views count because a block with a prepare vote stays in the tree after its view is skipped. The held bytes
-    /// cannot count instead: a proposer does not know what its voters hold.
     pub fn get_pending_depth(&self, header: &Header) -> u64 {
-        let root = &self.tree.get_root().header;
-        let view_distance = header.view.saturating_sub(root.view);
-        (header.height.saturating_sub(root.height))
-            .max(view_distance.saturating_sub(self.config.validator_count.min(MAX_UNCOUNTED_VIEWS) as u64))
+        get_pending_depth(header, &self.tree, self.config.validator_count)
     }
 
     pub fn get_full_height(&self) -> Height {
@@ -375,6 +393,7 @@ impl Chain {
 
     pub fn deliver_preliminary(&mut self) -> Option<Arc<Block>> {
         let (block, certificate) = self.tree.advance_root()?;
+        self.root = Parent::new(&block, &self.config);
         self.index_block(&block);
         let aggregate = certificate.aggregate.clone();
         self.outputs.push_back(Output::Preliminary { block: block.clone(), aggregate });

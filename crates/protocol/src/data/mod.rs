@@ -14,6 +14,6 @@ mod tree;
 
 pub use self::{
     proposals::{Arrival, Proposals, is_scheduled},
-    sealing::{MAX_PENDING_DEPTH, seal_block},
+    sealing::seal_block,
     transactions::Transactions,
 };

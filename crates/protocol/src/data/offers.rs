@@ -44,7 +44,7 @@ struct Target {
 
 /// `open_view` is the first view whose block has not been seen, and `parent` the block that it should extend. Views are
 /// assumed to follow each other after `period_us`.
-fn find_target(parent: &Parent, open_view: View, period_us: u64, context: &Context) -> Target {
+fn find_target(parent: &Parent, open_view: View, period_us: u64, chain: &Chain, context: &Context) -> Target {
     let (config, now, max_delay_us) = (&context.config, context.now, context.timeouts.delay_us);
     let get_delay_us = |origin, destination| {
         let delay_us = context.delays.get_delay_us(origin, destination);
@@ -59,7 +59,7 @@ fn find_target(parent: &Parent, open_view: View, period_us: u64, context: &Conte
     let target = (0..MAX_LOOKAHEAD_VIEWS).find_map(|offset| {
         let (view, remaining_us) =
             (open_view + offset, (open_slot_us + offset * period_us).saturating_sub(now.monotonic_us));
-        let proposer = parent.get_proposer(config, view);
+        let proposer = chain.get_proposer(view);
         let region = config.topology.get_region(proposer);
         let detour = context.delays.find_transit(config.region, region).map(|via| {
             (Some(via), get_delay_us(config.region, via) + TRANSIT_US + get_delay_us(via, region))
@@ -68,8 +68,7 @@ fn find_target(parent: &Parent, open_view: View, period_us: u64, context: &Conte
         // This validator seals whatever it holds by then.
         let (transit, delay_us) =
             routes.find(|(_, delay_us)| *delay_us < remaining_us || proposer == config.index)?;
-        let is_down =
-            context.failures.is_unreachable(proposer) || context.failures.is_silent_proposer(proposer);
+        let is_down = context.failures.is_unreachable(proposer) || context.failures.is_silent(proposer);
         passed_count += u64::from(is_down);
         let slack_us = remaining_us.saturating_sub(delay_us);
         (!is_down || passed_count > MAX_PASSED_COUNT).then_some(Target { view, proposer, transit, slack_us })
@@ -77,7 +76,7 @@ fn find_target(parent: &Parent, open_view: View, period_us: u64, context: &Conte
     let view = open_view + MAX_LOOKAHEAD_VIEWS;
     target.unwrap_or_else(|| Target {
         view,
-        proposer: parent.get_proposer(config, view),
+        proposer: chain.get_proposer(view),
         transit: None,
         slack_us: period_us,
     })
@@ -119,19 +118,13 @@ impl Offers {
     }
 
     /// Finds the entries that no pending block holds, and that no coming proposer has been offered.
-    pub fn scan_entries(
-        &mut self,
-        (parent, open_view): (&Parent, View),
-        pool: &Pool,
-        chain: &Chain,
-        context: &Context,
-    ) {
+    pub fn scan_entries(&mut self, (parent, open_view): (&Parent, View), pool: &Pool, chain: &Chain) {
         let key = Some((open_view, parent.block.hash));
         if std::mem::replace(&mut self.scanned, key) == key {
             return;
         }
         let pending_ids = std::cell::LazyCell::new(|| collect_pending_ids(chain, parent.block.hash));
-        let is_coming = |offer| matches!(offer, Offer::Sent(view, proposer) if view >= open_view && proposer == parent.get_proposer(&context.config, view));
+        let is_coming = |offer| matches!(offer, Offer::Sent(view, proposer) if view >= open_view && proposer == chain.get_proposer(view));
         let is_due = |entry: &Entry| {
             entry.offer.is_some_and(|offer| !is_coming(offer) && !pending_ids.contains(&entry.id))
         };
@@ -145,6 +138,7 @@ impl Offers {
         (parent, open_view): (&Parent, View),
         limit: usize,
         pool: &mut Pool,
+        chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
@@ -152,7 +146,7 @@ impl Offers {
             return;
         }
         let Target { view, proposer, transit, slack_us } =
-            find_target(parent, open_view, self.get_period_us(context), context);
+            find_target(parent, open_view, self.get_period_us(context), chain, context);
         if (self.sent.0, self.sent.1) != (view, proposer) {
             self.sent = (view, proposer, 0);
         }

@@ -16,11 +16,9 @@ use super::{assembly::Assembly, tree::plan_transits};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
     coding::StripeLayout,
-    config::Config,
     keys::Signer,
     message::{Hop, Proposal, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
-    schedule::Parent,
 };
 
 /// The rate at which a body is expected to spread, before any backoff.
@@ -46,18 +44,9 @@ fn get_keys(view: View) -> RangeInclusive<Key> {
     (view, ValidatorIndex(0))..=(view, ValidatorIndex(u32::MAX))
 }
 
-/// Whether `header` is of a near view and names its proposer, by the schedule of a parent that is valid or proven
-/// and that no later prepared block has replaced.
-pub fn is_scheduled(header: &Header, chain: &Chain, config: &Config) -> bool {
-    let (tree, latest, view) = (chain.get_tree(), chain.get_latest(), header.get_view());
-    let is_current = |parent: &&Arc<Block>| {
-        let mut later_views = (parent.header.get_view() + 1).iter_through(latest.block.header.get_view());
-        parent.hash != latest.block.hash && later_views.all(|view| tree.get_skip_proof(view).is_some())
-    };
-    let parent =
-        tree.get_block(&header.parent_hash).filter(is_current).map(|parent| Parent::new(parent, config));
-    view <= chain.get_view() + VIEW_WINDOW
-        && header.get_proposer() == parent.as_ref().unwrap_or(latest).get_proposer(config, view)
+/// Whether `header` is of a near view and names its proposer.
+pub fn is_scheduled(header: &Header, chain: &Chain) -> bool {
+    header.get_view() <= chain.get_view() + VIEW_WINDOW && chain.is_scheduled(header)
 }
 
 /// The first proposal of each proposer in each recent view.
@@ -108,7 +97,7 @@ impl Proposals {
         outbox: &mut Outbox,
     ) {
         let key = get_key(&proposal.header);
-        if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain, &context.config) {
+        if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain) {
             let base_us =
                 context.timeouts.local_us + u64::from(proposal.layout.body_bytes) / BODY_BYTES_PER_US;
             let pull_timeout_us = base_us * (8 + self.pull_backoff) / 8;

@@ -1,6 +1,6 @@
 //! Builds this validator's blocks.
 
-use tiercert_consensus::ProposalPermit;
+use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
 use tiercert_types::{Block, Certificate, Header};
 
 use super::transactions::Transactions;
@@ -9,10 +9,6 @@ use crate::{
     overlay::{Overlay, context::Context},
     schedule::Parent,
 };
-
-/// While more blocks than this are prepared but not final, a proposer adds only empty ones, and at twice as many
-/// a voter prepares no other. Proposals cannot stop, since only a descendant may be able to finalize them.
-pub const MAX_PENDING_DEPTH: u64 = 8;
 
 /// Also returns the evidence for the block's report.
 pub fn seal_block(
@@ -38,5 +34,5 @@ pub fn seal_block(
     let depth = chain.get_pending_depth(&header);
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
         .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain));
-    (Block::seal(header, metadata.encode(), selected.unwrap_or_default()), evidence)
+    (Block::seal(header, metadata.encode().into(), selected.unwrap_or_default()), evidence)
 }

@@ -190,11 +190,11 @@ impl Transactions {
         // The network has just delivered that block, even if it reached this validator late.
         let limit = limit.max(chain.get_latest().block.body.len());
         let (later_proposer, period_us) =
-            (parent.get_proposer(config, open_view + 1), capacity.get_period_us(&context.timeouts));
+            (chain.get_proposer(open_view + 1), capacity.get_period_us(&context.timeouts));
         for entry_id in forwarder.send_due((limit, period_us), later_proposer, pool, context, outbox) {
             pool.get_entry_mut(entry_id).into_iter().for_each(|entry| offers.add((entry_id, entry)));
         }
-        offers.scan_entries((parent, open_view), pool, chain, context);
-        offers.send_due((parent, open_view), limit, pool, context, outbox);
+        offers.scan_entries((parent, open_view), pool, chain);
+        offers.send_due((parent, open_view), limit, pool, chain, context, outbox);
     }
 }

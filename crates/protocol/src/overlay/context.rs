@@ -93,7 +93,7 @@ impl Context {
 
     /// Makes `view` the current view, with the roles of the `latest` prepared block.
     pub fn update_roles(&mut self, view: View, latest: &Metadata) {
-        self.roles.update(view, latest.get_active(), latest.redraws);
+        self.roles.update(view, latest.get_active());
     }
 
     /// Notes a new certificate. `is_hedged` tells whether this validator had to repeat its vote.

@@ -16,8 +16,6 @@ const FAILOVER_US: u64 = 5_000_000;
 const FAILOVER_INTERVAL_US: u64 = 30_000_000;
 /// This many peers that become unreachable within [`FAILOVER_US`] are many.
 const MASS_DISCONNECTION_COUNT: usize = 3;
-/// For how long absence from a certificate has no effect on proposers, after one such absence has proved false.
-const DISTRUST_US: u64 = 600_000_000;
 
 #[derive(Default)]
 struct Peer {
@@ -34,7 +32,6 @@ pub struct Failures {
     /// When the last peers became unreachable, the latest first.
     disconnection_times_us: VecDeque<u64>,
     failover_at_us: Option<u64>,
-    distrust_until_us: u64,
     pub(super) detector: FailureDetector,
     /// Only the peers that have failed or made a request.
     peers: BTreeMap<ValidatorIndex, Peer>,
@@ -47,7 +44,6 @@ impl Failures {
             unreachable: Bitmap::new(validator_count),
             disconnection_times_us: VecDeque::new(),
             failover_at_us: None,
-            distrust_until_us: 0,
             detector: FailureDetector::new(validator_count),
             peers: BTreeMap::new(),
         }
@@ -132,19 +128,6 @@ impl Failures {
     /// Whether `peer` has not voted since many validators fell silent.
     pub fn is_silent(&self, peer: ValidatorIndex) -> bool {
         self.detector.is_silent(peer, self.now_us)
-    }
-
-    pub fn distrust_absences(&mut self) {
-        self.distrust_until_us = self.now_us + DISTRUST_US;
-    }
-
-    /// Whether absence from a certificate may cost a validator its turn.
-    pub fn trusts_absences(&self) -> bool {
-        self.distrust_until_us <= self.now_us
-    }
-
-    pub fn is_silent_proposer(&self, peer: ValidatorIndex) -> bool {
-        self.trusts_absences() && self.is_silent(peer)
     }
 
     /// Whether the certificates show many silent validators that may still hold roles.

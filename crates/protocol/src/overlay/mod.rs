@@ -34,7 +34,7 @@ use tiercert_types::{
 
 use self::{
     activity::Activity, aggregation::Aggregation, context::Context, outbox::Outbox, own_votes::OwnVotes,
-    report::RoundHistory, roles::Roles,
+    roles::Roles,
 };
 use crate::{
     chain::Chain,
@@ -55,7 +55,6 @@ pub struct Overlay {
     own_votes: OwnVotes,
     aggregation: Aggregation,
     activity: Activity,
-    rounds: RoundHistory,
     /// The peers that get every certificate although the roles do not say so, each with its expiry time.
     subscribers: BTreeMap<ValidatorIndex, u64>,
     /// The view for which delays were probed and `peers` was computed.
@@ -72,7 +71,6 @@ impl Overlay {
             aggregation: Aggregation::new(verifier.clone()),
             activity: Activity::new(verifier.clone()),
             verifier,
-            rounds: RoundHistory::default(),
             subscribers: BTreeMap::new(),
             view: View::ZERO,
             probes: BTreeMap::new(),
@@ -180,11 +178,6 @@ impl Overlay {
         }
     }
 
-    /// Notes that the block with `header` has its full certificate now.
-    pub fn record_full(&mut self, header: &Header, context: &Context) {
-        self.rounds.record_full(header, context);
-    }
-
     /// Returns the metadata of a child of `parent` with `header`, and its evidence.
     pub fn build_metadata(
         &self,
@@ -193,7 +186,7 @@ impl Overlay {
         chain: &Chain,
         context: &Context,
     ) -> (Metadata, Vec<Certificate>) {
-        report::build_metadata((parent, header), (&self.activity, &self.rounds), chain, context)
+        report::build_metadata((parent, header), &self.activity, chain, context)
     }
 
     pub fn iter_verified_votes(&self) -> impl Iterator<Item = Certificate> {
@@ -270,7 +263,7 @@ impl Overlay {
 
         let mut recipients = self.list_recipients(sender, &roles, context);
         if roles.is_aggregator(self.config.index) && statement.get_view().is_some() {
-            recipients.insert(0, chain.get_latest().get_proposer(&self.config, chain.get_view() + 1));
+            recipients.insert(0, chain.get_proposer(chain.get_view() + 1));
         }
         let is_served =
             |sender: &ValidatorIndex| roles.is_aggregator(self.config.index) && roles.is_combiner(*sender);
@@ -338,7 +331,7 @@ impl Overlay {
 
     fn list_proposers(&self, chain: &Chain) -> Vec<ValidatorIndex> {
         let views = chain.get_view().iter_through(chain.get_view() + (CONNECT_AHEAD_VIEWS - 1));
-        views.map(|view| chain.get_latest().get_proposer(&self.config, view)).collect()
+        views.map(|view| chain.get_proposer(view)).collect()
     }
 
     /// Probes the delays that this validator needs: as a merger to its counterparts, and otherwise to aggregators.
@@ -370,7 +363,7 @@ impl Overlay {
         if std::mem::replace(&mut self.view, view) == view {
             return;
         }
-        let is_proposer = chain.get_latest().is_turn_near(&self.config, index, view + CONNECT_AHEAD_VIEWS);
+        let is_proposer = chain.is_turn_near(index);
         self.activity.prune(view);
         self.probe_delays(is_proposer, context, outbox);
 

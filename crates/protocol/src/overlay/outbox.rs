@@ -20,7 +20,6 @@ pub enum Report {
     InvalidSignature,
     InvalidRelay,
     InvalidVote { statement: Statement, is_share: bool },
-    FalseAbsence,
 }
 
 pub struct Outbox {
@@ -119,10 +118,6 @@ impl Outbox {
     /// Blames `signer` for an invalid vote or share, which is requested again if few validators are active.
     pub fn reject_vote(&mut self, signer: ValidatorIndex, statement: Statement, is_share: bool) {
         self.reports.push((signer, Report::InvalidVote { statement, is_share }));
-    }
-
-    pub fn distrust_absences(&mut self) {
-        self.reports.push((self.config.index, Report::FalseAbsence));
     }
 
     pub fn take_reports(&mut self) -> Vec<(ValidatorIndex, Report)> {

@@ -13,7 +13,6 @@ use tiercert_types::{Bitmap, ValidatorIndex, View};
 
 use crate::{
     coding::{MAX_DATA_STRIPE_COUNT, MAX_STRIPE_COUNT},
-    schedule::Redraws,
     topology::Topology,
 };
 
@@ -339,7 +338,6 @@ impl Roles {
 pub struct RoleCache {
     topology: Arc<Topology>,
     view: View,
-    redraws: Redraws,
     /// The active set from each view on at which it changed.
     active_sets: BTreeMap<View, Bitmap>,
     computed: RefCell<VecDeque<Arc<Roles>>>,
@@ -350,18 +348,12 @@ impl RoleCache {
 
     pub fn new(topology: Arc<Topology>) -> Self {
         let active_sets = BTreeMap::from([(View::ZERO, Bitmap::full(topology.validator_count))]);
-        Self {
-            topology,
-            view: View::ZERO,
-            redraws: Redraws::default(),
-            active_sets,
-            computed: RefCell::default(),
-        }
+        Self { topology, view: View::ZERO, active_sets, computed: RefCell::default() }
     }
 
     /// Makes `view` the current view, with roles drawn from `active`.
-    pub fn update(&mut self, view: View, active: Bitmap, redraws: Redraws) {
-        (self.view, self.redraws) = (view, redraws);
+    pub fn update(&mut self, view: View, active: Bitmap) {
+        self.view = view;
         if self.active_sets.values().next_back() != Some(&active) {
             self.active_sets.insert(view, active);
         }
@@ -378,7 +370,7 @@ impl RoleCache {
 
     /// The roles of `view`, if `active` are the active validators.
     pub fn draw(&self, view: View, active: &Bitmap) -> Arc<Roles> {
-        let term = self.redraws.get_term(view, &self.topology);
+        let term = view.0 / self.topology.get_term_views();
         let mut computed = self.computed.borrow_mut();
         if let Some(roles) = computed.iter().find(|roles| roles.term == term && roles.active == *active) {
             return roles.clone();

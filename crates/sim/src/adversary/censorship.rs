@@ -1,8 +1,9 @@
 //! Attempts to keep the transactions of correct validators out of the chain.
 
 use rand::RngExt;
+use tiercert_consensus::REPORT_VIEW_COUNT;
 use tiercert_protocol::{Hop, Message, Proposal};
-use tiercert_types::{Block, Header, MAX_BLOCK_EXPIRY_MS, Transaction, View};
+use tiercert_types::{Bitmap, Block, Header, MAX_BLOCK_EXPIRY_MS, Transaction, View};
 
 use super::Adversary;
 use crate::{MILLISECOND, config::GENESIS_TIME_MS, metadata::Metadata};
@@ -37,13 +38,10 @@ impl Adversary {
     }
 
     /// Proposes in one more view, up to a few after `highest_view`. Each block has a distant slot, so it is never
-    /// validated, and a cursor that makes its proposer the proposer of its child.
+    /// validated.
     pub(super) fn claim_views(&mut self, highest_view: View) {
         let Some(mut header) = self.next_claim.take() else { return };
-        let (order, proposer) = (&self.proposer_order, header.get_proposer());
-        let position = order.iter().position(|&index| index == proposer).expect("order has every validator");
-        let metadata =
-            Metadata { position: (position + order.len() - 1) as u64, ..Metadata::for_genesis(order.len()) };
+        let (proposer, metadata) = (header.get_proposer(), Metadata::for_genesis(self.keys.schemes.len()));
         if header.get_view() <= highest_view + CLAIMED_VIEW_COUNT {
             // A low hash precedes the real proposal in any map by hash.
             let seal = |slot| Block::seal(Header { slot, ..header.clone() }, metadata.encode(), []);
@@ -55,16 +53,26 @@ impl Adversary {
         self.next_claim = Some(header);
     }
 
-    /// Returns an empty variant of `original` that passes the turn over as many correct validators as it may.
+    /// Removes from `report` the correct candidates that precede a Byzantine one, in the views that the report of a
+    /// block of `view` affects.
+    pub(super) fn steer_report(&self, report: &mut Bitmap, view: View) {
+        for view in (view + 2).iter_through(view + 1 + REPORT_VIEW_COUNT) {
+            for index in
+                self.schedule.iter_candidates(view).take_while(|index| !self.byzantine.contains(index))
+            {
+                if report.count() > self.keys.genesis.threshold {
+                    report.remove(index);
+                }
+            }
+        }
+    }
+
+    /// Returns an empty variant of `original` that passes the next turns to Byzantine validators.
     pub(super) fn build_steering_block(&self, original: &Proposal) -> Block {
-        let (mut metadata, order) = (Metadata::decode(&original.metadata), &self.proposer_order);
-        let following = order.iter().cycle().skip((metadata.position % order.len() as u64) as usize);
-        let correct = following.filter(|index| !self.byzantine.contains(index));
-        metadata.proposers.union_with(&metadata.parent_report);
-        let spare_count = metadata.proposers.count() - self.keys.genesis.threshold;
-        let listed: Vec<_> =
-            correct.filter(|&&index| metadata.proposers.contains(index)).take(spare_count).collect();
-        listed.into_iter().for_each(|&index| metadata.proposers.remove(index));
+        let mut metadata = Metadata::decode(&original.metadata);
+        metadata.report.union_with(&metadata.parent_report);
+        metadata.report.union_with(&metadata.grandparent_report);
+        self.steer_report(&mut metadata.report, original.header.get_view());
         Block::seal(original.header.clone(), metadata.encode(), [])
     }
 }

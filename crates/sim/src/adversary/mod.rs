@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, rc::Rc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use tiercert_consensus::Schedule;
 use tiercert_protocol::{
     Answer, Attestation, BlockId, Condition, Message, Proposal, RecoveryResponse, ShareRoute,
 };
@@ -110,6 +111,7 @@ pub struct Adversary {
     latest: (View, BlockId),
     latest_proposer: ValidatorIndex,
     proposer_order: Vec<ValidatorIndex>,
+    schedule: Schedule,
     /// The statements whose certificate [`Tactics::omits_voters`] has sent.
     omitted_statements: BTreeSet<Statement>,
     crafted_view: View,
@@ -127,6 +129,7 @@ impl Adversary {
             latest: (View(1), BlockId { height: Height(1), block_hash: keys.genesis.chain_id }),
             latest_proposer: ValidatorIndex(0),
             proposer_order: keys.compute_proposer_order(),
+            schedule: keys.build_schedule(),
             omitted_statements: BTreeSet::new(),
             keys,
             rng: ChaCha8Rng::seed_from_u64(seed),

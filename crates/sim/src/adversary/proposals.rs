@@ -58,8 +58,7 @@ impl Adversary {
                     .collect::<Vec<_>>()
                     .into_iter()
                     .for_each(|index| report.remove(index));
-                metadata =
-                    Metadata { proposers: report.clone(), report, ..Metadata::decode(&metadata) }.encode();
+                metadata = Metadata { report, ..Metadata::decode(&metadata) }.encode();
             }
             _ => {}
         }

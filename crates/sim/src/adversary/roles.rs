@@ -7,18 +7,18 @@ use tiercert_types::{Aggregate, Bitmap, Block, Certificate, Statement};
 use super::Adversary;
 use crate::{
     checker::Checker,
-    metadata::{MAX_EVIDENCE_AGE, Metadata, REDRAW_LEAD_VIEWS},
+    metadata::{MAX_EVIDENCE_AGE, Metadata},
 };
 
 impl Adversary {
     /// Returns an empty variant of `original` that lists every validator with missing, stale or forged evidence, or
-    /// that draws the roles anew whether or not it may.
+    /// that misstates the metadata of its parent.
     pub(super) fn build_false_roles(&mut self, original: &Proposal, checker: &Checker) -> Message {
         let (mut metadata, view) = (Metadata::decode(&original.metadata), original.header.get_view());
         let (all, mut evidence) = (Bitmap::full(self.keys.schemes.len()), original.evidence.clone());
         let kind = self.rng.random_range(0..6);
         if kind < 3 {
-            *(if self.rng.random() { &mut metadata.report } else { &mut metadata.proposers }) = all.clone();
+            metadata.report = all.clone();
         }
         match kind {
             0 => evidence.clear(),
@@ -35,14 +35,9 @@ impl Adversary {
                 let signature = self.keys.schemes[original.header.get_proposer()].sign_vote(&statement);
                 evidence = vec![Certificate { statement, aggregate: Aggregate { signers: all, signature } }];
             }
-            3 | 4 => {
-                (metadata.redraw_count, metadata.redraw_view) =
-                    (metadata.redraw_count + 1, view.0 + REDRAW_LEAD_VIEWS)
-            }
-            _ => {
-                metadata.redraw_count += self.rng.random_range(0..3);
-                metadata.redraw_view = [0, view.0, view.0 + 1000][self.rng.random_range(0..3)];
-            }
+            3 => metadata.parent_report.remove(self.latest_proposer),
+            4 => metadata.grandparent_report.remove(self.latest_proposer),
+            _ => (metadata.pass_count, metadata.parent_pass_count) = (0, self.rng.random_range(0..2)),
         }
         let block = Block::seal(original.header.clone(), metadata.encode(), []);
         self.sign_block(&block, original.proofs.clone(), evidence)

@@ -6,10 +6,7 @@ use tiercert_protocol::Proposal;
 use tiercert_types::{Block, Certificate, Header, Statement, ValidatorIndex};
 
 use super::{Checker, Property};
-use crate::metadata::{MAX_EVIDENCE_AGE, Metadata, REDRAW_LEAD_VIEWS};
-
-/// The least number of views for which roles last after a redraw.
-const MIN_TERM_VIEWS: u64 = 8;
+use crate::metadata::{MAX_EVIDENCE_AGE, Metadata};
 
 fn is_recent(votes: &Certificate, header: &Header) -> bool {
     let (number, current) = match votes.statement {
@@ -70,9 +67,8 @@ impl Checker {
             || Metadata::for_genesis(self.keys.schemes.len()),
             |parent| Metadata::decode(&parent.metadata),
         );
-        let (child, view) = (Metadata::decode(&block.metadata), block.header.view);
+        let child = Metadata::decode(&block.metadata);
         let mut unproven = child.report;
-        unproven.union_with(&child.proposers);
         let proven =
             [&parent.report, &parent.parent_report].into_iter().chain(self.proven_voters.get(&block.hash));
         proven.for_each(|validators| unproven.subtract(validators));
@@ -81,13 +77,12 @@ impl Checker {
                 format!("validator {voter} votes for {block:?}, which lists {unproven:?} without evidence");
             self.report(Property::Roles, detail);
         }
-        let redraws = (child.redraw_count, child.redraw_view);
-        let is_legal = redraws == (parent.redraw_count, parent.redraw_view)
-            || (redraws == (parent.redraw_count + 1, view + REDRAW_LEAD_VIEWS)
-                && view >= parent.redraw_view + MIN_TERM_VIEWS);
-        if !is_legal {
+        if (child.parent_report, child.grandparent_report, child.parent_pass_count)
+            != (parent.report, parent.parent_report, parent.pass_count)
+            || child.pass_count < parent.pass_count.saturating_sub(1)
+        {
             let detail =
-                format!("validator {voter} votes for {block:?}, whose redraws {redraws:?} are illegal");
+                format!("validator {voter} votes for {block:?}, which misstates the metadata of its parent");
             self.report(Property::Roles, detail);
         }
     }

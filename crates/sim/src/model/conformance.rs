@@ -58,7 +58,8 @@ pub enum Action {
 
 /// The real block for every [`Chain`].
 static BLOCKS: std::sync::LazyLock<BTreeMap<Chain, Arc<Block>>> = std::sync::LazyLock::new(|| {
-    let seal = |header| Arc::new(Block::seal(header, Default::default(), []));
+    let metadata = bytes::Bytes::from(consensus::Metadata::for_genesis(4).encode());
+    let seal = |header| Arc::new(Block::seal(header, metadata.clone(), []));
     let mut blocks = BTreeMap::from([(Chain::GENESIS, seal(Header::default()))]);
     for view in 1..=MAX_VIEW {
         for (chain, parent) in blocks.clone() {
@@ -67,8 +68,8 @@ static BLOCKS: std::sync::LazyLock<BTreeMap<Chain, Arc<Block>>> = std::sync::Laz
                 let header = Header {
                     height,
                     view: view_number,
-                    slot: view_number,
-                    proposer: variant.into(),
+                    slot: 2 * view_number + u64::from(variant),
+                    proposer: u32::from(view % 4),
                     parent_hash: parent.hash,
                     ..Header::default()
                 };
@@ -159,13 +160,17 @@ impl Process {
         let view = View(vote.get_view().into());
         let event = match vote {
             Vote::Prepare(block) => {
-                let clock = (EPOCH, &SlotSchedule { origin_ms: 0, interval_ms: 1 }, MAX_VIEW.into());
-                match consensus::validate_block(
-                    &BLOCKS[&block],
-                    &self.tree,
-                    &TransactionIndex::default(),
-                    clock,
-                ) {
+                let order = tiercert_types::ValidatorIndex::iter_all(4).collect();
+                let validation = consensus::Validation {
+                    epoch: EPOCH,
+                    slots: SlotSchedule { origin_ms: 0, interval_ms: 1 },
+                    schedule: &consensus::Schedule::new(order, THRESHOLD, 1),
+                    tree: &self.tree,
+                    included: Some(&TransactionIndex::default()),
+                    now_ms: 2 * u64::from(MAX_VIEW) + 2,
+                    verify_votes: &|_| true,
+                };
+                match validation.validate_block(&BLOCKS[&block], &[]) {
                     Ok(block) => Event::Proposal(block),
                     Err(_) => return Vec::new(),
                 }

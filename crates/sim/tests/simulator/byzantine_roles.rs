@@ -65,7 +65,7 @@ fn inconsistent_parity_costs_only_the_view_of_its_proposer() {
     });
 }
 
-/// The checker judges the evidence and the redraws of every block that gets a vote.
+/// The checker judges the evidence and the metadata of every block that gets a vote.
 #[test]
 fn false_roles_get_no_vote_and_cost_only_the_view_of_their_proposer() {
     run_trials(SEED_COUNT, |trial| {

@@ -112,7 +112,7 @@ fn only_valid_blocks_of_a_byzantine_proposer_become_final() -> TestResult {
 fn transaction_is_included_once_and_never_after_its_expiry() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
     let (repeated, expiring) =
-        (simulation.create_transaction(50, 60_000), simulation.create_transaction(50, 1000));
+        (simulation.create_transaction(50, 60_000), simulation.create_transaction(50, 999));
     let all = list_others(&simulation, &[]);
     drop_traffic(&mut simulation, &all, &all, &[Traffic::Proposals]);
     simulation.run_for(900 * MILLISECOND)?;

@@ -49,7 +49,7 @@ fn chain_without_redraws_in_its_metadata_continues() -> TestResult {
     restart_processes(&mut simulation, &ALL);
     simulation.wait_for_new_block(&ALL, Level::Saved, 5 * SECOND)?;
     let (tip, child) = (&blocks[3].block, &simulation.get_chain()[4]);
-    assert!(child.header.parent_hash == tip.hash && child.metadata.len() > tip.metadata.len());
+    assert!(child.header.parent_hash == tip.hash && child.metadata[0] == 3);
     wait_until_ready(&mut simulation, &ALL, 5 * SECOND).map(drop)
 }
 

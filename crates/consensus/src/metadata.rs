@@ -1,0 +1,79 @@
+//! The content of a block's metadata, and its three encodings.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::Bitmap;
+
+/// The length of the cursor, with which the two unversioned forms start.
+const CURSOR_BYTES: usize = 12;
+const REDRAWS_BYTES: usize = 16;
+
+/// Only version 3 starts with its number. The others are known by their length, which no later version may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MetadataVersion {
+    /// A cursor, the report, the parent's report and a list of proposers.
+    V1 = 1,
+    /// As version 1, followed by the redraws of roles.
+    V2 = 2,
+    V3 = 3,
+}
+
+impl MetadataVersion {
+    /// `bitmap_bytes` is the length of a [`Bitmap`] over all validators.
+    pub(crate) fn detect(bytes: &[u8], bitmap_bytes: usize) -> Option<Self> {
+        match bytes.len().checked_sub(CURSOR_BYTES + 3 * (size_of::<u32>() + bitmap_bytes)) {
+            Some(0) => Some(Self::V1),
+            Some(REDRAWS_BYTES) => Some(Self::V2),
+            _ => (bytes.first() == Some(&(Self::V3 as u8))).then_some(Self::V3),
+        }
+    }
+}
+
+/// It repeats what the schedule needs of the block's ancestors, because a validator restarts from one final block.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Metadata {
+    /// At least t validators that voted promptly in the last views.
+    pub report: Bitmap,
+    pub parent_report: Bitmap,
+    pub grandparent_report: Bitmap,
+    /// The candidates for proposer that were passed over up to this block, less one for each block.
+    pub pass_count: u8,
+    pub parent_pass_count: u8,
+}
+
+impl Metadata {
+    pub fn for_genesis(validator_count: usize) -> Self {
+        Self::from_reports(Bitmap::full(validator_count), Bitmap::full(validator_count))
+    }
+
+    fn from_reports(report: Bitmap, parent_report: Bitmap) -> Self {
+        let grandparent_report = parent_report.clone();
+        Self { report, parent_report, grandparent_report, pass_count: 0, parent_pass_count: 0 }
+    }
+
+    /// Accepts every version. Returns `None` unless each report lists at least `threshold` validators.
+    pub fn decode(bytes: &[u8], validator_count: usize, threshold: usize) -> Option<Self> {
+        let metadata = match MetadataVersion::detect(bytes, validator_count.div_ceil(8))? {
+            MetadataVersion::V1 | MetadataVersion::V2 => {
+                let (report, parent_report) =
+                    BorshDeserialize::deserialize(&mut &bytes[CURSOR_BYTES..]).ok()?;
+                Self::from_reports(report, parent_report)
+            }
+            MetadataVersion::V3 => borsh::from_slice(&bytes[1..]).ok()?,
+        };
+        [&metadata.report, &metadata.parent_report, &metadata.grandparent_report]
+            .iter()
+            .all(|report| report.is_valid_for(validator_count) && report.count() >= threshold)
+            .then_some(metadata)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(MetadataVersion::V3 as u8, self)).expect("encoding into a vector cannot fail")
+    }
+
+    /// The validators from which proposers and roles are drawn. One block alone cannot remove a validator.
+    pub fn get_active(&self) -> Bitmap {
+        let mut active = self.report.clone();
+        active.union_with(&self.parent_report);
+        active
+    }
+}

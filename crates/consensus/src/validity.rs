@@ -1,0 +1,177 @@
+//! Every condition that a block must meet to get a prepare vote.
+
+use std::{collections::HashSet, sync::Arc};
+
+use tiercert_types::{
+    Block, Certificate, Epoch, Hash, Header, IdHasher, MAX_BLOCK_EXPIRY_MS, Statement, TransactionIndex, View,
+};
+
+use crate::{
+    block_tree::{BlockTree, Missing},
+    metadata::{Metadata, MetadataVersion},
+    schedule::Schedule,
+    slots::SlotSchedule,
+};
+
+/// The tolerated lead of a block's slot over the voter's clock.
+pub const CLOCK_SKEW_MS: u64 = 25;
+/// While more blocks than this are prepared but not final, a proposer adds only empty ones, and at twice as many
+/// a voter prepares no other. Proposals cannot stop, since only a descendant may be able to finalize them.
+pub const MAX_PENDING_DEPTH: u64 = 8;
+/// The most views that do not count towards the pending depth. It bounds the blocks of skipped views for any n.
+const MAX_UNCOUNTED_VIEWS: usize = 16;
+/// The highest age, in views or heights, of the votes that may make a validator active.
+const MAX_EVIDENCE_AGE: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposalError {
+    Invalid,
+    /// The block's slot has not come.
+    Early,
+    Missing(Missing),
+    /// The block may become valid when the root advances, or the transaction index is repaired.
+    Deferred,
+}
+
+impl From<Missing> for ProposalError {
+    fn from(missing: Missing) -> Self {
+        Self::Missing(missing)
+    }
+}
+
+/// Rule 1: returns the parent of a block of `view`, which must be `expected_hash` if that is given.
+///
+/// The result is held with all its ancestors. A hash that no proof names is never reported as missing.
+pub fn find_parent(
+    tree: &BlockTree,
+    view: View,
+    expected_hash: Option<Hash>,
+) -> Result<&Arc<Block>, ProposalError> {
+    let root_view = tree.get_root().header.get_view();
+    if view <= root_view {
+        return Err(ProposalError::Invalid);
+    }
+    for earlier_view in root_view.iter_through(view - 1).rev() {
+        let prepared_hash = tree.get_prepared_hash(earlier_view);
+        if let Some(hash) =
+            prepared_hash.filter(|&hash| expected_hash.is_none_or(|expected| expected == hash))
+        {
+            let is_descendant = tree.is_descendant(hash)?;
+            return tree.get_block(&hash).filter(|_| is_descendant).ok_or(ProposalError::Invalid);
+        }
+        if earlier_view > root_view && tree.get_skip_proof(earlier_view).is_none() {
+            return Err(Missing::Proof(earlier_view).into());
+        }
+    }
+    Err(ProposalError::Invalid)
+}
+
+/// The expiry rule for a transaction in a block with `slot_time_ms`.
+pub fn is_includable(expires_at_ms: u64, slot_time_ms: u64) -> bool {
+    (slot_time_ms..=slot_time_ms.saturating_add(MAX_BLOCK_EXPIRY_MS)).contains(&expires_at_ms)
+}
+
+/// A block that may get a prepare vote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ValidBlock(pub(crate) Arc<Block>);
+
+impl ValidBlock {
+    pub fn get_block(&self) -> &Arc<Block> {
+        &self.0
+    }
+}
+
+/// The distance of `header` from the root in heights, or in views beyond a few failed ones if that is more.
+/// Views count because a block with a prepare vote stays in the tree after its view is skipped. The held bytes
+/// cannot count instead: a proposer does not know what its voters hold.
+pub fn get_pending_depth(header: &Header, tree: &BlockTree, validator_count: usize) -> u64 {
+    let root = &tree.get_root().header;
+    let view_distance = header.view.saturating_sub(root.view);
+    (header.height.saturating_sub(root.height))
+        .max(view_distance.saturating_sub(validator_count.min(MAX_UNCOUNTED_VIEWS) as u64))
+}
+
+/// Whether `votes` show that their signers ran shortly before the block with `header`.
+pub fn is_recent_evidence(votes: &Certificate, header: &Header) -> bool {
+    let age = match votes.statement {
+        Statement::Prepare { view, .. } | Statement::Skip { view } => header.get_view().distance_from(view),
+        Statement::Commit { height, .. } | Statement::Store { height } => {
+            header.get_height().distance_from(height)
+        }
+    };
+    age <= MAX_EVIDENCE_AGE
+}
+
+/// The state against which a block is validated.
+pub struct Validation<'a> {
+    pub epoch: Epoch,
+    pub slots: SlotSchedule,
+    pub schedule: &'a Schedule,
+    pub tree: &'a BlockTree,
+    /// Every unexpired transaction up to the root of `tree`, or `None` while some are unknown.
+    pub included: Option<&'a TransactionIndex>,
+    /// The wall clock, in milliseconds since the Unix epoch.
+    pub now_ms: u64,
+    /// Verifies an aggregate of any number of signers.
+    pub verify_votes: &'a dyn Fn(&Certificate) -> bool,
+}
+
+impl Validation<'_> {
+    /// Validates `block` for rule 2. `evidence` has recent votes of the validators that `block` makes active.
+    pub fn validate_block(
+        &self,
+        block: &Arc<Block>,
+        evidence: &[Certificate],
+    ) -> Result<ValidBlock, ProposalError> {
+        let (Self { tree, schedule, .. }, header) = (self, &block.header);
+        let (parent, root) =
+            (find_parent(tree, header.get_view(), Some(header.parent_hash))?, tree.get_root());
+        let Header { height, slot, .. } = parent.header;
+        if header.get_epoch() != self.epoch || header.height != height + 1 || header.slot <= slot {
+            return Err(ProposalError::Invalid);
+        }
+        let current_slot = self.slots.get_slot_at(self.now_ms + CLOCK_SKEW_MS);
+        if header.slot > current_slot {
+            return Err(ProposalError::Early);
+        }
+        let proposer =
+            schedule.get_proposer(header.get_view(), root.header.get_view(), &self.decode_metadata(root)?);
+        let depth = get_pending_depth(header, tree, schedule.get_validator_count());
+        if header.get_proposer() != proposer || (!block.body.is_empty() && depth > 2 * MAX_PENDING_DEPTH) {
+            return Err(ProposalError::Deferred);
+        }
+        let included = self.included.ok_or(ProposalError::Deferred)?;
+        let is_valid = self.has_valid_transactions(block, included)
+            && self.has_valid_metadata(block, &self.decode_metadata(parent)?, evidence);
+        if is_valid { Ok(ValidBlock(block.clone())) } else { Err(ProposalError::Invalid) }
+    }
+
+    fn decode_metadata(&self, block: &Block) -> Result<Metadata, ProposalError> {
+        self.schedule.decode_metadata(&block.metadata).ok_or(ProposalError::Invalid)
+    }
+
+    fn has_valid_transactions(&self, block: &Block, included: &TransactionIndex) -> bool {
+        let ancestors = self.tree.iter_branch(block.header.parent_hash);
+        let mut ids: HashSet<_, IdHasher> =
+            ancestors.flat_map(|ancestor| &ancestor.transaction_ids).collect();
+        ids.reserve(block.transaction_ids.len());
+        block.iter_expiries().all(|(id, expires_at_ms)| {
+            is_includable(expires_at_ms, self.slots.get_time_ms(block.header.slot))
+                && ids.insert(id)
+                && included.get_height(id, expires_at_ms).is_none()
+        })
+    }
+
+    /// Whether the metadata has the current version, continues `parent`, and makes only signers of `evidence` active.
+    fn has_valid_metadata(&self, block: &Block, parent: &Metadata, evidence: &[Certificate]) -> bool {
+        let mut proven = parent.get_active();
+        let recent = evidence.iter().filter(|votes| is_recent_evidence(votes, &block.header));
+        recent.for_each(|votes| proven.union_with(&votes.aggregate.signers));
+        MetadataVersion::detect(&block.metadata, proven.as_bytes().len()) == Some(MetadataVersion::V3)
+            && self.decode_metadata(block).is_ok_and(|metadata| {
+                let expected = self.schedule.build_metadata(parent, &block.header, metadata.report.clone());
+                metadata.report.is_subset(&proven) && metadata == expected
+            })
+            && evidence.iter().all(self.verify_votes)
+    }
+}
