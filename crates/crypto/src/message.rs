@@ -14,6 +14,7 @@ pub enum Domain {
     Vote,
     Group,
     Possession,
+    Answer,
 }
 
 pub fn hash_message(domain: Domain, message: &[u8]) -> G1Affine {
@@ -21,6 +22,7 @@ pub fn hash_message(domain: Domain, message: &[u8]) -> G1Affine {
         Domain::Vote => b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
         Domain::Group => b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_",
         Domain::Possession => b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
+        Domain::Answer => b"TIERCERT_ANSWER_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
     };
     G1Projective::hash_to_curve(message, tag, &[]).into()
 }

@@ -82,6 +82,12 @@ pub trait Scheme: Send + Sync {
     /// Adds `parts`, whose signer sets are disjoint, verifies the sum, and searches it if that fails.
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation;
 
+    /// Signs a survey answer with the vote key, under a domain tag that no vote has.
+    fn sign_answer(&self, digest: &Hash) -> Signature;
+
+    /// As [`Scheme::aggregate`], for the signatures of [`Scheme::sign_answer`].
+    fn aggregate_answers(&self, digest: &Hash, parts: &[&Aggregate]) -> Aggregation;
+
     /// Adds points without verifying them. Returns `None` if one does not decode.
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature>;
 

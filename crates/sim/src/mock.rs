@@ -126,12 +126,25 @@ impl MockScheme {
         Some(encode_point(hash_digest(5, *self.secrets.votes.get(proposer.as_usize())?, digest)))
     }
 
-    fn verify_aggregate(&self, statement: &Statement, aggregate: &Aggregate) -> bool {
+    fn verify_aggregate(&self, base: u64, aggregate: &Aggregate) -> bool {
         let Secrets { votes, .. } = &*self.secrets;
         let compute_key =
             || aggregate.signers.iter_validators().fold(0, |sum, signer| add(sum, votes[signer]));
         aggregate.signers.is_valid_for(votes.len())
-            && decode_point(&aggregate.signature) == Some(multiply(compute_key(), hash_statement(statement)))
+            && decode_point(&aggregate.signature) == Some(multiply(compute_key(), base))
+    }
+
+    fn aggregate_parts(&self, base: u64, parts: &[&Aggregate]) -> Aggregation {
+        let sum = self.add_aggregates(parts.iter().copied());
+        if sum.as_ref().is_some_and(|sum| self.verify_aggregate(base, sum)) {
+            return Aggregation { aggregate: sum, invalid_parts: Vec::new() };
+        }
+        let (valid_parts, invalid_parts): (Vec<_>, Vec<_>) =
+            (0..parts.len()).partition(|&index| self.verify_aggregate(base, parts[index]));
+        Aggregation {
+            aggregate: self.add_aggregates(valid_parts.iter().map(|&index| parts[index])),
+            invalid_parts,
+        }
     }
 
     fn add_aggregates<'a>(&self, parts: impl Iterator<Item = &'a Aggregate> + Clone) -> Option<Aggregate> {
@@ -167,7 +180,9 @@ impl Scheme for MockScheme {
 
     fn verify(&self, claims: &[Claim<'_>]) -> bool {
         claims.iter().all(|claim| match claim {
-            Claim::Aggregate(statement, aggregate) => self.verify_aggregate(statement, aggregate),
+            Claim::Aggregate(statement, aggregate) => {
+                self.verify_aggregate(hash_statement(statement), aggregate)
+            }
             Claim::Group(statement, signature) => {
                 decode_point(signature) == Some(multiply(self.secrets.group, hash_statement(statement)))
             }
@@ -183,16 +198,15 @@ impl Scheme for MockScheme {
     }
 
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
-        let sum = self.add_aggregates(parts.iter().copied());
-        if sum.as_ref().is_some_and(|sum| self.verify_aggregate(statement, sum)) {
-            return Aggregation { aggregate: sum, invalid_parts: Vec::new() };
-        }
-        let (valid_parts, invalid_parts): (Vec<_>, Vec<_>) =
-            (0..parts.len()).partition(|&index| self.verify_aggregate(statement, parts[index]));
-        Aggregation {
-            aggregate: self.add_aggregates(valid_parts.iter().map(|&index| parts[index])),
-            invalid_parts,
-        }
+        self.aggregate_parts(hash_statement(statement), parts)
+    }
+
+    fn sign_answer(&self, digest: &Hash) -> Signature {
+        encode_point(multiply(self.secrets.votes[self.index], hash_digest(6, 0, digest)))
+    }
+
+    fn aggregate_answers(&self, digest: &Hash, parts: &[&Aggregate]) -> Aggregation {
+        self.aggregate_parts(hash_digest(6, 0, digest), parts)
     }
 
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {

@@ -33,7 +33,7 @@ use crate::{
     TransportSecret, Verifier, VoteSecret,
     curve::{BulkPoint, Scalars, decode_uncompressed, decompress_point, encode_signature},
     lagrange::Interpolator,
-    message::Domain,
+    message::{Domain, hash_message},
     serial::{decode_each_point, multiply_each_point},
 };
 
@@ -245,6 +245,15 @@ impl Scheme for BlsScheme {
 
     fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
         self.aggregate_with_search(statement, parts, SearchMethod::Exponent)
+    }
+
+    fn sign_answer(&self, digest: &Hash) -> Signature {
+        self.vote_secret.0.sign_point(&hash_message(Domain::Answer, &digest.0))
+    }
+
+    fn aggregate_answers(&self, digest: &Hash, parts: &[&Aggregate]) -> Aggregation {
+        let message = hash_message(Domain::Answer, &digest.0);
+        aggregate_parts(&self.verifier.vote_keys, message, parts, SearchMethod::Exponent)
     }
 
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {

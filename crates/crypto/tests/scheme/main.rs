@@ -1,5 +1,6 @@
 //! The behaviour of `BlsScheme` on valid and invalid input. Tests named `required_*` carry a safety promise.
 
+mod answers;
 mod hints;
 mod keys;
 #[path = "../support/linkage.rs"]
