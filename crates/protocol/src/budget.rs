@@ -35,6 +35,8 @@ pub enum Account {
     Transfers,
     /// Large messages that were rejected. A refused peer's large messages are dropped unread.
     Unneeded,
+    /// Gathering, signing and verifying for surveys.
+    Surveys,
 }
 
 impl Account {
@@ -43,6 +45,7 @@ impl Account {
         match self {
             Self::Invalid => 32,
             Self::Requests => 16,
+            Self::Surveys => 2,
             Self::Transfers | Self::Unneeded => 1,
         }
     }
@@ -75,7 +78,7 @@ impl Ledger {
 #[derive(Default)]
 pub struct Budget {
     /// By account.
-    ledgers: [Ledger; 4],
+    ledgers: [Ledger; 5],
     /// The highest heights of each peer's shares and of its merge requests.
     highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }
@@ -119,13 +122,7 @@ impl Budget {
             FinalRequest { .. } | BlockRequest { .. } | StripeRequest { .. } => {
                 return Some(Account::Transfers);
             }
-            Progress(_)
-            | Probe { .. }
-            | ResendRequest { .. }
-            | VoteReminder
-            | RecoveryRequest { .. }
-            | AttestationRequest { .. }
-            | Attestations { .. } => {
+            Progress(_) | Probe { .. } | ResendRequest { .. } | VoteReminder | RecoveryRequest { .. } => {
                 return Some(Account::Requests);
             }
             _ => return None,

@@ -21,7 +21,7 @@ use crate::{
         VerifiedProposal,
     },
     overlay::{context::Context, outbox::Outbox},
-    recovery::PeerQueries,
+    recovery::Surveys,
     schedule::MAX_EVIDENCE_COUNT,
     sync::Fetcher,
 };
@@ -48,7 +48,7 @@ pub struct Ingress<'a> {
     pub chain: &'a Chain,
     pub proposals: &'a Proposals,
     pub fetcher: &'a mut Fetcher,
-    pub queries: &'a PeerQueries,
+    pub surveys: &'a Surveys,
 }
 
 impl Ingress<'_> {
@@ -104,9 +104,7 @@ impl Ingress<'_> {
         let is_in_one_shard =
             |bitmap: &Bitmap, other| bitmap.iter_validators().all(|member| is_in_shard_of(member, other));
         match message {
-            Message::Vote { is_direct: false, .. }
-            | Message::AttestationRequest { .. }
-            | Message::Attestation { .. } => self.config.is_shard_member(sender),
+            Message::Vote { is_direct: false, .. } => self.config.is_shard_member(sender),
             Message::ShardVotes { votes: Certificate { aggregate, .. }, is_relayed } => {
                 let first_signer =
                     aggregate.signers.iter_validators().next().filter(|_| is_set(&aggregate.signers));
@@ -148,11 +146,8 @@ impl Ingress<'_> {
             Message::RecoveryResponse(response) => {
                 response.certificates.len() <= 3 && response.evidence.len() <= 3
             }
-            Message::Attestations { attestations, .. } => {
-                attestations.is_sorted_by(|(first, _), (second, _)| first < second)
-                    && attestations
-                        .iter()
-                        .all(|(member, _)| is_in_shard_of(*member, sender) && *member != self.config.index)
+            Message::Survey { step, certificates } => {
+                certificates.len() <= 3 && step.is_well_formed(*validator_count)
             }
             _ => true,
         }
@@ -187,10 +182,13 @@ impl Ingress<'_> {
                 require(self.chain.needs_shares(id), Unneeded)?;
                 Message::MergeRequest { preliminary: self.verify_certificate(preliminary)?, request }
             }
-            Message::RecoveryResponse(RecoveryResponse { nonce, answer, certificates, evidence }) => {
-                require(self.queries.is_expecting(nonce), Unneeded)?;
+            Message::RecoveryResponse(RecoveryResponse { nonce, certificates, evidence }) => {
+                require(self.surveys.is_expecting(nonce), Unneeded)?;
                 let certificates = self.verify_certificates(certificates)?;
-                Message::RecoveryResponse(RecoveryResponse { nonce, answer, certificates, evidence })
+                Message::RecoveryResponse(RecoveryResponse { nonce, certificates, evidence })
+            }
+            Message::Survey { step, certificates } => {
+                Message::Survey { step, certificates: self.verify_certificates(certificates)? }
             }
             // The others carry no certificate and no block.
             Message::FinalRequest { from_height, block_count } => {
@@ -225,14 +223,9 @@ impl Ingress<'_> {
                 Message::Transactions { transactions, origin, attempt, hop }
             }
             Message::Progress(progress) => Message::Progress(progress),
-            Message::RecoveryRequest { nonce, is_delegated } => {
-                Message::RecoveryRequest { nonce, is_delegated }
-            }
-            Message::AttestationRequest { challenge } => Message::AttestationRequest { challenge },
-            Message::Attestation { challenge, attestation } => {
-                Message::Attestation { challenge, attestation }
-            }
-            Message::Attestations { nonces, attestations } => Message::Attestations { nonces, attestations },
+            Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
+            Message::ClockRequest { nonce } => Message::ClockRequest { nonce },
+            Message::ClockResponse { nonce, wall_us } => Message::ClockResponse { nonce, wall_us },
         })
     }
 

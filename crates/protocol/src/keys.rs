@@ -18,7 +18,7 @@ use tiercert_types::{
 
 use crate::{
     config::Config,
-    message::{Answer, Attestation, FullProof, VerifiedProposal},
+    message::{Fact, FullProof, VerifiedProposal},
 };
 
 /// In a smaller set, computing a hint costs more than all its recipients save.
@@ -171,6 +171,11 @@ impl Verifier {
         self.count_check().aggregate(statement, parts)
     }
 
+    /// Likewise for the answers to the survey with `root`.
+    pub fn aggregate_answers(&self, root: &Hash, fact: &Fact, parts: &[&Aggregate]) -> Aggregation {
+        self.count_check().aggregate_answers(&fact.compute_digest(&self.config.chain_id, root), parts)
+    }
+
     /// As [`Verifier::aggregate`]. Returns the sum if it is a certificate, and the indices of the invalid parts.
     pub fn certify(
         &self,
@@ -251,10 +256,7 @@ impl Signer {
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain_id));
     }
 
-    pub fn sign_answer(&self, answer: Answer, challenge: &Hash) -> Attestation {
-        Attestation {
-            answer,
-            signature: self.scheme.sign_digest(&answer.compute_digest(&self.chain_id, challenge)),
-        }
+    pub fn sign_answer(&self, root: &Hash, fact: &Fact) -> Signature {
+        self.scheme.sign_answer(&fact.compute_digest(&self.chain_id, root))
     }
 }

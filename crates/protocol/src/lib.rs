@@ -43,8 +43,9 @@ pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
 pub use interface::{Input, Output, Setup, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
-    Answer, Attestation, BlockParts, Condition, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
-    Progress, Proposal, RecoveryResponse, ShareRoute, Transit, VerifiedMessage,
+    AnswerGroup, BlockParts, Condition, Fact, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
+    NoncePath, Progress, Proposal, RecoveryResponse, RequestKind, Scope, ShareRoute, SurveyOptions,
+    SurveyStep, Transit, VerifiedMessage,
 };
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

@@ -7,6 +7,8 @@
 //! The parts of a validator receive and send only [`VerifiedMessage`], so none can trust or relay a
 //! certificate or a block that was not verified.
 
+mod survey;
+
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +20,10 @@ use tiercert_types::{
     MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
+pub use self::survey::{
+    AnswerGroup, Condition, Fact, MAX_GROUPS_PER_KIND, NoncePath, RequestKind, Scope, SurveyOptions,
+    SurveyStep,
+};
 use crate::coding::StripeLayout;
 
 /// An answer with blocks ends once it has reached this size, so that it fits into the peer's send queue.
@@ -183,44 +189,9 @@ pub struct Progress {
     pub saved_height: Height,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Condition {
-    Running,
-    /// Voting, but without a recent certificate.
-    Stalled,
-    Recovering,
-}
-
-/// What a starting validator needs to know of a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Answer {
-    pub condition: Condition,
-    /// The highest view that the peer knows to be prepared or skipped.
-    pub highest_view: View,
-    /// Random for each start of the peer.
-    pub incarnation: u64,
-    /// The peer's wall clock.
-    pub wall_us: u64,
-}
-
-impl Answer {
-    /// Returns the digest that the peer signs. `challenge` commits to the requesters' nonces.
-    pub fn compute_digest(&self, chain_id: &Hash, challenge: &Hash) -> Hash {
-        Hash::compute(&[b"tiercert/v2/answer", &chain_id.0, &challenge.0, &encode(self)])
-    }
-}
-
-/// An answer that is signed by a transport key, so that a delegate can pass it on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Attestation {
-    pub answer: Answer,
-    pub signature: TransportSignature,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryResponse<C = Certificate> {
     pub nonce: u64,
-    pub answer: Answer,
     /// The highest proof, preliminary certificate and saved certificate.
     pub certificates: Vec<C>,
     /// The latest aggregates of each kind that list the requester. Those of a view may lack a quorum.
@@ -326,22 +297,22 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         hop: Hop,
     },
     Progress(Progress),
-    /// With `is_delegated`, the recipient also gathers the attestations of its shard.
+    /// Asks for the latest votes of the sender, which is starting.
     RecoveryRequest {
         nonce: u64,
-        is_delegated: bool,
     },
     RecoveryResponse(RecoveryResponse<C>),
-    AttestationRequest {
-        challenge: Hash,
+    /// `certificates` are the sender's latest, which prove the views in the answers.
+    Survey {
+        step: SurveyStep,
+        certificates: Vec<C>,
     },
-    Attestation {
-        challenge: Hash,
-        attestation: Attestation,
+    ClockRequest {
+        nonce: Hash,
     },
-    Attestations {
-        nonces: Vec<u64>,
-        attestations: Vec<(ValidatorIndex, Attestation)>,
+    ClockResponse {
+        nonce: Hash,
+        wall_us: u64,
     },
     /// Precedes the blocks that answer a `FinalRequest`, so that a slow answer differs from a lost request.
     FinalAcknowledgement {

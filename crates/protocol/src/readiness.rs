@@ -1,113 +1,76 @@
 //! The one place that decides whether a validator is ready, and why not.
 //!
 //! A ready validator presents its heights as the latest ones, and the absence of a transaction as a fact. New
-//! certificates do not show that: a peer can deliver old ones late. So each level must have advanced recently, and its
-//! block's slot must be recent in the cluster's time. Round trips on the monotonic clock bound that time. The slot
-//! must also be recent on the wall clock, so a wrong wall clock can only cause refusals.
-
-use std::sync::Arc;
+//! certificates do not show that: a peer can deliver old ones late. But t validators vote for a block only after its
+//! slot. So a validator is ready while the slots of its latest blocks are certain to be recent in the cluster's time.
 
 use tiercert_types::{Bitmap, Health, Height, NotReadyReason, ValidatorIndex, development::Statistics};
 
 use crate::{
     chain::Chain,
-    config::Config,
     overlay::context::Context,
-    recovery::PeerQueries,
-    time::{Time, Timers},
-    timeouts::Timeouts,
+    recovery::{ClusterClock, Surveys},
+    time::Timers,
 };
 
-/// Proofs that arrive within this time may come from one answer.
-const BURST_US: u64 = 100_000;
-/// The most by which a final block's slot may be ahead of the wall clock.
+/// The most by which the wall clock may be behind the chain, and ahead of the cluster's time.
 const MAX_CLOCK_LAG_US: i64 = 1_000_000;
-/// The part of the cluster's lead that is ignored, since the bound includes a request's delay. The promised
-/// staleness exceeds `freshness_us` by more.
-const IGNORED_LEAD_US: i64 = 150_000;
-
-/// Estimates when a quorum was last reachable, from the arrival times of the proofs of new views.
-///
-/// A proof that is pulled late may be older than a partition. It shows only that a quorum existed after the
-/// previous view, so it counts at most the expected duration of a view past the arrival of that one's proof.
-#[derive(Default)]
-struct QuorumEstimate {
-    last_burst_us: Option<u64>,
-    expires_at_us: u64,
-    /// When proofs began to arrive again after a silence. Only a block of that slot shows a present quorum.
-    resumed_at_us: u64,
-}
-
-impl QuorumEstimate {
-    fn get_silence_us(&self, timeouts: &Timeouts) -> u64 {
-        self.last_burst_us.map_or(0, |burst_us| burst_us + timeouts.quorum_us)
-    }
-
-    fn record_proof(&mut self, may_be_slow: bool, now_us: u64, timeouts: &Timeouts) {
-        if now_us >= self.get_silence_us(timeouts) {
-            self.resumed_at_us = now_us;
-        }
-        let last_burst_us = *self.last_burst_us.get_or_insert(now_us);
-        if now_us >= last_burst_us + BURST_US {
-            let view_us =
-                timeouts.block_interval_us + if may_be_slow { 2 * timeouts.get_stretch_us() } else { 0 };
-            self.last_burst_us = Some(now_us);
-            self.expires_at_us = now_us.min(last_burst_us + view_us.max(2 * BURST_US)) + timeouts.quorum_us;
-        }
-    }
-}
-
-/// When a level last advanced.
-#[derive(Clone, Copy)]
-struct LevelProgress {
-    height: Height,
-    /// `None` for the height that was read from the log.
-    advanced_at_us: Option<u64>,
-}
+const MAX_CLOCK_LEAD_US: i64 = 2_500_000;
 
 pub struct Readiness {
-    config: Arc<Config>,
-    quorum: QuorumEstimate,
-    /// Of the preliminary and the saved level.
-    levels: [LevelProgress; 2],
-    /// The age of the preliminary block's slot when it was delivered.
-    delivery_age_us: i64,
-    /// Since when only the wall clock has kept the validator from being ready.
-    outdated_since_us: Option<u64>,
-    needs_clock_bound: bool,
+    /// When the proof of a new view last arrived.
+    progress_at_us: Option<u64>,
+    /// The saved height, and when it was reached.
+    saved: (Height, u64),
     up_validators: Bitmap,
     health: Health,
     ready_until_us: u64,
     /// `None` before the first quorum.
     has_quorum: Option<bool>,
+    /// When the quorum margin was last 0.
+    zero_margin_at_us: Option<u64>,
     quorum_loss_count: u64,
     quorum_recovery_count: u64,
 }
 
-/// The `serial` baseline falls behind without bound, so only its preliminary level counts.
-fn get_heights(chain: &Chain) -> [Height; 2] {
-    let preliminary_height = chain.get_preliminary_height();
-    [
-        preliminary_height,
-        if chain.get_windows().has_backpressure() { chain.get_saved_height() } else { preliminary_height },
-    ]
+/// A margin of 0 is logged again only after it has had other values for this long.
+const MARGIN_LOG_INTERVAL_US: u64 = 60_000_000;
+
+/// The monotonic time until which the slots of the latest preliminary and saved block are recent.
+fn get_expiry_us(clock: &ClusterClock, saved_at_us: u64, chain: &Chain, context: &Context) -> u64 {
+    let (timeouts, now) = (&context.timeouts, context.now);
+    let get_level_expiry_us = |height: Height, lifetime_us: u64| {
+        chain.get_delivered_header(height).filter(|_| height > Height::ZERO).map_or(0, |header| {
+            let wall_us = context.config.slots.get_time_ms(header.slot).saturating_mul(1000) + lifetime_us;
+            // Loose bounds can hide a clock that is ahead, by which the API judges expiry times.
+            let own_expiry_us = now.to_monotonic_us(wall_us.saturating_add_signed(MAX_CLOCK_LAG_US) / 1000);
+            clock.get_expiry_us(wall_us, timeouts, now).min(own_expiry_us)
+        })
+    };
+    // The `serial` baseline falls behind without bound, so only its preliminary level counts.
+    let saved_expiry_us = match chain.get_windows().has_backpressure() {
+        true => get_level_expiry_us(
+            chain.get_saved_height(),
+            timeouts.freshness_us + 8 * timeouts.delay_us + 300_000,
+        )
+        .min(saved_at_us + timeouts.freshness_us),
+        false => u64::MAX,
+    };
+    get_level_expiry_us(chain.get_preliminary_height(), timeouts.freshness_us).min(saved_expiry_us)
 }
 
 impl Readiness {
-    pub fn new(config: Arc<Config>, chain: &Chain) -> Self {
+    pub fn new() -> Self {
         Self {
-            quorum: QuorumEstimate::default(),
-            levels: get_heights(chain).map(|height| LevelProgress { height, advanced_at_us: None }),
-            delivery_age_us: 0,
-            outdated_since_us: None,
-            needs_clock_bound: false,
+            progress_at_us: None,
+            saved: (Height::ZERO, 0),
             up_validators: Bitmap::default(),
             health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
             ready_until_us: 0,
             has_quorum: None,
+            zero_margin_at_us: None,
             quorum_loss_count: 0,
             quorum_recovery_count: 0,
-            config,
         }
     }
 
@@ -120,126 +83,73 @@ impl Readiness {
         self.ready_until_us
     }
 
-    /// Notes the proof of a new view. Only a prepare proof from a peer, `may_be_slow`, shows that views take long
-    /// because hosts are overloaded: a validator that cannot send still forms a proof of its own after a partition.
-    pub fn record_proof(&mut self, may_be_slow: bool, context: &Context) {
-        self.quorum.record_proof(may_be_slow, context.now.monotonic_us, &context.timeouts);
+    /// Notes the proof of a new view.
+    pub fn record_proof(&mut self, context: &Context) {
+        self.progress_at_us = Some(context.now.monotonic_us);
     }
 
-    /// The monotonic time until which the last new proof counts as recent, however old that proof is.
-    pub fn get_progress_expiry_us(&self, context: &Context) -> u64 {
-        self.quorum.get_silence_us(&context.timeouts)
-    }
-
-    /// Whether only the bound on the cluster's time keeps the validator from being ready.
-    pub fn needs_clock_bound(&self) -> bool {
-        self.needs_clock_bound
+    /// The monotonic time `timeout_us` after the last new proof, however old that proof is, or 0 without one.
+    pub fn get_progress_expiry_us(&self, timeout_us: u64) -> u64 {
+        self.progress_at_us.map_or(0, |time_us| time_us + timeout_us)
     }
 
     pub fn update(
         &mut self,
         is_voting: bool,
-        queries: &PeerQueries,
+        surveys: &Surveys,
         chain: &Chain,
         context: &Context,
         timers: &mut Timers,
     ) {
-        let root_time_ms = self.config.slots.get_time_ms(chain.get_tree().get_root().header.slot);
-        for (index, height) in get_heights(chain).into_iter().enumerate() {
-            if height > self.levels[index].height {
-                self.levels[index] = LevelProgress { height, advanced_at_us: Some(timers.now.monotonic_us) };
-                if index == 0 {
-                    self.delivery_age_us = timers.now.get_age_us(root_time_ms);
-                }
-            }
+        let clock = surveys.get_clock();
+        if chain.get_saved_height() > self.saved.0 {
+            self.saved = (chain.get_saved_height(), context.now.monotonic_us);
         }
-        let lead_us = queries.get_clock_lead_us(timers.now);
-        let reason = self.find_reason(is_voting, lead_us, chain, &context.timeouts, timers);
-        self.update_up_validators(reason, queries.get_responsive_peers(), chain, context);
-        self.health.is_voting = is_voting;
-        self.health.clock_error_ms = match reason {
-            Some(NotReadyReason::WrongClock) => {
-                self.delivery_age_us.min(timers.now.get_age_us(root_time_ms)) / 1000
-            }
-            _ => 0,
-        };
+        self.ready_until_us = get_expiry_us(clock, self.saved.1, chain, context);
+        (self.health.is_voting, self.health.clock_error_ms) =
+            (is_voting, clock.get_error_us(context.now) / 1000);
+        let reason = self.find_reason(clock, chain, context, timers);
+        self.update_up_validators(reason, surveys.get_responsive_peers(), chain, context);
+        if reason.is_none() && self.health.quorum_margin == 0 && context.config.get_fault_bound() > 0 {
+            self.report_zero_margin(context.now.monotonic_us);
+        }
         if std::mem::replace(&mut self.health.not_ready_reason, reason) != reason {
-            self.report_change();
+            self.report_change(context);
         }
     }
 
-    /// `lead_us` is the most by which the cluster's time is ahead of the wall clock, if that is known.
     fn find_reason(
-        &mut self,
-        is_voting: bool,
-        lead_us: Option<i64>,
+        &self,
+        clock: &ClusterClock,
         chain: &Chain,
-        timeouts: &Timeouts,
+        context: &Context,
         timers: &mut Timers,
     ) -> Option<NotReadyReason> {
-        let (now, slots, tree) = (timers.now, self.config.slots, chain.get_tree());
-        let root_age_us = now.get_age_us(slots.get_time_ms(tree.get_root().header.slot));
+        let (now, slots, tree) = (context.now, context.config.slots, chain.get_tree());
         let max_lag = (2_000 / slots.interval_ms).max(4);
         let is_behind =
             tree.get_final_height().max(chain.get_highest_full()) > tree.get_root_height() + max_lag;
-        let resumed_age_us =
-            (now.monotonic_us - self.quorum.resumed_at_us + timeouts.block_interval_us) as i64;
-        let advance_expiry_us = self
-            .levels
-            .iter()
-            .map(|level| level.advanced_at_us.map_or(0, |at_us| at_us + timeouts.freshness_us));
-        let advance_expiry_us = advance_expiry_us.min().unwrap_or(0);
-        let slot_expiry_us = self.get_slot_expiry_us(chain, timeouts, now);
-        let bounded_expiry_us = lead_us
-            .map_or(0, |lead_us| slot_expiry_us.saturating_sub((lead_us - IGNORED_LEAD_US).max(0) as u64));
-        self.ready_until_us = self.quorum.expires_at_us.min(advance_expiry_us).min(bounded_expiry_us);
-        self.needs_clock_bound = false;
-        let outdated_since_us = self.outdated_since_us.take();
-
         Some(if tree.get_highest_view().0 == 0 && !timers.poll(now.to_monotonic_us(slots.origin_ms)) {
             NotReadyReason::BeforeGenesis
         } else if is_behind {
             NotReadyReason::CatchingUp
-        } else if !is_voting {
+        } else if !self.health.is_voting {
             NotReadyReason::Recovering
         } else if !chain.damage.is_index_complete() {
             NotReadyReason::DamagedBlocks
-        } else if self.delivery_age_us.min(root_age_us) < -MAX_CLOCK_LAG_US {
+        } else if clock.get_min_lag_us(now) > MAX_CLOCK_LAG_US || clock.get_error_us(now) > MAX_CLOCK_LEAD_US
+        {
             NotReadyReason::WrongClock
-        } else if timers.poll(self.quorum.expires_at_us) {
-            NotReadyReason::NoQuorum
-        } else if timers.poll(advance_expiry_us) {
-            NotReadyReason::FinalityStalled
-        } else if root_age_us >= resumed_age_us || timers.poll(slot_expiry_us) {
-            // Old blocks that a peer passes on soon run out. Those that keep coming show a clock that is ahead.
-            let since_us = *self.outdated_since_us.insert(outdated_since_us.unwrap_or(now.monotonic_us));
-            if timers.poll(since_us + timeouts.freshness_us) {
-                NotReadyReason::WrongClock
-            } else {
-                NotReadyReason::FinalityStalled
-            }
-        } else if timers.poll(bounded_expiry_us) {
-            self.needs_clock_bound = true;
-            NotReadyReason::FinalityStalled
-        } else {
+        } else if !timers.poll(self.ready_until_us) {
             return None;
+        } else if timers.poll(self.get_progress_expiry_us(context.timeouts.get_overdue_us())) {
+            NotReadyReason::NoQuorum
+        } else {
+            NotReadyReason::FinalityStalled
         })
     }
 
-    /// The monotonic time until which the slots of the latest preliminary and saved block are recent.
-    fn get_slot_expiry_us(&self, chain: &Chain, timeouts: &Timeouts, now: Time) -> u64 {
-        let get_expiry_us = |level: &LevelProgress, lifetime_us: u64| {
-            let header = chain.get_delivered_header(level.height);
-            header.map_or(0, |header| {
-                now.to_monotonic_us(self.config.slots.get_time_ms(header.slot) + lifetime_us / 1000)
-            })
-        };
-        let [preliminary, saved] = &self.levels;
-        get_expiry_us(preliminary, timeouts.freshness_us)
-            .min(get_expiry_us(saved, timeouts.freshness_us + timeouts.view_us))
-    }
-
-    /// Blocks report who votes. Without a quorum they are outdated, and the transport and the query know better.
+    /// Blocks report who votes. Without a quorum they are outdated, and the transport and the surveys know better.
     fn update_up_validators(
         &mut self,
         reason: Option<NotReadyReason>,
@@ -247,6 +157,7 @@ impl Readiness {
         chain: &Chain,
         context: &Context,
     ) {
+        let config = &context.config;
         let mut up_validators =
             responsive_peers.cloned().unwrap_or_else(|| chain.get_latest().metadata.get_active());
         if matches!(reason, Some(NotReadyReason::NoQuorum | NotReadyReason::Recovering))
@@ -254,12 +165,12 @@ impl Readiness {
         {
             up_validators.subtract(context.failures.get_unreachable());
         }
-        up_validators.insert(self.config.index);
+        up_validators.insert(config.index);
         if up_validators != self.up_validators {
-            let validators = ValidatorIndex::iter_all(self.config.validator_count);
+            let validators = ValidatorIndex::iter_all(config.validator_count);
             self.health.down_validators =
                 validators.filter(|&validator| !up_validators.contains(validator)).collect();
-            self.health.quorum_margin = up_validators.count() as i64 - self.config.threshold as i64;
+            self.health.quorum_margin = up_validators.count() as i64 - config.threshold as i64;
             self.up_validators = up_validators;
             let is_confirmed = responsive_peers.is_some() || reason == Some(NotReadyReason::NoQuorum);
             if is_confirmed && self.health.quorum_margin < 0 {
@@ -269,7 +180,18 @@ impl Readiness {
         }
     }
 
-    fn report_change(&mut self) {
+    fn report_zero_margin(&mut self, now_us: u64) {
+        if self
+            .zero_margin_at_us
+            .replace(now_us)
+            .is_none_or(|time_us| time_us + MARGIN_LOG_INTERVAL_US <= now_us)
+        {
+            let down_validators = &self.health.down_validators;
+            tracing::warn!(?down_validators, "the quorum margin is 0: one more failure stops finality");
+        }
+    }
+
+    fn report_change(&mut self, context: &Context) {
         let Health { not_ready_reason, quorum_margin, clock_error_ms, .. } = self.health;
         match not_ready_reason {
             None if self.has_quorum.replace(true) == Some(false) => {
@@ -279,10 +201,13 @@ impl Readiness {
             None => tracing::info!(quorum_margin, "the validator is ready"),
             Some(NotReadyReason::NoQuorum) if self.has_quorum == Some(true) => {
                 (self.has_quorum, self.quorum_loss_count) = (Some(false), self.quorum_loss_count + 1);
-                tracing::warn!(threshold = self.config.threshold, "the quorum is lost: requests are refused");
+                tracing::warn!(
+                    threshold = context.config.threshold,
+                    "the quorum is lost: requests are refused"
+                );
             }
             Some(reason @ NotReadyReason::BeforeGenesis) => {
-                tracing::info!(genesis_time_ms = self.config.slots.origin_ms, "{reason}")
+                tracing::info!(genesis_time_ms = context.config.slots.origin_ms, "{reason}")
             }
             Some(reason @ NotReadyReason::WrongClock) => tracing::warn!(clock_error_ms, "{reason}"),
             Some(reason) if self.has_quorum == Some(true) => tracing::warn!("{reason}"),

@@ -38,6 +38,8 @@ pub struct Timeouts {
     pub quorum_us: u64,
     /// For how long a final block counts as the latest one: 2,800 ms.
     pub freshness_us: u64,
+    /// The promised bound on the staleness of a ready validator: 3,000 ms.
+    pub staleness_us: u64,
     /// The time from a submission to its block, with one slot to spare: 1,600 ms.
     pub inclusion_us: u64,
 }
@@ -64,6 +66,7 @@ impl Timeouts {
             view_us: 8 * delay_us + 300_000,
             quorum_us: block_interval_us + (8 * delay_us).max(1_700_000),
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
+            staleness_us: block_interval_us.max(500_000) + (8 * delay_us + 1_300_000).max(2_500_000),
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
         }
     }
@@ -73,9 +76,9 @@ impl Timeouts {
         self.inclusion_us.min(self.view_us.max(10_000_000))
     }
 
-    /// By how much `hedge_us` is stretched.
-    pub fn get_stretch_us(&self) -> u64 {
-        self.hedge_us - get_base_hedge_us(self.delay_us)
+    /// From the proof of one view until that of the next is overdue: 900 ms.
+    pub fn get_overdue_us(&self) -> u64 {
+        (self.block_interval_us + self.hedge_us).min(self.quorum_us)
     }
 
     pub fn is_stretched(&self) -> bool {

@@ -29,7 +29,7 @@ use crate::{
     },
     presigning::Presigning,
     readiness::Readiness,
-    recovery::{ClusterStatus, PeerQueries, Responder},
+    recovery::{ClusterStatus, Surveys, send_evidence},
     sync::{Fetcher, ViewStatus, serve_blocks},
     threshold::Threshold,
     time::{Time, Timers},
@@ -52,8 +52,7 @@ pub struct Validator {
     proposals: Proposals,
     transactions: Transactions,
     fetcher: Fetcher,
-    queries: PeerQueries,
-    responder: Responder,
+    surveys: Surveys,
     readiness: Readiness,
     traces: Traces,
     deadline_us: u64,
@@ -100,9 +99,8 @@ impl Validator {
             proposals: Proposals::default(),
             transactions: Transactions::new(config.clone()),
             fetcher: Fetcher::default(),
-            queries: PeerQueries::new(&config, verifier.clone(), rng.random()),
-            responder: Responder::new(signer.clone(), rng.random()),
-            readiness: Readiness::new(config.clone(), &chain),
+            surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
+            readiness: Readiness::new(),
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
             settled_at: None,
@@ -264,10 +262,10 @@ impl Validator {
     /// Returns whether a pass is needed. About half of all messages need none: the second copy of each certificate,
     /// and the stripes between the first and the last.
     fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) -> bool {
-        let Self { config, budget, verifier, chain, proposals, fetcher, queries, context, outbox, .. } = self;
+        let Self { config, budget, verifier, chain, proposals, fetcher, surveys, context, outbox, .. } = self;
         let (was_avoided, revision) = (context.failures.is_avoided(sender), chain.get_revision());
         context.failures.set_reachable(sender, true);
-        let (message, account) = Ingress { config, budget, verifier, chain, proposals, fetcher, queries }
+        let (message, account) = Ingress { config, budget, verifier, chain, proposals, fetcher, surveys }
             .admit(sender, bytes, context, outbox)
             .unzip();
         let needs_pass = was_avoided
@@ -291,7 +289,6 @@ impl Validator {
     }
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
-        let condition = self.get_condition();
         if let Message::Vote { statement, .. }
         | Message::ShardVotes { votes: Certificate { statement, .. }, .. } = message
         {
@@ -302,7 +299,7 @@ impl Validator {
                 &mut self.outbox,
             );
         }
-        let Self { chain, context, outbox, overlay, threshold, proposals, responder, .. } = self;
+        let Self { chain, context, outbox, overlay, threshold, proposals, .. } = self;
         match message {
             Message::Final { block, proof } => {
                 self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, context)
@@ -410,40 +407,38 @@ impl Validator {
                     proposals.announce(sender, chain.get_view(), context, outbox);
                 }
             }
-            Message::RecoveryRequest { nonce, is_delegated } => {
-                if is_delegated {
-                    responder.delegate.handle_request(sender, nonce);
-                }
-                responder.send_response(
-                    (sender, nonce),
-                    condition,
-                    overlay.iter_verified_votes(),
-                    chain,
-                    context,
-                    outbox,
-                );
+            Message::RecoveryRequest { nonce } => {
+                send_evidence((sender, nonce), overlay.iter_verified_votes(), chain, outbox)
             }
             Message::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
-            Message::AttestationRequest { challenge } => {
-                responder.send_attestation(sender, challenge, condition, chain, context, outbox)
+            Message::Survey { step, certificates } => {
+                certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
+                if !self.surveys.admit_step(sender, &step, &mut self.budget, &self.context) {
+                    return;
+                }
+                let condition = self.get_condition();
+                self.surveys.handle_step(
+                    (sender, step),
+                    condition,
+                    &self.chain,
+                    &self.context,
+                    &mut self.outbox,
+                )
             }
-            Message::Attestation { challenge, attestation } => {
-                responder.delegate.handle_attestation(sender, challenge, attestation)
+            Message::ClockRequest { nonce } => {
+                outbox.send([sender], Message::ClockResponse { nonce, wall_us: context.now.wall_us })
             }
-            Message::Attestations { nonces, attestations } => {
-                self.queries.handle_attestations(&nonces, &attestations, context)
+            Message::ClockResponse { nonce, wall_us } => {
+                self.surveys.handle_clock_response(sender, &nonce, wall_us, context)
             }
         }
     }
 
-    fn has_recent_progress(&self) -> bool {
-        self.readiness.get_progress_expiry_us(&self.context) > self.context.now.monotonic_us
-    }
-
     fn get_condition(&self) -> Condition {
+        let overdue_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.get_overdue_us());
         match self.agreement.get_voter().get_recovery().allows_vote(self.chain.get_view()) {
             false => Condition::Recovering,
-            true if self.has_recent_progress() => Condition::Running,
+            true if self.context.now.monotonic_us < overdue_at_us => Condition::Running,
             true => Condition::Stalled,
         }
     }
@@ -464,7 +459,7 @@ impl Validator {
             }
         }
         response.certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-        self.queries.handle_response(sender, response.nonce, response.answer, &self.context);
+        self.surveys.record_evidence(sender);
     }
 
     /// Every certificate passes through here before the chain holds it, since any may show that the log is old.
@@ -484,8 +479,7 @@ impl Validator {
             self.fetcher.record_source(sender);
         }
         if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
-            let may_be_slow = sender != self.config.index && matches!(statement, Statement::Prepare { .. });
-            self.readiness.record_proof(may_be_slow, &self.context);
+            self.readiness.record_proof(&self.context);
         }
         self.overlay.observe_certificate(certificate, sender, &mut self.context);
         self.overlay.forward_certificate(certificate, sender, &self.chain, &self.context, &mut self.outbox);
@@ -595,18 +589,16 @@ impl Validator {
     }
 
     fn advance_recovery(&mut self) {
-        self.responder.delegate.poll(&self.context, &mut self.outbox);
+        let stalled_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us);
         let cluster = ClusterStatus {
-            highest_view: self.chain.get_tree().get_highest_view(),
-            has_recent_progress: !self
-                .outbox
-                .timers
-                .poll(self.readiness.get_progress_expiry_us(&self.context)),
+            has_recent_progress: !self.outbox.timers.poll(stalled_at_us),
             has_started: self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
-            needs_clock_bound: self.readiness.needs_clock_bound(),
+            is_ready: self.get_state() == State::Ready,
         };
         let recovery = self.agreement.get_voter().get_recovery();
-        if let Some(event) = self.queries.poll(recovery, cluster, &self.context, &mut self.outbox) {
+        if let Some(event) =
+            self.surveys.poll(recovery, cluster, &self.chain, &self.context, &mut self.outbox)
+        {
             self.agreement.handle_recovery(event, &mut self.chain, &mut self.log);
             self.outbox.timers.start(0);
         }
@@ -624,7 +616,7 @@ impl Validator {
     fn advance_readiness(&mut self) {
         self.readiness.update(
             self.is_voting(),
-            &self.queries,
+            &self.surveys,
             &self.chain,
             &self.context,
             &mut self.outbox.timers,

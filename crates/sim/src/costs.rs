@@ -104,6 +104,18 @@ impl Scheme for MeteredScheme {
         aggregation
     }
 
+    fn sign_answer(&self, digest: &Hash) -> Signature {
+        self.record_checks(0, SIGN_VOTE_US);
+        self.scheme.sign_answer(digest)
+    }
+
+    fn aggregate_answers(&self, digest: &Hash, parts: &[&Aggregate]) -> Aggregation {
+        let aggregation = self.scheme.aggregate_answers(digest, parts);
+        let pairing_count = count_pairings(parts.len(), aggregation.invalid_parts.len());
+        self.record_checks(pairing_count, pairing_count * PAIRING_US + parts.len() as u64 * ADD_POINT_US);
+        aggregation
+    }
+
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
         self.record_checks(0, signatures.len() as u64 * ADD_POINT_US);
         self.scheme.add_signatures(signatures)

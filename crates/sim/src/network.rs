@@ -88,9 +88,9 @@ impl Traffic {
             Message::Block(_) | Message::Final { .. } => Self::Blocks,
             Message::RecoveryRequest { .. }
             | Message::RecoveryResponse(_)
-            | Message::AttestationRequest { .. }
-            | Message::Attestation { .. }
-            | Message::Attestations { .. } => Self::Recovery,
+            | Message::Survey { .. }
+            | Message::ClockRequest { .. }
+            | Message::ClockResponse { .. } => Self::Recovery,
             _ => Self::Other,
         }
     }

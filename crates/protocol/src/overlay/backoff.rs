@@ -10,8 +10,6 @@ pub enum RetryKind {
     Share,
     Report,
     Pull,
-    LocalQuery,
-    RemoteQuery,
     Transaction,
 }
 

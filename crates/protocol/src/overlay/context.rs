@@ -61,9 +61,8 @@ impl Context {
     pub fn poll_retry(&self, retry: &mut Backoff, kind: RetryKind, timers: &mut Timers) -> Option<u32> {
         let timeouts = &self.timeouts;
         let (timeout_us, is_growing) = match kind {
-            RetryKind::Vote | RetryKind::Report | RetryKind::LocalQuery => (timeouts.hedge_us, false),
+            RetryKind::Vote | RetryKind::Report => (timeouts.hedge_us, false),
             RetryKind::Share => (timeouts.hedge_us, true),
-            RetryKind::RemoteQuery => (timeouts.connect_us, false),
             RetryKind::Pull => (timeouts.pull_us, true),
             RetryKind::Transaction => (timeouts.get_transaction_us(), true),
         };

@@ -1,98 +1,159 @@
-//! An upper bound on the cluster's time that does not depend on this validator's wall clock.
+//! Bounds on the cluster's time that do not depend on this validator's wall clock.
 //!
-//! A peer reads its clock after the nonce of the request was drawn. Its clock is therefore at most that reading
-//! plus the monotonic time since the draw, however the messages were delayed. See `journal/readiness.md`.
+//! A peer reads its clock after the nonce of the request was issued. Its clock is therefore at most that reading
+//! plus the monotonic time since then, however the messages were delayed, until it is set forward. So two upper bounds
+//! apply together. That of a survey has f+1 signers, and holds against faulty peers. That of a ping expires within
+//! the promised staleness, and holds against clocks that were set. A final block's slot is a lower bound. Delays only
+//! move the bounds apart, so they can cause a refusal, but no stale answer and no clock error. See `journal/readiness.md`.
 
-use tiercert_types::ValidatorIndex;
-
-use crate::{
-    config::Config,
-    time::{Time, Timers},
-    timeouts::Timeouts,
-};
+use crate::{config::Config, time::Time, timeouts::Timeouts};
 
 /// The monotonic clock loses at most 1 us in this many: 100 ppm.
-const DRIFT_DIVISOR: u64 = 10_000;
-/// Between two measurements while the bound agrees with the wall clock. The validator's index adds up to as much
-/// again, so that validators that started together do not measure together.
-const REFRESH_INTERVAL_US: u64 = 900_000_000;
+const DRIFT_DIVISOR: i64 = 10_000;
+/// Clocks that differ by less agree.
+const TOLERANCE_US: i64 = 150_000;
+/// More than a vote can precede its slot.
+const SKEW_US: u64 = 50_000;
 
-/// The monotonic time, advanced by the most that it can have lost.
-fn add_max_drift(monotonic_us: u64) -> i64 {
-    (monotonic_us + monotonic_us / DRIFT_DIVISOR) as i64
+/// A clock that showed `wall_us` at the monotonic time `at_us`.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub wall_us: u64,
+    pub at_us: u64,
+}
+
+impl Reading {
+    /// The most by which that clock is ahead of the wall clock of `now`.
+    fn get_lead_us(self, now: Time) -> i64 {
+        let elapsed_us = now.monotonic_us as i64 - self.at_us as i64;
+        self.wall_us.min(1 << 62) as i64 + elapsed_us + elapsed_us / DRIFT_DIVISOR - now.get_age_us(0)
+    }
+
+    /// The earliest monotonic time at which that clock shows `wall_us`.
+    fn to_monotonic_us(self, wall_us: u64) -> u64 {
+        let remaining_us = wall_us.min(1 << 62) as i64 - self.wall_us.min(1 << 62) as i64;
+        self.at_us.saturating_add_signed(remaining_us - remaining_us.max(0) / DRIFT_DIVISOR)
+    }
 }
 
 pub struct ClusterClock {
-    /// The most by which each peer's clock is ahead of [`add_max_drift`].
-    peer_offsets_us: Vec<Option<i64>>,
-    /// More than f peers include one with a correct clock.
-    witness_count: usize,
-    /// The lowest offset that `witness_count` peers do not exceed.
-    offset_us: Option<i64>,
-    has_new_readings: bool,
-    refresh_interval_us: u64,
-    measured_at_us: u64,
-    /// The measurements since the bound last agreed with the wall clock.
-    attempt_count: u32,
+    /// Without peers, the wall clock is the cluster's time.
+    is_alone: bool,
+    /// The lowest bound of any survey since `refuted_at_us`.
+    survey: Option<Reading>,
+    refuted_at_us: u64,
+    /// The latest first.
+    pings: [Option<Reading>; 2],
+    /// The slot of the latest preliminary block, at its delivery.
+    slot: Option<Reading>,
 }
 
 impl ClusterClock {
     pub fn new(config: &Config) -> Self {
-        let stagger_us = REFRESH_INTERVAL_US * u64::from(config.index.0) / config.validator_count as u64;
         Self {
-            peer_offsets_us: vec![None; config.validator_count],
-            witness_count: (config.get_fault_bound() + 1).min(config.threshold - 1),
-            offset_us: None,
-            has_new_readings: false,
-            refresh_interval_us: REFRESH_INTERVAL_US + stagger_us,
-            measured_at_us: 0,
-            attempt_count: 0,
+            is_alone: config.validator_count == 1,
+            survey: None,
+            refuted_at_us: 0,
+            pings: [None; 2],
+            slot: None,
         }
     }
 
-    /// Notes that the clock of `peer` showed `wall_us` between the monotonic times `asked_at_us` and `now_us`.
-    pub fn record_reading(&mut self, peer: ValidatorIndex, wall_us: u64, (asked_at_us, now_us): (u64, u64)) {
-        let get_offset_us = |monotonic_us| wall_us.min(1 << 62) as i64 - add_max_drift(monotonic_us);
-        let (min_us, max_us) = (get_offset_us(now_us), get_offset_us(asked_at_us));
-        // A slow answer does not loosen the bound, unless it shows that the peer's clock has stepped.
-        let known_us = self.peer_offsets_us[peer].filter(|known_us| (min_us..max_us).contains(known_us));
-        (self.peer_offsets_us[peer], self.has_new_readings) = (known_us.or(Some(max_us)), true);
+    /// Whether `reading` would lower the bound of the surveys.
+    pub fn is_improved_by(&self, reading: Reading, now: Time) -> bool {
+        reading.at_us >= self.refuted_at_us
+            && self.survey.is_none_or(|known| reading.get_lead_us(now) < known.get_lead_us(now))
     }
 
-    /// Derives the bound from the readings so far.
-    pub fn update_bound(&mut self) {
-        if std::mem::take(&mut self.has_new_readings) {
-            let mut offsets_us: Vec<_> = self.peer_offsets_us.iter().flatten().copied().collect();
-            offsets_us.sort_unstable();
-            self.offset_us = offsets_us.get(self.witness_count.saturating_sub(1)).copied();
+    /// Takes a reading that the clocks of f+1 peers did not exceed.
+    pub fn record_survey(&mut self, reading: Reading, now: Time) {
+        if self.is_improved_by(reading, now) {
+            self.survey = Some(reading);
         }
     }
 
-    /// The most by which the cluster's time is ahead of the wall clock. `None` until enough peers have answered.
-    pub fn get_lead_us(&self, now: Time) -> Option<i64> {
-        if self.witness_count == 0 {
-            return Some(0);
+    /// Whether a clock can have shown `wall_us` before `now` without exceeding the bound of the surveys.
+    fn is_plausible(&self, wall_us: u64, now: Time) -> bool {
+        let min_lead_us = Reading { wall_us, at_us: now.monotonic_us }.get_lead_us(now);
+        self.survey.is_none_or(|survey| min_lead_us <= survey.get_lead_us(now) + TOLERANCE_US)
+    }
+
+    /// Returns whether to use the response `wall_us` to a ping. One beyond the bound of the surveys is ignored, so
+    /// that the next witness is asked. If no other has come when the pings expire, that bound is dropped instead.
+    pub fn check_ping(&mut self, wall_us: u64, timeouts: &Timeouts, now: Time) -> bool {
+        if self.pings[0].is_none_or(|ping| ping.at_us + timeouts.freshness_us <= now.monotonic_us) {
+            self.check_survey(wall_us, now);
         }
-        Some(self.offset_us? + add_max_drift(now.monotonic_us) - now.get_age_us(0))
+        self.is_plausible(wall_us, now)
     }
 
-    pub fn finish_measurement(&mut self, now_us: u64) {
-        (self.measured_at_us, self.attempt_count) = (now_us, self.attempt_count.saturating_add(1));
+    fn check_survey(&mut self, wall_us: u64, now: Time) {
+        if !self.is_plausible(wall_us, now) {
+            (self.survey, self.refuted_at_us) = (None, now.monotonic_us);
+        }
     }
 
-    /// A bound that differs from the wall clock may come from slow answers, so it is measured again: with a
-    /// backoff, or without one if it `is_urgent`.
-    pub fn is_measurement_due(&mut self, is_urgent: bool, timeouts: &Timeouts, timers: &mut Timers) -> bool {
-        let agrees = self.get_lead_us(timers.now).is_some_and(|us| us.unsigned_abs() <= timeouts.hedge_us);
-        let interval_us = if agrees {
-            self.attempt_count = 0;
-            self.refresh_interval_us
-        } else if is_urgent {
-            timeouts.pull_us
-        } else {
-            (timeouts.pull_us << (2 * self.attempt_count.min(8))).min(self.refresh_interval_us)
-        };
-        self.witness_count > 0 && timers.poll(self.measured_at_us + interval_us)
+    pub fn record_ping(&mut self, reading: Reading) {
+        self.pings = [Some(reading), self.pings[0]];
+    }
+
+    /// A slot beyond the bound of the surveys shows that the clocks were set, so that bound is dropped.
+    pub fn record_slot(&mut self, slot_time_ms: u64, now: Time) {
+        let reading = Reading { wall_us: slot_time_ms.saturating_mul(1000), at_us: now.monotonic_us };
+        if self.slot.is_none_or(|known| known.wall_us != reading.wall_us) {
+            self.slot = Some(reading);
+            self.check_survey(reading.wall_us, now);
+        }
+    }
+
+    /// The monotonic time until which the cluster's time is certain to be at most `wall_us`.
+    pub fn get_expiry_us(&self, wall_us: u64, timeouts: &Timeouts, now: Time) -> u64 {
+        if self.is_alone {
+            return now.to_monotonic_us(wall_us / 1000);
+        }
+        let pings = self.pings.iter().flatten();
+        let ping_expiry_us =
+            pings.map(|ping| ping.to_monotonic_us(wall_us).min(ping.at_us + timeouts.freshness_us));
+        // This bound includes the duration of a survey, so it gets the whole margin of the promise.
+        let margin_us = timeouts.staleness_us - timeouts.freshness_us - SKEW_US;
+        let survey_expiry_us =
+            self.survey.map(|survey| survey.to_monotonic_us(wall_us.saturating_add(margin_us)));
+        survey_expiry_us.min(ping_expiry_us.max()).unwrap_or(0)
+    }
+
+    pub fn has_bound(&self) -> bool {
+        self.is_alone || self.survey.is_some()
+    }
+
+    /// Whether the bound of the surveys is missing, or exceeds the clocks by more than `duration_us`.
+    pub fn is_looser_than(&self, duration_us: u64, now: Time) -> bool {
+        let ping_lead_us = self.pings[0].map_or(0, |ping| ping.get_lead_us(now));
+        let max_lead_us = ping_lead_us.max(0) + duration_us as i64 + TOLERANCE_US;
+        !self.is_alone && self.survey.is_none_or(|survey| survey.get_lead_us(now) > max_lead_us)
+    }
+
+    /// The time on the clock of the latest peer that responded, or else on the wall clock.
+    pub fn get_peer_time_us(&self, now: Time) -> u64 {
+        now.wall_us.saturating_add_signed(self.pings[0].map_or(0, |ping| ping.get_lead_us(now)))
+    }
+
+    /// The least by which the wall clock is behind the chain.
+    pub fn get_min_lag_us(&self, now: Time) -> i64 {
+        // The drift would turn a long stall into a lag.
+        self.slot.map_or(i64::MIN, |slot| {
+            slot.get_lead_us(now) - 2 * (now.monotonic_us - slot.at_us) as i64 / DRIFT_DIVISOR
+        })
+    }
+
+    /// By how much the wall clock is ahead of the cluster's time. It is 0 unless the clock is outside the bounds.
+    pub fn get_error_us(&self, now: Time) -> i64 {
+        let ping_lead_us = self.pings[0].map(|ping| ping.get_lead_us(now));
+        let min_lead_us = self.get_min_lag_us(now);
+        let max_lead_us = self.survey.map_or(i64::MAX, |survey| survey.get_lead_us(now)).max(min_lead_us);
+        if min_lead_us <= TOLERANCE_US && max_lead_us >= -TOLERANCE_US {
+            return 0;
+        }
+        -ping_lead_us.unwrap_or(0).clamp(min_lead_us, max_lead_us)
     }
 }
 
@@ -102,32 +163,44 @@ mod tests {
 
     const SECOND: u64 = 1_000_000;
 
-    fn compute_lead_ms(clock: &mut ClusterClock, monotonic_s: u64, wall_s: u64) -> Option<i64> {
-        clock.update_bound();
-        let now = Time { monotonic_us: monotonic_s * SECOND, wall_us: wall_s * SECOND };
-        Some(clock.get_lead_us(now)? / 1000)
+    fn build_time(monotonic_s: u64, wall_s: u64) -> Time {
+        Time { monotonic_us: monotonic_s * SECOND, wall_us: wall_s * SECOND }
+    }
+
+    fn build_reading(monotonic_s: u64, wall_s: u64) -> Reading {
+        Reading { at_us: monotonic_s * SECOND, wall_us: wall_s * SECOND }
+    }
+
+    fn build_clock() -> (ClusterClock, Timeouts) {
+        let config = Config::for_test(4);
+        let mut clock = ClusterClock::new(&config);
+        clock.record_survey(build_reading(0, 100), build_time(1, 101));
+        (clock, Timeouts::new(&config))
     }
 
     #[test]
-    fn f_peers_can_neither_lower_nor_raise_the_bound() {
-        for faulty_wall_us in [0, u64::MAX] {
-            let mut clock = ClusterClock::new(&Config::for_test(4));
-            clock.record_reading(ValidatorIndex(1), faulty_wall_us, (0, 0));
-            assert_eq!(compute_lead_ms(&mut clock, 0, 95), None);
-            clock.record_reading(ValidatorIndex(2), 100 * SECOND, (0, 0));
-            clock.record_reading(ValidatorIndex(3), 100 * SECOND, (0, 0));
-            assert_eq!(compute_lead_ms(&mut clock, 0, 95), Some(5000));
-        }
+    fn faulty_ping_does_not_extend_the_bound_of_a_survey_which_grows_with_the_drift() {
+        let (mut clock, timeouts) = build_clock();
+        clock.record_ping(build_reading(1000, 0));
+        assert_eq!(clock.get_expiry_us(1101 * SECOND, &timeouts, build_time(1000, 0)), 1_001_049_885);
     }
 
     #[test]
-    fn bound_grows_with_drift_and_steps_but_not_with_slow_answers() {
-        let mut clock = ClusterClock::new(&Config::for_test(2));
-        clock.record_reading(ValidatorIndex(1), 100 * SECOND, (0, 0));
-        assert_eq!(compute_lead_ms(&mut clock, 1000, 1100), Some(100));
-        clock.record_reading(ValidatorIndex(1), 1105 * SECOND, (1000 * SECOND, 1010 * SECOND));
-        assert_eq!(compute_lead_ms(&mut clock, 1010, 1110), Some(101));
-        clock.record_reading(ValidatorIndex(1), 1170 * SECOND, (1010 * SECOND, 1010 * SECOND));
-        assert_eq!(compute_lead_ms(&mut clock, 1010, 1110), Some(60_000));
+    fn bound_expires_with_the_latest_ping() {
+        let (mut clock, timeouts) = build_clock();
+        assert_eq!(clock.get_expiry_us(200 * SECOND, &timeouts, build_time(5, 105)), 0);
+        clock.record_ping(build_reading(5, 105));
+        assert_eq!(clock.get_expiry_us(200 * SECOND, &timeouts, build_time(5, 105)), 7_800_000);
+    }
+
+    #[test]
+    fn later_slot_refutes_the_bound_and_every_earlier_survey() {
+        let (mut clock, _) = build_clock();
+        let now = build_time(10, 110);
+        clock.record_slot(110_000, now);
+        assert_eq!((clock.has_bound(), clock.get_error_us(now)), (true, 0));
+        clock.record_slot(118_000, now);
+        clock.record_survey(build_reading(9, 109), now);
+        assert_eq!((clock.has_bound(), clock.get_error_us(now)), (false, -8_000_000));
     }
 }

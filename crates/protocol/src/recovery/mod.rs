@@ -1,178 +1,195 @@
-//! Gathers the answers that the restart rule needs, and decides when the cluster counts as stalled.
+//! Surveys: fresh answers of all validators, for all validators, with work that is linear in their number.
 //!
-//! Without a quorum, no block reports who is voting. The same query then finds the validators that are down. Its
-//! answers also bound the cluster's time.
+//! The answers serve the restart rule, show who is down during a stall, and bound the cluster's time.
+//! `message/survey.rs` has the steps. Gatherers are untrusted, and can only omit answers.
 
 mod answers;
 mod clock;
-mod delegate;
-mod query;
-mod responder;
+mod environment;
+mod gatherer;
+mod gathering;
+mod groups;
+mod nonce;
+mod pings;
+mod requester;
+mod requests;
+mod restart;
+mod tree;
+mod witnesses;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_consensus::{Phase, Recovery, RecoveryEvent};
-use tiercert_types::{Bitmap, ValidatorIndex, View};
+use tiercert_consensus::{Recovery, RecoveryEvent};
+use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex};
 
-pub use self::responder::Responder;
-use self::{clock::ClusterClock, delegate::compute_challenge, query::Query};
+pub use self::{clock::ClusterClock, requester::ClusterStatus, witnesses::send_evidence};
+use self::{
+    clock::Reading, environment::Environment, gatherer::Gatherer, nonce::NonceKey, pings::Pings,
+    requester::Requester, tree::Level,
+};
 use crate::{
+    budget::{Account, Budget},
+    chain::Chain,
     config::Config,
-    keys::Verifier,
-    message::{Answer, Attestation, Condition},
+    keys::{Signer, Verifier},
+    message::{AnswerGroup, Condition, Fact, NoncePath, Scope, SurveyStep},
     overlay::{context::Context, outbox::Outbox},
-    time::{Time, Timers},
 };
 
-/// How often the answers are evaluated.
-const SCAN_INTERVAL_US: u64 = 25_000;
-/// After this many quorum timeouts with t-1 answers, a running cluster counts as stalled: a peer that votes and
-/// never answers would otherwise keep this validator out for good.
-const FIRST_PATH_TIMEOUT_COUNT: u64 = 5;
-/// What each validator adds to the period of the probes, which bounds their share of the CPU.
-const PROBE_US_PER_VALIDATOR: u64 = 5_000;
+/// A validator signs its wall clock rounded up to a multiple of this.
+const CLOCK_RESOLUTION_US: u64 = 125_000;
+/// The prices of gathering for one survey of each region, and of signing an answer or verifying a group.
+const CALL_US: u64 = 15_000;
+const ANSWER_US: u64 = 400;
 
-/// What the query serves.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    BothPaths,
-    SecondPath,
-    Probe,
-    Clock,
-}
-
-/// What the rest of the validator knows of the cluster.
-#[derive(Clone, Copy)]
-pub struct ClusterStatus {
-    pub highest_view: View,
-    /// Whether the proof of a new view arrived within the quorum timeout.
-    pub has_recent_progress: bool,
-    /// Whether the genesis time has passed.
-    pub has_started: bool,
-    /// Whether only the bound on the cluster's time keeps the validator from being ready.
-    pub needs_clock_bound: bool,
-}
-
-struct ActiveQuery {
-    purpose: Purpose,
-    query: Query,
-    /// The end of the present period of the probe.
-    period_end_us: u64,
-    scan_at_us: u64,
-    next_round_at_us: u64,
-    /// Since when t-1 peers have answered.
-    answered_since_us: Option<u64>,
-}
-
-pub struct PeerQueries {
+pub struct Surveys {
+    signer: Signer,
     verifier: Verifier,
-    rng: ChaCha8Rng,
-    active: Option<ActiveQuery>,
-    /// The peers that answered within the last whole period.
-    responsive_peers: Option<Bitmap>,
-    clock: ClusterClock,
-    phase: Phase,
-    phase_started_at_us: u64,
+    key: NonceKey,
+    gatherer: Gatherer,
+    requester: Requester,
+    pings: Pings,
 }
 
-impl PeerQueries {
-    pub fn new(config: &Config, verifier: Verifier, seed: u64) -> Self {
-        let rng = ChaCha8Rng::seed_from_u64(seed);
+impl Surveys {
+    pub fn new(config: &Config, signer: Signer, verifier: Verifier, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
+            signer,
             verifier,
-            rng,
-            active: None,
-            responsive_peers: None,
-            clock: ClusterClock::new(config),
-            phase: Phase::Querying,
-            phase_started_at_us: 0,
+            key: NonceKey(rng.random()),
+            gatherer: Gatherer::new(rng.random()),
+            requester: Requester::new(config, rng.random()),
+            pings: Pings::new(config, NonceKey(rng.random())),
         }
     }
 
+    /// The peers that have answered lately, during a stall.
     pub fn get_responsive_peers(&self) -> Option<&Bitmap> {
-        self.responsive_peers.as_ref()
+        self.requester.get_responsive_peers()
     }
 
-    /// See [`ClusterClock::get_lead_us`].
-    pub fn get_clock_lead_us(&self, now: Time) -> Option<i64> {
-        self.clock.get_lead_us(now)
+    pub fn get_clock(&self) -> &ClusterClock {
+        &self.requester.clock
     }
 
+    /// Whether a witness's response with `nonce` is awaited.
     pub fn is_expecting(&self, nonce: u64) -> bool {
-        self.active.as_ref().is_some_and(|active| active.query.answers.find_round(&[nonce]).is_some())
+        self.requester.restart.as_ref().is_some_and(|restart| restart.evidence.nonce == nonce)
     }
 
-    pub fn handle_response(&mut self, sender: ValidatorIndex, nonce: u64, answer: Answer, context: &Context) {
-        if let Some(ActiveQuery { query, .. }) = &mut self.active
-            && let Some(round) = query.answers.find_round(&[nonce])
-        {
-            query.record_response(sender, context);
-            query.insert_answer(sender, (answer, round), &mut self.clock, context);
+    /// Notes that the voter has seen the evidence of `witness`.
+    pub fn record_evidence(&mut self, witness: ValidatorIndex) {
+        if let Some(restart) = &mut self.requester.restart {
+            restart.evidence.missing.remove(witness);
         }
     }
 
-    /// A delegate does not verify what it gathers, so it is not blamed for an invalid attestation.
-    pub fn handle_attestations(
+    pub fn handle_clock_response(
         &mut self,
-        nonces: &[u64],
-        attestations: &[(ValidatorIndex, Attestation)],
+        sender: ValidatorIndex,
+        nonce: &Hash,
+        wall_us: u64,
         context: &Context,
     ) {
-        let Some(ActiveQuery { query, .. }) = &mut self.active else { return };
-        let Some(round) = query.answers.find_round(nonces) else { return };
-        let challenge = compute_challenge(nonces);
-        for (member, Attestation { answer, signature }) in attestations {
-            let digest = answer.compute_digest(&context.config.chain_id, &challenge);
-            if query.answers.is_informative(*member, answer, round)
-                && self.verifier.verify_digest(*member, &digest, signature)
-            {
-                query.insert_answer(*member, (*answer, round), &mut self.clock, context);
-            }
+        let clock = &mut self.requester.clock;
+        if clock.check_ping(wall_us, &context.timeouts, context.now)
+            && let Some(at_us) = self.pings.handle_response(sender, nonce, context)
+        {
+            clock.record_ping(Reading { wall_us, at_us });
         }
     }
 
-    fn select_purpose(
-        &mut self,
-        recovery: &Recovery,
-        cluster: ClusterStatus,
+    /// Charges `sender` for the work that `step` causes here and in the subsets. Returns whether it is within budget.
+    pub fn admit_step(
+        &self,
+        sender: ValidatorIndex,
+        step: &SurveyStep,
+        budget: &mut Budget,
         context: &Context,
-        timers: &mut Timers,
-    ) -> Option<Purpose> {
-        let phase = recovery.get_phase();
-        if std::mem::replace(&mut self.phase, phase) != phase {
-            self.phase_started_at_us = timers.now.monotonic_us;
-            match phase {
-                Phase::Recovered => {
-                    tracing::info!(floor = %recovery.get_recorded_floor(), "recovered from t peers: voting resumes above the floor")
-                }
-                Phase::Resumed(view) => {
-                    tracing::info!(view = %(view + 1), "fewer than t peers are running: voting resumes from the log")
-                }
-                _ => {}
+    ) -> bool {
+        let is_own = |path: &NoncePath| self.key.get_issue_time_us(&path.nonce).is_some();
+        let cost_us = match step {
+            _ if sender == context.config.index => return true,
+            // One caller passes on the surveys of all regions.
+            SurveyStep::Call { scope: Scope::Shard | Scope::Region, .. } => {
+                CALL_US / context.config.topology.region_count as u64
             }
-        }
-        let mut is_stalled = || {
-            !cluster.has_recent_progress && timers.poll(self.phase_started_at_us + context.timeouts.quorum_us)
+            SurveyStep::Challenge { path, .. } if is_own(path) => ANSWER_US,
+            SurveyStep::Result { path, groups } if is_own(path) => ANSWER_US * groups.len() as u64,
+            _ => return true,
         };
-        match phase {
-            Phase::Querying => Some(Purpose::BothPaths),
-            // Only later answers can show that the cluster has stalled below the floor.
-            Phase::BelowFloor(_) if !recovery.is_log_lost() => is_stalled().then_some(Purpose::SecondPath),
-            _ => is_stalled().then_some(Purpose::Probe),
+        let is_admitted = !budget.is_refused(Account::Surveys, sender, context.now.monotonic_us);
+        if is_admitted {
+            budget.charge_work(Account::Surveys, sender, cost_us, context.now.monotonic_us);
         }
+        is_admitted
     }
 
-    /// Returns whether a query for the peers' clocks starts or continues.
-    fn poll_measurement(&mut self, cluster: ClusterStatus, context: &Context, timers: &mut Timers) -> bool {
-        if let Some(active) = self.active.as_ref().filter(|active| active.purpose == Purpose::Clock) {
-            let answer_count = active.query.answers.count(View(u64::MAX), |_| true);
-            if answer_count + 1 < context.config.threshold && !timers.poll(active.period_end_us) {
-                return true;
+    /// `condition` is that of this validator.
+    pub fn handle_step(
+        &mut self,
+        (sender, step): (ValidatorIndex, SurveyStep),
+        condition: Condition,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let Self { signer, verifier, key, gatherer, requester, pings } = self;
+        let (config, now) = (&context.config, context.now);
+        let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
+        match step {
+            SurveyStep::Request { kind, options } => {
+                gatherer.handle_request(kind, options, environment, outbox)
             }
-            self.active = None;
-            self.clock.finish_measurement(timers.now.monotonic_us);
+            SurveyStep::Call { id, scope: Scope::Validator, .. } => {
+                let (nonce, needs_result) =
+                    (key.issue_nonce(now.monotonic_us), requester.handle_call(context));
+                environment.send_step([sender], SurveyStep::Nonce { id, nonce, needs_result }, outbox);
+            }
+            SurveyStep::Call { id, scope, options } => {
+                let level = if scope == Scope::Shard { Level::Shard } else { Level::Region };
+                gatherer.handle_call((sender, id), level, options, environment, outbox);
+            }
+            SurveyStep::Nonce { id, nonce, needs_result } => {
+                if let Some(gathering) = gatherer.find_by_id(id) {
+                    gathering.handle_nonce(sender, nonce, needs_result);
+                }
+            }
+            SurveyStep::Challenge { id, path, min_view } => {
+                if let Some(gathering) = gatherer.find_by_path(sender, &path) {
+                    gathering.handle_challenge(&path, min_view, environment, outbox);
+                } else if key.get_issue_time_us(&path.nonce).is_some() {
+                    let facts = [
+                        Fact::State { highest_view: environment.get_highest_view().max(min_view), condition },
+                        Fact::Clock { wall_us: now.wall_us.next_multiple_of(CLOCK_RESOLUTION_US) },
+                    ];
+                    let (root, signers) =
+                        (path.compute_root(), Bitmap::from_indices(config.validator_count, [config.index]));
+                    let groups = facts.map(|fact| {
+                        let signature = signer.sign_answer(&root, &fact);
+                        AnswerGroup { fact, aggregate: Aggregate { signers: signers.clone(), signature } }
+                    });
+                    environment.send_step(
+                        [sender],
+                        SurveyStep::Answers { id, groups: groups.into() },
+                        outbox,
+                    );
+                }
+            }
+            SurveyStep::Answers { id, groups } => {
+                if let Some(gathering) = gatherer.find_by_id(id) {
+                    gathering.handle_answers(sender, groups, environment);
+                }
+            }
+            SurveyStep::Result { path, groups } => {
+                if let Some(gathering) = gatherer.find_by_path(sender, &path) {
+                    gathering.handle_result(&path, &groups, environment, outbox);
+                } else if let Some(issued_at_us) = key.get_issue_time_us(&path.nonce) {
+                    requester.handle_result((path.compute_root(), issued_at_us), groups, environment);
+                }
+            }
         }
-        self.clock.is_measurement_due(cluster.needs_clock_bound, &context.timeouts, timers)
     }
 
     /// Returns what the answers so far allow.
@@ -180,92 +197,18 @@ impl PeerQueries {
         &mut self,
         recovery: &Recovery,
         cluster: ClusterStatus,
+        chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<RecoveryEvent> {
-        let purpose = self.select_purpose(recovery, cluster, context, &mut outbox.timers);
-        self.clock.update_bound();
-        let purpose =
-            purpose.filter(|&purpose| cluster.has_started || purpose != Purpose::Probe).or_else(|| {
-                self.responsive_peers = None;
-                self.poll_measurement(cluster, context, &mut outbox.timers).then_some(Purpose::Clock)
-            });
-        let Some(purpose) = purpose else {
-            self.active = None;
-            return None;
-        };
-        let period_us =
-            2 * context.timeouts.connect_us + PROBE_US_PER_VALIDATOR * context.config.validator_count as u64;
-        self.active.take_if(|active| active.purpose != purpose);
-        let active = self.active.get_or_insert_with(|| ActiveQuery {
-            purpose,
-            query: Query::new(self.rng.random(), context),
-            period_end_us: context.get_deadline_us(period_us),
-            scan_at_us: 0,
-            next_round_at_us: 0,
-            answered_since_us: None,
-        });
-        if !outbox.timers.poll(active.scan_at_us) {
-            return None;
+        let Self { verifier, gatherer, requester, pings, .. } = self;
+        let root = &chain.get_tree().get_root().header;
+        if root.height > 0 {
+            requester.clock.record_slot(context.config.slots.get_time_ms(root.slot), context.now);
         }
-        let is_recovery = matches!(purpose, Purpose::BothPaths | Purpose::SecondPath);
-        active.scan_at_us =
-            outbox.timers.start(if is_recovery { SCAN_INTERVAL_US } else { context.timeouts.hedge_us });
-        if context.now.monotonic_us >= active.period_end_us {
-            self.responsive_peers = Some(active.query.answers.get_answered());
-            if purpose == Purpose::Probe {
-                (active.query, active.period_end_us) =
-                    (Query::new(self.rng.random(), context), context.get_deadline_us(period_us));
-            }
-        }
-        let event = is_recovery
-            .then(|| active.evaluate(recovery, cluster.highest_view, &mut self.rng, context))
-            .flatten();
-        if event.is_none() {
-            // The scans batch the requests, so their own deadlines request no pass.
-            let timers = std::mem::replace(&mut outbox.timers, Timers::new(context.now));
-            active.query.send_requests(active.answered_since_us.is_some(), context, outbox);
-            outbox.timers = timers;
-        }
-        event
-    }
-}
-
-impl ActiveQuery {
-    fn evaluate(
-        &mut self,
-        recovery: &Recovery,
-        highest_view: View,
-        rng: &mut ChaCha8Rng,
-        context: &Context,
-    ) -> Option<RecoveryEvent> {
-        let (config, timeouts, now_us) = (&context.config, context.timeouts, context.now.monotonic_us);
-        let count_answers = |matches: fn(Condition) -> bool| self.query.answers.count(highest_view, matches);
-        let voter_count = count_answers(|condition| condition != Condition::Recovering);
-        if self.purpose == Purpose::BothPaths && voter_count >= config.threshold {
-            return Some(RecoveryEvent::VotersAnswered { peer_count: voter_count });
-        }
-        if count_answers(|_| true) + 1 < config.threshold {
-            return None;
-        }
-        let waited_us = now_us - *self.answered_since_us.get_or_insert(now_us);
-        // More than f peers include a correct one.
-        let witness_count = (config.get_fault_bound() + 1).min(config.threshold - 1);
-        let is_stalled = count_answers(|condition| condition == Condition::Recovering) >= witness_count
-            || (waited_us >= timeouts.hedge_us
-                && count_answers(|condition| condition != Condition::Running) >= witness_count)
-            || waited_us >= FIRST_PATH_TIMEOUT_COUNT * timeouts.quorum_us;
-        if recovery.is_log_lost() || !is_stalled {
-            return None;
-        }
-        let peer_count = self.query.answers.count_simultaneous(highest_view);
-        if peer_count + 1 >= config.threshold {
-            return Some(RecoveryEvent::Stalled { peer_count });
-        }
-        if now_us >= self.next_round_at_us {
-            self.query.start_round(rng.random(), now_us);
-            self.next_round_at_us = now_us + timeouts.connect_us;
-        }
-        None
+        pings.poll(context, outbox);
+        let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
+        gatherer.poll(environment, outbox);
+        requester.poll(recovery, (cluster, pings.has_measurement()), environment, outbox)
     }
 }

@@ -8,15 +8,14 @@ pub mod mutation;
 mod proposals;
 mod roles;
 mod stripes;
+mod surveys;
 
 use std::{collections::BTreeSet, rc::Rc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::Schedule;
-use tiercert_protocol::{
-    Answer, Attestation, BlockId, Condition, Message, Proposal, RecoveryResponse, ShareRoute,
-};
+use tiercert_protocol::{BlockId, Message, Proposal, ShareRoute};
 use tiercert_types::{Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
@@ -107,6 +106,7 @@ pub struct Adversary {
     keys: Rc<Keys>,
     rng: ChaCha8Rng,
     recorded: Vec<Message>,
+    surveys: surveys::SurveyForger,
     /// The view and the block of the latest proposal.
     latest: (View, BlockId),
     latest_proposer: ValidatorIndex,
@@ -134,6 +134,7 @@ impl Adversary {
             keys,
             rng: ChaCha8Rng::seed_from_u64(seed),
             recorded: Vec::new(),
+            surveys: Default::default(),
             crafted_view: View::ZERO,
             next_claim: None,
         }
@@ -156,17 +157,6 @@ impl Adversary {
             0 => vec![ValidatorIndex(self.rng.random_range(0..validator_count as u32))],
             1 => validators.collect(),
             _ => validators.filter(|_| self.rng.random()).collect(),
-        }
-    }
-
-    fn draw_answer(&mut self) -> Answer {
-        let conditions = [Condition::Running, Condition::Stalled, Condition::Recovering];
-        let highest_view = if self.rng.random_bool(0.2) { View::MAX } else { View::ZERO };
-        Answer {
-            condition: conditions[self.rng.random_range(0..3)],
-            highest_view,
-            incarnation: self.rng.random_range(0..2),
-            wall_us: [0, u64::MAX][self.rng.random_range(0..2)],
         }
     }
 
@@ -198,6 +188,7 @@ impl Adversary {
                 self.show_certificate(statement, level, checker);
             }
         }
+        self.surveys.observe_message(message);
         if self.tactics.flood_count > 0 {
             self.record_message(message);
         }
@@ -219,20 +210,12 @@ impl Adversary {
                     _ => Interception::Drop,
                 }
             }
-            Message::RecoveryResponse(response) if self.tactics.falsifies_recovery => {
-                Interception::Replace(Message::RecoveryResponse(RecoveryResponse {
-                    nonce: response.nonce,
-                    answer: self.draw_answer(),
-                    certificates: Vec::new(),
-                    evidence: Vec::new(),
-                }))
-            }
-            &Message::Attestation { challenge, .. } if self.tactics.falsifies_recovery => {
-                let answer = self.draw_answer();
-                let digest = answer.compute_digest(&self.keys.genesis.chain_id, &challenge);
-                let attestation =
-                    Attestation { answer, signature: self.keys.schemes[sender].sign_digest(&digest) };
-                Interception::Replace(Message::Attestation { challenge, attestation })
+            Message::RecoveryResponse(_) | Message::Survey { .. } | Message::ClockResponse { .. }
+                if self.tactics.falsifies_recovery =>
+            {
+                self.surveys
+                    .falsify_message(sender, message, &self.keys, &mut self.rng)
+                    .map_or(Interception::Deliver, Interception::Replace)
             }
             Message::ProbeReply { sent_at_us, delays_us } if self.tactics.falsifies_delays => {
                 let delays_us = self.draw_delays_us(delays_us.len());

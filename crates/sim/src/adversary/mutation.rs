@@ -108,10 +108,10 @@ pub fn generate_message(
         }),
         13 => Message::FinalRequest { from_height: Height(height.saturating_sub(3)), block_count: attempt },
         14 => Message::ResendRequest { statement, is_share: rng.random() },
-        15 => Message::AttestationRequest { challenge: block_hash },
+        15 => super::surveys::draw_survey_message(rng),
         16 => Message::VoteReminder,
         17 => Message::Probe { sent_at_us: view },
         18 => Message::ProbeReply { sent_at_us: view, delays_us: vec![attempt; rng.random_range(0..4)] },
-        _ => Message::RecoveryRequest { nonce: view, is_delegated: rng.random() },
+        _ => Message::RecoveryRequest { nonce: view },
     }
 }

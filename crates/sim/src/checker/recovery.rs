@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiercert_protocol::{BlockId, Message, RecoveryResponse};
+use tiercert_protocol::{BlockId, Message, RecoveryResponse, SurveyStep};
 use tiercert_types::{
     Bitmap, Certificate, DurableState, Height, Statement, ValidatorIndex, View, Vote, VoteKind,
 };
@@ -148,7 +148,7 @@ impl Checker {
         message: &Message,
     ) {
         match message {
-            Message::RecoveryRequest { nonce, .. } => {
+            Message::RecoveryRequest { nonce } => {
                 let start = self.starts.entry(sender).or_default();
                 if start.nonce.replace(*nonce) != Some(*nonce) {
                     start.witnesses.clear();
@@ -174,7 +174,10 @@ impl Checker {
         message: &Message,
     ) {
         let Some(start) = self.starts.get_mut(&recipient) else { return };
-        start.has_answer |= matches!(message, Message::RecoveryResponse(_) | Message::Attestations { .. });
+        start.has_answer |= matches!(
+            message,
+            Message::RecoveryResponse(_) | Message::Survey { step: SurveyStep::Result { .. }, .. }
+        );
         if let Message::RecoveryResponse(response) = message
             && start.nonce == Some(response.nonce)
             && let Some(&evidence) = start.witnesses.get(&sender)

@@ -24,6 +24,9 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
         Message::Stripe { proposal, .. } => {
             proposal.proofs.iter().map(|proof| (proof.statement, &proof.aggregate)).collect()
         }
+        Message::Survey { certificates, .. } => {
+            certificates.iter().map(|votes| (votes.statement, &votes.aggregate)).collect()
+        }
         Message::RecoveryResponse(response) => {
             let certificates = response.certificates.iter().chain(&response.evidence);
             certificates.map(|votes| (votes.statement, &votes.aggregate)).collect()

@@ -110,7 +110,15 @@ fn is_stripe(message: &Message, block_hash: Hash) -> bool {
 }
 
 fn is_recovery(message: &Message) -> bool {
-    matches!(message, Message::RecoveryRequest { .. } | Message::RecoveryResponse(_))
+    use Message::*;
+    matches!(
+        message,
+        RecoveryRequest { .. }
+            | RecoveryResponse(_)
+            | Survey { .. }
+            | ClockRequest { .. }
+            | ClockResponse { .. }
+    )
 }
 
 fn is_pull(message: &Message) -> bool {

@@ -59,7 +59,7 @@ fn validator_is_ready_soon_after_its_requests_were_slow() -> TestResult {
 fn healthy_cluster_sends_no_queries_for_ten_minutes() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
     let requests = record_messages(&mut simulation, |sender, message| {
-        matches!(message, Message::RecoveryRequest { .. }).then_some(sender)
+        matches!(message, Message::RecoveryRequest { .. } | Message::Survey { .. }).then_some(sender)
     });
     simulation.run_for(600 * SECOND)?;
     assert_eq!(requests.take().len(), 0);

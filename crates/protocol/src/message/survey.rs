@@ -1,0 +1,144 @@
+//! The messages of a survey, in which every validator signs its state once for all that need it.
+//!
+//! ```text
+//! Request    validator -> a combiner of its shard -> the origin, an aggregator of its region
+//! Call       origin -> a gatherer in each region -> a gatherer in each shard -> validator
+//! Nonce      upwards: each gatherer sends the Merkle root of what it received
+//! Challenge  downwards: each gatherer extends the path to the origin's root
+//! Answers    upwards: each gatherer verifies and adds the signatures on that root
+//! Result     downwards, to the validators that need it
+//! ```
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::{Aggregate, Hash, View};
+
+/// The most groups of one kind of [`Fact`] in one message.
+pub const MAX_GROUPS_PER_KIND: usize = 8;
+/// Enough for three levels of 65,536 nonces.
+const MAX_PATH_LENGTH: usize = 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    Running,
+    /// Voting, but the proof of the current view is overdue.
+    Stalled,
+    Recovering,
+}
+
+/// What a validator signs. The values are rounded up, so that many validators sign the same ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    /// The signer knows no view above `highest_view` to be prepared or skipped.
+    State { highest_view: View, condition: Condition },
+    /// The signer's wall clock shows at most `wall_us`.
+    Clock { wall_us: u64 },
+}
+
+impl Fact {
+    /// Returns the digest that is signed. A validator signs only a `root` that covers a nonce of its own process.
+    pub fn compute_digest(&self, chain_id: &Hash, root: &Hash) -> Hash {
+        let fact = borsh::to_vec(self).expect("encoding into a vector cannot fail");
+        Hash::compute(&[b"tiercert/v3/answer", &chain_id.0, &root.0, &fact])
+    }
+}
+
+/// The validators that have signed one fact.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AnswerGroup {
+    pub fact: Fact,
+    pub aggregate: Aggregate,
+}
+
+/// The validators for which the recipient of a call answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Scope {
+    Validator,
+    Shard,
+    Region,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestKind {
+    /// The recipient passes the request on to the origin.
+    Forward,
+    /// The recipient becomes the origin, and calls one gatherer in each region.
+    Tree,
+    /// The recipient becomes the origin, and calls every validator itself.
+    Flat,
+}
+
+/// What a repeated request changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SurveyOptions {
+    /// The number of candidates for each role to pass over.
+    pub rotation: u32,
+    /// The requester's timeout for one round trip within a shard.
+    pub timeout_us: u64,
+}
+
+/// The hashes that lead from `nonce` to the root of a survey.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NoncePath {
+    pub nonce: Hash,
+    pub siblings: Vec<Hash>,
+}
+
+impl NoncePath {
+    /// A path only shows that the root was computed after the nonce, so positions do not matter.
+    pub(crate) fn hash_pair(first: &Hash, second: &Hash) -> Hash {
+        Hash::compute(&[&first.min(second).0, &first.max(second).0])
+    }
+
+    pub fn compute_root(&self) -> Hash {
+        self.siblings.iter().fold(self.nonce, |node, sibling| Self::hash_pair(&node, sibling))
+    }
+}
+
+/// `id` is random, and names the gathering of the sender of the call.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SurveyStep {
+    Request {
+        kind: RequestKind,
+        options: SurveyOptions,
+    },
+    Call {
+        id: u64,
+        scope: Scope,
+        options: SurveyOptions,
+    },
+    Nonce {
+        id: u64,
+        nonce: Hash,
+        needs_result: bool,
+    },
+    /// No answer names a view below `min_view`, the origin's highest.
+    Challenge {
+        id: u64,
+        path: NoncePath,
+        min_view: View,
+    },
+    Answers {
+        id: u64,
+        groups: Vec<AnswerGroup>,
+    },
+    Result {
+        path: NoncePath,
+        groups: Vec<AnswerGroup>,
+    },
+}
+
+impl SurveyStep {
+    pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
+        let is_short = |path: &NoncePath| path.siblings.len() <= MAX_PATH_LENGTH;
+        let are_sets = |groups: &[AnswerGroup]| {
+            groups.len() <= 2 * MAX_GROUPS_PER_KIND
+                && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
+        };
+        match self {
+            Self::Request { .. } | Self::Call { .. } | Self::Nonce { .. } => true,
+            Self::Challenge { path, .. } => is_short(path),
+            Self::Answers { groups, .. } => are_sets(groups),
+            Self::Result { path, groups } => is_short(path) && are_sets(groups),
+        }
+    }
+}

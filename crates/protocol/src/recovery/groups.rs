@@ -1,0 +1,70 @@
+//! Adds the answers of a gatherer's subsets into a bounded number of verified groups.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex, View};
+
+use crate::{
+    keys::Verifier,
+    message::{AnswerGroup, Fact, MAX_GROUPS_PER_KIND},
+    overlay::outbox::Outbox,
+};
+
+fn is_clock(fact: &Fact) -> bool {
+    matches!(fact, Fact::Clock { .. })
+}
+
+pub struct AnswerTally {
+    root: Hash,
+    min_view: View,
+    parts: BTreeMap<Fact, Vec<(ValidatorIndex, Aggregate)>>,
+}
+
+impl AnswerTally {
+    pub fn new(root: Hash, min_view: View) -> Self {
+        Self { root, min_view, parts: BTreeMap::new() }
+    }
+
+    /// Takes at most one fact of each kind for each of the `members` for which `sender` answers.
+    pub fn insert_groups(&mut self, sender: ValidatorIndex, members: Bitmap, groups: Vec<AnswerGroup>) {
+        let mut remaining = [members.clone(), members];
+        for AnswerGroup { fact, aggregate } in groups {
+            let remaining = &mut remaining[usize::from(is_clock(&fact))];
+            let is_too_low = matches!(fact, Fact::State { highest_view, .. } if highest_view < self.min_view);
+            if !is_too_low && !aggregate.signers.is_empty() && aggregate.signers.is_subset(remaining) {
+                remaining.subtract(&aggregate.signers);
+                self.parts.entry(fact).or_default().push((sender, aggregate));
+            }
+        }
+    }
+
+    /// Returns the largest groups of each kind. States up to `proved_view` come first: in a stalled cluster there
+    /// are at most three of them, so faulty signers cannot displace a correct answer with invented views.
+    pub fn add_groups(
+        &self,
+        proved_view: View,
+        verifier: &Verifier,
+        outbox: &mut Outbox,
+    ) -> Vec<AnswerGroup> {
+        let proved_view = proved_view.max(self.min_view);
+        let mut candidates = Vec::from_iter(&self.parts);
+        candidates.sort_by_cached_key(|(fact, parts)| {
+            let signer_count: usize = parts.iter().map(|(_, part)| part.signers.count()).sum();
+            (
+                matches!(fact, Fact::State { highest_view, .. } if *highest_view > proved_view),
+                Reverse(signer_count),
+            )
+        });
+        let mut groups = [Vec::new(), Vec::new()];
+        for (&fact, parts) in candidates {
+            let groups = &mut groups[usize::from(is_clock(&fact))];
+            if groups.len() < MAX_GROUPS_PER_KIND {
+                let aggregates = Vec::from_iter(parts.iter().map(|(_, part)| part));
+                let sum = verifier.aggregate_answers(&self.root, &fact, &aggregates);
+                sum.invalid_parts.iter().for_each(|&index| outbox.blame_signer(parts[index].0));
+                groups.extend(sum.aggregate.map(|aggregate| AnswerGroup { fact, aggregate }));
+            }
+        }
+        groups.concat()
+    }
+}

@@ -1,0 +1,114 @@
+//! Reads the clock of one witness after another, and measures the round trip.
+
+use std::collections::VecDeque;
+
+use tiercert_types::{Hash, ValidatorIndex};
+
+use super::{nonce::NonceKey, witnesses::list_witnesses};
+use crate::{
+    config::Config,
+    message::Message,
+    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
+};
+
+/// The number of peers that each attempt asks. The first four reach a running one even if a third have just failed.
+const FAN_OUTS: [usize; 5] = [1, 2, 4, 4, 1];
+/// One in this many attempts also asks a peer that need not be a witness, since all of those may be down.
+const OUTSIDER_PERIOD: u32 = 8;
+/// The timeout follows the median of this many round trips.
+const SAMPLE_COUNT: usize = 3;
+
+pub struct Pings {
+    key: NonceKey,
+    witnesses: Vec<ValidatorIndex>,
+    /// The number of requests so far, which selects the next recipient.
+    request_count: usize,
+    /// The peer that gave the latest reading.
+    responder: Option<ValidatorIndex>,
+    /// Only the first response to the requests since this time counts.
+    answered_at_us: u64,
+    backoff: Backoff,
+    /// The latest first.
+    round_trips_us: VecDeque<u64>,
+    round_trip_us: Option<u64>,
+}
+
+impl Pings {
+    pub fn new(config: &Config, key: NonceKey) -> Self {
+        Self {
+            key,
+            witnesses: list_witnesses(config),
+            request_count: 0,
+            responder: None,
+            answered_at_us: 0,
+            backoff: Backoff::default(),
+            round_trips_us: VecDeque::new(),
+            round_trip_us: (config.validator_count == 1).then_some(0),
+        }
+    }
+
+    pub fn has_measurement(&self) -> bool {
+        self.round_trip_us.is_some()
+    }
+
+    /// The timeout for a round trip within the shard: 120 ms if that takes 40 ms.
+    pub fn get_timeout_us(&self, context: &Context) -> u64 {
+        3 * self.round_trip_us.unwrap_or(0).max(context.timeouts.local_us)
+    }
+
+    /// Returns the time of the request, unless the response is not awaited.
+    pub fn handle_response(
+        &mut self,
+        sender: ValidatorIndex,
+        nonce: &Hash,
+        context: &Context,
+    ) -> Option<u64> {
+        let asked_at_us =
+            self.key.get_issue_time_us(nonce).filter(|&time_us| time_us >= self.answered_at_us)?;
+        let (config, now_us) = (&context.config, context.now.monotonic_us);
+        let is_remote = config.topology.get_region(sender) != config.region;
+        let distance_us = if is_remote { 2 * context.timeouts.delay_us } else { 0 };
+        self.round_trips_us.truncate(SAMPLE_COUNT - 1);
+        self.round_trips_us.push_front((now_us - asked_at_us).saturating_sub(distance_us));
+        let mut sorted_us = Vec::from(self.round_trips_us.clone());
+        sorted_us.sort_unstable();
+        self.round_trip_us = Some(sorted_us[(sorted_us.len() - 1) / 2]);
+        (self.responder, self.answered_at_us) = (Some(sender), now_us + 1);
+        // The first round trip includes a handshake, so the second follows at once.
+        let interval_us = if self.round_trips_us.len() == 1 { 0 } else { context.timeouts.freshness_us / 2 };
+        self.backoff = Backoff::starting_at(asked_at_us + interval_us);
+        Some(asked_at_us)
+    }
+
+    pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.witnesses.is_empty() {
+            return;
+        }
+        let (config, timeouts) = (&context.config, &context.timeouts);
+        let timeout_us = match self.round_trip_us {
+            Some(_) => self.get_timeout_us(context).min(timeouts.freshness_us / 4),
+            None => timeouts.hedge_us,
+        };
+        let Some(attempt) = self.backoff.poll(timeout_us, &mut outbox.timers) else { return };
+        let (member_count, roles) = (config.get_shard_members().len() - 1, context.get_current_roles());
+        // The shard is connected already. A peer outside it is asked again as long as it responds first.
+        let mut candidates = self.witnesses[..member_count].to_vec();
+        candidates.retain(|&member| roles.active.contains(member));
+        if attempt > 1 || candidates.is_empty() {
+            candidates.clone_from(&self.witnesses);
+        }
+        let fan_out = FAN_OUTS[(attempt as usize).min(FAN_OUTS.len() - 1)];
+        let start = self.request_count % candidates.len();
+        let mut recipients = Vec::from_iter(candidates.iter().copied().cycle().skip(start).take(fan_out));
+        self.request_count += fan_out;
+        recipients.extend(self.responder.filter(|&peer| attempt == 0 && !config.is_shard_member(peer)));
+        if attempt % OUTSIDER_PERIOD == OUTSIDER_PERIOD / 2 {
+            let position = config.index.as_usize() + self.request_count / OUTSIDER_PERIOD as usize;
+            recipients.push(config.topology.proposer_order[position % config.validator_count]);
+        }
+        outbox.send(
+            recipients,
+            Message::ClockRequest { nonce: self.key.issue_nonce(context.now.monotonic_us) },
+        );
+    }
+}

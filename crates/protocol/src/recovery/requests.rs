@@ -1,0 +1,119 @@
+//! Decides when this validator requests a survey, and from whom.
+//!
+//! Every survey serves every validator. So one that is called requests nothing until that survey has ended.
+
+use super::{
+    environment::Environment,
+    tree::{Subset, get_flat_origin, get_max_requested_timeout_us, get_period_us},
+};
+use crate::{
+    message::{RequestKind, SurveyOptions, SurveyStep},
+    overlay::{backoff::Backoff, outbox::Outbox},
+};
+
+/// The number of shard members that pass a request on.
+const FORWARDER_COUNT: usize = 2;
+/// After this many attempts, faulty gatherers may be the cause, and a flat survey is requested too.
+const TREE_ATTEMPT_COUNT: u32 = 4;
+/// A survey that is not required is also requested as a flat one in one of this many terms.
+const FLAT_TERM_PERIOD: u64 = 11;
+/// An optional survey is requested in one of this many terms.
+const OPTIONAL_TERM_PERIOD: u64 = 4;
+
+/// How much this validator depends on the next survey.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// It would only improve the bound on the cluster's time.
+    Optional,
+    /// It shows which validators are down, or a better bound may make this one ready.
+    Periodic,
+    /// The validator cannot vote or serve without it.
+    Required,
+}
+
+#[derive(Default)]
+pub struct Requests {
+    backoff: Backoff,
+    /// The first call and the first result since the last attempt. Later ones postpone nothing, since a faulty
+    /// peer can send them.
+    called_at_us: Option<u64>,
+    result_at_us: Option<u64>,
+    /// The term of the last request that was not required.
+    term: Option<u64>,
+}
+
+impl Requests {
+    pub fn record_call(&mut self, now_us: u64) {
+        self.called_at_us.get_or_insert(now_us);
+    }
+
+    pub fn record_result(&mut self, now_us: u64) {
+        self.result_at_us.get_or_insert(now_us);
+    }
+
+    /// `cluster_time_us` selects the term. Validators that began at different times agree on it, and share a survey.
+    pub fn poll(
+        &mut self,
+        urgency: Urgency,
+        cluster_time_us: u64,
+        environment: Environment,
+        outbox: &mut Outbox,
+    ) {
+        let Environment { context, timeout_us, .. } = environment;
+        let period_us = get_period_us(context);
+        let (term, elapsed_us) = (cluster_time_us / period_us, cluster_time_us % period_us);
+        let (rotation, timeout_factor, is_flat) = if urgency == Urgency::Required {
+            let Some(attempt) = self.poll_attempt(environment, outbox) else { return };
+            let is_late = attempt >= TREE_ATTEMPT_COUNT;
+            let is_too_slow = attempt > 0 && timeout_us > 2 * get_max_requested_timeout_us(context);
+            (
+                if is_late { term as u32 } else { attempt },
+                attempt.clamp(1, TREE_ATTEMPT_COUNT),
+                is_late || is_too_slow,
+            )
+        } else {
+            // However often slow blocks renew the need, requests fall only into the first third of a term. The first one
+            // is exempt, since it replaces the bound from a crowded start.
+            outbox.timers.start(period_us - elapsed_us);
+            let is_due = self.term.is_none_or(|last_term| {
+                !(last_term.saturating_sub(1)..=last_term).contains(&term)
+                    && elapsed_us < period_us / 3
+                    && (urgency == Urgency::Periodic || term.is_multiple_of(OPTIONAL_TERM_PERIOD))
+            });
+            if !is_due {
+                return;
+            }
+            let is_repeated = self.term.replace(term).is_some();
+            (
+                term as u32,
+                1,
+                is_repeated && urgency == Urgency::Periodic && term.is_multiple_of(FLAT_TERM_PERIOD),
+            )
+        };
+        let options = SurveyOptions { rotation, timeout_us: timeout_us * u64::from(timeout_factor) };
+        let shard = Subset::Shard(context.config.shard);
+        let forwarders =
+            shard.select_candidates(FORWARDER_COUNT * rotation as usize, FORWARDER_COUNT, context);
+        environment.send_step(
+            forwarders,
+            SurveyStep::Request { kind: RequestKind::Forward, options },
+            outbox,
+        );
+        let flat_origin = is_flat.then(|| get_flat_origin(term, &context.config));
+        environment.send_step(flat_origin, SurveyStep::Request { kind: RequestKind::Flat, options }, outbox);
+    }
+
+    fn poll_attempt(&mut self, environment: Environment, outbox: &mut Outbox) -> Option<u32> {
+        let Environment { context, timeout_us, .. } = environment;
+        let period_us = get_period_us(context);
+        if let Some(result_at_us) = self.result_at_us {
+            let pause_us = (3 * timeout_us) << self.backoff.get_attempt_count().saturating_sub(1).min(8);
+            self.backoff.reschedule(result_at_us + pause_us.min(period_us + 3 * timeout_us));
+        } else if let Some(called_at_us) = self.called_at_us {
+            self.backoff.reschedule(called_at_us + 2 * context.timeouts.connect_us + 6 * timeout_us);
+        }
+        let attempt = self.backoff.poll((4 * timeout_us).min(period_us / 3), &mut outbox.timers)?;
+        (self.called_at_us, self.result_at_us) = (None, None);
+        Some(attempt)
+    }
+}
