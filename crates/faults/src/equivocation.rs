@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{BlockId, Hop, Message, Proposal};
+use tiercert_protocol::{BlockId, Message, Proposal};
 use tiercert_types::{Block, Genesis, Hash, Header, Statement, Transaction, ValidatorIndex};
 
 const RECENT_BLOCK_COUNT: usize = 16;
@@ -18,14 +18,14 @@ pub struct Equivocator {
     combiners: Vec<ValidatorIndex>,
     checkers: Vec<ValidatorIndex>,
     voted_hashes: VecDeque<Hash>,
-    /// The view of the latest own proposal, and the first relay to which it went.
-    first_relay: Option<(u64, ValidatorIndex)>,
+    /// The view of the latest own proposal.
+    proposed_view: u64,
 }
 
 impl Equivocator {
     pub fn new(genesis: Arc<Genesis>, index: ValidatorIndex, scheme: Arc<dyn Scheme>) -> Self {
         let (combiners, checkers, voted_hashes) = Default::default();
-        Self { genesis, index, scheme, combiners, checkers, voted_hashes, first_relay: None }
+        Self { genesis, index, scheme, combiners, checkers, voted_hashes, proposed_view: 0 }
     }
 
     /// Returns a prepare, a skip and a commit vote for the block with `header`, unless that was done before.
@@ -58,42 +58,40 @@ impl Equivocator {
             ..Proposal::for_whole_block(&block, original.proofs.clone())
         };
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.genesis.chain_id));
-        let stripe =
-            Message::Stripe { proposal: Arc::new(proposal), index: 0, bytes: block.body, hop: Hop::Region };
-        (block.header, stripe)
+        (block.header, Message::from_stripe(Arc::new(proposal), 0, block.body))
     }
 
-    /// Returns what is sent instead of `message`. The first region to get an own proposal gets a variant of it.
+    /// Returns a third of the other validators, of other regions if possible.
+    fn list_variant_recipients(&self) -> Vec<ValidatorIndex> {
+        let validators = &self.genesis.validators;
+        let mut peers =
+            Vec::from_iter(ValidatorIndex::iter_all(validators.len()).filter(|&peer| peer != self.index));
+        peers.sort_by_key(|&peer| {
+            (validators[peer].region == validators[self.index].region, &validators[peer].region)
+        });
+        peers.truncate(validators.len() / 3);
+        peers
+    }
+
+    /// Returns what is sent instead of `message`. A third of the validators get a variant of an own proposal first.
     pub fn rewrite_message(&mut self, recipients: Vec<ValidatorIndex>, message: Message) -> Vec<Outgoing> {
-        let mut outgoing = Vec::new();
         match &message {
             Message::Vote { is_direct: false, .. } if recipients != [self.index] => {
                 self.combiners.clone_from(&recipients)
             }
             Message::Share { is_direct: false, .. } => self.checkers.clone_from(&recipients),
-            Message::Stripe { proposal, hop: Hop::Region, .. }
-                if proposal.header.get_proposer() == self.index =>
+            Message::Stripes { proposal, .. }
+                if proposal.header.get_proposer() == self.index
+                    && proposal.header.view > self.proposed_view =>
             {
-                self.first_relay.take_if(|(view, _)| *view != proposal.header.view);
-                let (_, first_relay) = *self.first_relay.get_or_insert((proposal.header.view, recipients[0]));
-                let get_region = |validator: ValidatorIndex| &self.genesis.validators[validator].region;
-                // Within a single region, only the first relay gets the variant.
-                let is_remote = get_region(first_relay) != get_region(self.index);
-                let gets_variant = recipients[0] == first_relay
-                    || (is_remote && get_region(recipients[0]) == get_region(first_relay));
-                outgoing = self.cast_all_votes(&proposal.header);
-                if gets_variant {
-                    let (header, stripe) = self.build_variant(proposal);
-                    return [(recipients, stripe)]
-                        .into_iter()
-                        .chain(self.cast_all_votes(&header))
-                        .chain(outgoing)
-                        .collect();
-                }
+                self.proposed_view = proposal.header.view;
+                let (header, variant) = self.build_variant(proposal);
+                let votes = [self.cast_all_votes(&proposal.header), self.cast_all_votes(&header)].concat();
+                return [vec![(self.list_variant_recipients(), variant), (recipients, message)], votes]
+                    .concat();
             }
             _ => {}
         }
-        outgoing.insert(0, (recipients, message));
-        outgoing
+        vec![(recipients, message)]
     }
 }

@@ -27,7 +27,7 @@ pub struct FaultInjector {
 /// Whether a validator that withholds drops `message`: it still votes and proposes, and serves in no role.
 fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
     match message {
-        Message::Stripe { proposal, .. } => proposal.header.get_proposer() != index,
+        Message::Stripes { proposal, .. } => proposal.header.get_proposer() != index,
         Message::Transactions { hop, .. } => matches!(hop, Hop::Region | Hop::Direct),
         Message::ShardVotes { .. }
         | Message::Certificate(_)
@@ -65,7 +65,7 @@ impl FaultInjector {
     /// Sees the `bytes` of a message before the validator gets them.
     pub fn observe_message(&mut self, bytes: &[u8]) {
         if self.faults.equivocate
-            && let Ok(Message::Stripe { proposal, .. }) = Message::decode(bytes)
+            && let Ok(Message::Stripes { proposal, .. }) = Message::decode(bytes)
         {
             self.pending.extend(self.equivocator.cast_all_votes(&proposal.header));
         }

@@ -2,6 +2,8 @@
 //!
 //! The data stripes come first and hold the body itself. Any `data_count` of all stripes restore it.
 
+use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use reed_solomon_erasure::galois_8::ReedSolomon;
@@ -10,12 +12,74 @@ use tiercert_types::{ByteArray, Hash, Parameters};
 pub const MAX_DATA_STRIPE_COUNT: usize = 16;
 /// A region has one relay for each.
 pub const MAX_STRIPE_COUNT: usize = MAX_DATA_STRIPE_COUNT + MAX_DATA_STRIPE_COUNT / 2;
-/// The least number of parity stripes. A validator also gets at least this many stripes, each with the header and
-/// from another relay, so that it learns of a block although relays fail.
+/// A validator gets at least this many stripes, each with the header and from another relay, so that it learns of a
+/// block although relays fail.
 const MIN_STRIPE_COUNT: usize = 3;
 /// A body up to this size is copied, and not cut.
 const MAX_COPIED_BYTES: usize = 1024;
-const COPY_COUNT: usize = 8;
+const MIN_PARITY_COUNT: usize = MAX_STRIPE_COUNT - MAX_DATA_STRIPE_COUNT;
+
+/// A set of stripe indices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StripeSet(u32);
+
+impl StripeSet {
+    pub fn below(end: usize) -> Self {
+        (0..end).collect()
+    }
+
+    pub fn contains(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..(u32::BITS - self.0.leading_zeros()) as usize).filter(move |&index| self.contains(index))
+    }
+}
+
+impl FromIterator<usize> for StripeSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(indices: I) -> Self {
+        Self(indices.into_iter().fold(0, |bits, index| bits | 1 << index))
+    }
+}
+
+impl BitOr for StripeSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for StripeSet {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+impl BitAnd for StripeSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl Sub for StripeSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
 
 /// How a body was cut. The proposer signs it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,15 +116,18 @@ impl StripeLayout {
         Self { body_bytes: body.len() as u32, data_count: data_count as u8, hashes }
     }
 
-    pub fn encode(body: &Bytes, parameters: &Parameters) -> (Self, Vec<Bytes>) {
+    /// A body of few stripes leaves the links idle, so it gets up to twice as much parity. Parity helps only on further
+    /// relays, so there is at most one such stripe for each of the `region_size` validators of a region.
+    pub fn encode(body: &Bytes, parameters: &Parameters, region_size: usize) -> (Self, Vec<Bytes>) {
         let data_count = choose_data_count(body.len(), parameters);
+        let parity_count = (2 * data_count).clamp(MIN_PARITY_COUNT, MAX_STRIPE_COUNT - data_count);
         if data_count == 1 {
-            let is_small = body.len() <= MAX_COPIED_BYTES;
-            let stripes = vec![body.clone(); if is_small { COPY_COUNT } else { 1 + MIN_STRIPE_COUNT }];
+            let copy_count = if body.len() <= MAX_COPIED_BYTES { parity_count } else { MIN_STRIPE_COUNT };
+            let stripes = vec![body.clone(); 1 + copy_count.min(region_size)];
             return (Self::new(body, 1, &stripes), stripes);
         }
 
-        let stripe_count = data_count + (data_count / 2).max(MIN_STRIPE_COUNT);
+        let stripe_count = data_count + parity_count.min(region_size);
         let stripe_bytes = body.len().div_ceil(data_count);
         let mut buffer = vec![0; stripe_count * stripe_bytes];
         buffer[..body.len()].copy_from_slice(body);
@@ -92,10 +159,14 @@ impl StripeLayout {
         (self.body_bytes as usize).div_ceil(self.get_data_count())
     }
 
-    /// The stripes below this index go to every validator, and the others only to those that repair.
+    /// Whether the body is small, and each stripe is a copy of it.
+    pub fn is_copied(&self) -> bool {
+        self.data_count == 1 && self.body_bytes as usize <= MAX_COPIED_BYTES
+    }
+
+    /// The stripes below this index go to every validator, and the others only to the relays of the regions.
     pub fn get_spread_count(&self) -> usize {
-        let is_small = self.body_bytes as usize <= MAX_COPIED_BYTES;
-        self.get_data_count().max(if is_small { MIN_STRIPE_COUNT.min(self.hashes.len()) } else { 1 })
+        if self.is_copied() { MIN_STRIPE_COUNT.min(self.hashes.len()) } else { self.get_data_count() }
     }
 
     pub fn matches_stripe(&self, index: usize, stripe: &[u8]) -> bool {
@@ -153,7 +224,7 @@ mod tests {
         let parameters = Parameters { stripe_bytes: 1024, ..Parameters::default() };
         for length in [0, 1, 1024, 1025, 5000, 9001] {
             let body = build_body(length);
-            let (layout, stripes) = StripeLayout::encode(&body, &parameters);
+            let (layout, stripes) = StripeLayout::encode(&body, &parameters, 4);
             assert!(layout.is_well_formed());
             for mask in
                 (0..1u32 << stripes.len()).filter(|mask| mask.count_ones() == u32::from(layout.data_count))
@@ -171,7 +242,7 @@ mod tests {
     fn wrong_parity_never_yields_a_stripe() {
         for length in [100, 5000] {
             let body = build_body(length);
-            let (layout, mut stripes) = StripeLayout::encode(&body, &Parameters::default());
+            let (layout, mut stripes) = StripeLayout::encode(&body, &Parameters::default(), 4);
             let data_count = layout.get_data_count();
             stripes[data_count] = vec![1; layout.get_stripe_bytes()].into();
             let layout = StripeLayout::new(&body, data_count, &stripes);

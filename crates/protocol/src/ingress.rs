@@ -130,10 +130,12 @@ impl Ingress<'_> {
                 (*hop != Hop::Shard || self.config.is_shard_member(sender))
                     && transactions.iter().all(|transaction| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
             }
-            Message::Stripe { proposal, index, .. } => {
+            Message::Stripes { proposal, stripes, announced, .. } => {
                 proposal.header.get_proposer().as_usize() < *validator_count
                     && proposal.layout.is_well_formed()
-                    && usize::from(*index) < proposal.layout.hashes.len()
+                    && stripes.is_sorted_by(|first, second| first.0 < second.0)
+                    && stripes.iter().all(|(index, _)| usize::from(*index) < proposal.layout.hashes.len())
+                    && announced.iter().all(|index| index < proposal.layout.hashes.len())
                     && proposal.transits.is_sorted_by(|first, second| first.destination < second.destination)
                     && proposal.transits.iter().all(|transit| {
                         (transit.via.max(transit.destination) as usize) < topology.region_count
@@ -168,9 +170,9 @@ impl Ingress<'_> {
                 )?;
                 Message::Block(verify_body(block)?)
             }
-            Message::Stripe { proposal, index, bytes, hop } => {
-                let (proposal, bytes) = self.verify_stripe(Arc::unwrap_or_clone(proposal), index, bytes)?;
-                Message::Stripe { proposal, index, bytes, hop }
+            Message::Stripes { proposal, mut stripes, announced, is_repair } => {
+                let proposal = self.verify_stripes(Arc::unwrap_or_clone(proposal), &mut stripes)?;
+                Message::Stripes { proposal, stripes, announced, is_repair }
             }
             Message::Certificate(certificate) => Message::Certificate(self.verify_certificate(certificate)?),
             Message::Full(proof) => {
@@ -198,8 +200,8 @@ impl Ingress<'_> {
             Message::BlockRequest { block_hash, ancestor_count } => {
                 Message::BlockRequest { block_hash, ancestor_count }
             }
-            Message::StripeRequest { view, proposer, indices } => {
-                Message::StripeRequest { view, proposer, indices }
+            Message::StripeRequest { view, proposer, stripes, is_query } => {
+                Message::StripeRequest { view, proposer, stripes, is_query }
             }
             Message::Vote { statement, signature, attempt, is_direct } => {
                 Message::Vote { statement, signature, attempt, is_direct }
@@ -255,27 +257,30 @@ impl Ingress<'_> {
         .ok_or(Invalid)
     }
 
-    fn verify_stripe(
+    /// A stripe that is held takes the place of a new copy, which is then not hashed.
+    fn verify_stripes(
         &self,
         proposal: Proposal,
-        index: u8,
-        bytes: Bytes,
-    ) -> Result<(Arc<VerifiedProposal>, Bytes), Rejection> {
+        stripes: &mut [(u8, Bytes)],
+    ) -> Result<Arc<VerifiedProposal>, Rejection> {
         // A correct peer can send a larger one while `max_block_bytes` is being lowered.
         require(proposal.layout.body_bytes as usize <= self.config.parameters.max_block_bytes, Unneeded)?;
-        require(bytes.len() == proposal.layout.get_stripe_bytes(), Invalid)?;
-        let proposal = match self.proposals.get_assembly(&proposal.header) {
+        require(stripes.iter().all(|(_, bytes)| bytes.len() == proposal.layout.get_stripe_bytes()), Invalid)?;
+        let assembly = self.proposals.get_assembly(&proposal.header);
+        let proposal = match assembly {
             Some(assembly) => {
                 require(assembly.get_proposal().layout == proposal.layout, Unneeded)?;
-                if let Some(held) = assembly.get_stripe(index.into()) {
-                    return Ok((assembly.get_proposal().clone(), held.clone()));
-                }
                 assembly.get_proposal().clone()
             }
             None => Arc::new(self.verify_proposal(proposal)?),
         };
-        require(proposal.layout.matches_stripe(index.into(), &bytes), Invalid)?;
-        Ok((proposal, bytes))
+        for (index, bytes) in stripes {
+            match assembly.and_then(|assembly| assembly.get_stripe(usize::from(*index))) {
+                Some(held) => *bytes = held.clone(),
+                None => require(proposal.layout.matches_stripe(usize::from(*index), bytes), Invalid)?,
+            }
+        }
+        Ok(proposal)
     }
 
     fn verify_proposal(&self, proposal: Proposal) -> Result<VerifiedProposal, Rejection> {

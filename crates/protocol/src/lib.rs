@@ -38,7 +38,7 @@ mod topology;
 mod traces;
 mod validator;
 
-pub use coding::StripeLayout;
+pub use coding::{StripeLayout, StripeSet};
 pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
 pub use interface::{Input, Output, Setup, SyncId};
 pub use job::{Job, JobResult};

@@ -24,7 +24,7 @@ pub use self::survey::{
     AnswerGroup, Condition, Fact, MAX_GROUPS_PER_KIND, NoncePath, RequestKind, Scope, SurveyOptions,
     SurveyStep,
 };
-use crate::coding::StripeLayout;
+use crate::coding::{StripeLayout, StripeSet};
 
 /// An answer with blocks ends once it has reached this size, so that it fits into the peer's send queue.
 pub const MAX_ANSWER_BYTES: usize = 3 << 20;
@@ -137,12 +137,6 @@ impl<C> Proposal<C> {
             .find(|transit| transit.destination as usize == region)
             .map(|transit| transit.via as usize)
     }
-
-    /// Iterates over the regions to which `region` passes the proposal on.
-    pub(crate) fn iter_destinations(&self, region: usize) -> impl Iterator<Item = usize> {
-        let transits = self.transits.iter().filter(move |transit| transit.via as usize == region);
-        transits.map(|transit| transit.destination as usize)
-    }
 }
 
 /// The level of the overlay at which the recipient acts on a message.
@@ -150,7 +144,7 @@ impl<C> Proposal<C> {
 pub enum Hop {
     /// The recipient is the destination, and passes nothing on.
     Direct,
-    /// The recipient acts for its shard, or with a stripe for its cell.
+    /// The recipient acts for its shard.
     Shard,
     /// The recipient acts for its region.
     Region,
@@ -207,11 +201,14 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         proof: F,
     },
     Block(B),
-    Stripe {
+    Stripes {
         proposal: Arc<Proposal<C>>,
-        index: u8,
-        bytes: Bytes,
-        hop: Hop,
+        /// By ascending index. An announcement may have none.
+        stripes: Vec<(u8, Bytes)>,
+        /// The stripes that the recipient may request from the sender.
+        announced: StripeSet,
+        /// Whether a stripe was requested or restored on its way, so that its time says nothing of the links.
+        is_repair: bool,
     },
     FinalRequest {
         from_height: Height,
@@ -225,7 +222,9 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     StripeRequest {
         view: View,
         proposer: ValidatorIndex,
-        indices: Vec<u8>,
+        stripes: StripeSet,
+        /// Asks only for an announcement.
+        is_query: bool,
     },
     /// To a combiner, or with `is_direct` to a collector.
     Vote {
@@ -356,13 +355,22 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
 
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Final { .. } | Self::Block(_) | Self::Stripe { .. } | Self::Transactions { .. })
+        matches!(self, Self::Final { .. } | Self::Block(_) | Self::Stripes { .. } | Self::Transactions { .. })
     }
 }
 
 impl Message {
     const FINAL_TAG: u8 = 0;
     const STRIPE_TAG: u8 = 2;
+
+    pub fn from_stripe(proposal: Arc<Proposal>, index: u8, bytes: Bytes) -> Self {
+        Self::Stripes {
+            proposal,
+            stripes: vec![(index, bytes)],
+            announced: StripeSet::default(),
+            is_repair: false,
+        }
+    }
 
     /// The size of the largest message. A stored block may exceed the present `max_block_bytes`.
     pub const MAX_SIZE: usize = Self::get_max_size(MAX_BLOCK_BYTES);
@@ -460,10 +468,9 @@ mod tests {
             &Block::seal(Header::default(), Bytes::new(), []),
             Vec::new(),
         ));
-        let stripe: Message =
-            Message::Stripe { proposal, index: 0, bytes: bytes.clone().into(), hop: Hop::Direct };
-        let request: Message =
-            Message::StripeRequest { view: View(1), proposer: ValidatorIndex(0), indices: bytes };
-        assert!(Message::decode(&stripe.encode()).is_ok() && Message::decode(&request.encode()).is_err());
+        let stripe = Message::from_stripe(proposal, 0, bytes.into());
+        let reply: Message =
+            Message::ProbeReply { sent_at_us: 0, delays_us: vec![0; MAX_OVERHEAD_BYTES / 4] };
+        assert!(Message::decode(&stripe.encode()).is_ok() && Message::decode(&reply.encode()).is_err());
     }
 }

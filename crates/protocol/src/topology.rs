@@ -130,6 +130,16 @@ impl Topology {
         self.placements[validator].cell as usize
     }
 
+    pub fn is_host_cell(&self, cell: usize) -> bool {
+        let members = &self.cells[cell].members;
+        members.len() >= MIN_HOST_CELL_SIZE
+            && self.placements[members[0]].host == self.placements[members[members.len() - 1]].host
+    }
+
+    pub fn get_mean_region_size(&self) -> usize {
+        self.validator_count / self.region_count
+    }
+
     pub fn get_group(&self, validator: ValidatorIndex) -> usize {
         self.placements[validator].group as usize
     }

@@ -273,8 +273,8 @@ impl Validator {
                 // The fetcher notes the arrival of a stored block, even if it is rejected.
                 None => Message::has_final_tag(bytes),
                 Some(Message::Certificate(certificate)) => chain.needs_certificate(&certificate.statement),
-                Some(Message::Stripe { proposal, .. }) => {
-                    !proposals.get_assembly(&proposal.header).is_some_and(|held| held.is_streaming())
+                Some(Message::Stripes { proposal, stripes, .. }) => {
+                    proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
                 }
                 Some(_) => true,
             };
@@ -312,12 +312,12 @@ impl Validator {
                 outbox,
             ),
             Message::Block(block) => _ = chain.insert_block(&block),
-            Message::Stripe { proposal, index, bytes, hop } => {
+            Message::Stripes { proposal, stripes, announced, is_repair } => {
                 proposal.proofs.iter().for_each(|proof| self.accept_certificate(proof, sender));
-                self.proposals.handle_stripe(
+                self.proposals.handle_stripes(
                     sender,
                     proposal,
-                    (index, bytes, hop),
+                    (stripes, announced, is_repair),
                     &self.chain,
                     &self.context,
                     &mut self.outbox,
@@ -335,8 +335,8 @@ impl Validator {
             Message::BlockRequest { block_hash, ancestor_count } => {
                 serve_blocks(sender, block_hash, ancestor_count, chain, outbox)
             }
-            Message::StripeRequest { view, proposer, indices } => {
-                proposals.handle_request(sender, (view, proposer), &indices, context, outbox)
+            Message::StripeRequest { view, proposer, stripes, is_query } => {
+                proposals.handle_request(sender, (view, proposer), (stripes, is_query), context, outbox)
             }
             Message::Vote { statement, signature, is_direct: true, .. } => {
                 overlay.handle_direct_vote(sender, (statement, signature), chain, context)

@@ -11,6 +11,7 @@ pub mod campaign;
 mod checker;
 mod config;
 mod control;
+mod correct_views;
 mod costs;
 mod disk;
 mod heap;

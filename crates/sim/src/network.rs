@@ -76,7 +76,7 @@ impl Traffic {
             Statement::Store { .. } => (Self::StoreVotes, Self::SavedCertificates),
         };
         match message {
-            Message::Stripe { .. } => Self::Proposals,
+            Message::Stripes { .. } => Self::Proposals,
             Message::Vote { statement, .. } => classify_statement(statement).0,
             Message::ShardVotes { votes, .. } => classify_statement(&votes.statement).0,
             Message::Certificate(certificate) => classify_statement(&certificate.statement).1,

@@ -18,6 +18,8 @@ pub enum Property {
     Recovery,
     /// A correct validator sends only certificates and stripes that verify.
     Verification,
+    /// Only a few correct validators send one stripe to a peer that has not requested it.
+    Relaying,
     /// A block gets a vote only with recent evidence for each validator that it makes active, and if its metadata continues its parent's.
     Roles,
     /// A validator's heap is bounded.

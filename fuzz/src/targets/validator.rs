@@ -65,7 +65,7 @@ fn sign_message(message: &mut Message, scheme: &MockScheme, chain_id: &Hash) {
     match message {
         Message::Vote { statement, signature, .. } => *signature = scheme.sign_vote(statement),
         Message::Share { block_id, share, .. } => *share = scheme.sign_share(&block_id.to_statement()),
-        Message::Stripe { proposal, .. } => {
+        Message::Stripes { proposal, .. } => {
             Arc::make_mut(proposal).signature = scheme.sign_digest(&proposal.compute_digest(chain_id));
         }
         _ => {}

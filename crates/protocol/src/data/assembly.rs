@@ -1,101 +1,81 @@
-//! The stripes of one proposal: they are stored, passed on, repaired, and pulled when they are overdue.
+//! The stripes of one proposal: they are stored, passed on, announced and served.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use tiercert_types::{Block, ValidatorIndex};
 
-use super::tree;
+use super::{pulls::Pulls, tree::Tree, upload::Upload};
 use crate::{
     chain::Chain,
-    message::{Hop, Message, VerifiedProposal},
-    overlay::{
-        backoff::{Backoff, RetryKind},
-        context::Context,
-        outbox::Outbox,
-    },
+    coding::StripeSet,
+    message::{Message, VerifiedProposal},
+    overlay::{context::Context, outbox::Outbox},
 };
 
-/// How long the first repairer waits for a relay after it has restored the relay's stripe.
-const REPAIR_DELAY_US: u64 = 4_000;
-
-/// A region behind a transit region loses stripes in both. From this many failed relays on, its parity may not suffice.
-const MASS_LOSS_STRIPE_COUNT: usize = 2;
-
 const MIN_MEASURED_STRIPE_COUNT: usize = 8;
-/// The most requests of one peer that are answered for one block.
-const MAX_REQUEST_COUNT: u8 = 4;
-
-#[derive(Clone)]
-struct StripeState {
-    /// The highest level at which it was passed on.
-    forwarded: Hop,
-    /// Whether a copy came along its tree.
-    is_relayed: bool,
-    is_pulled: bool,
-}
+/// The most stripes that one peer gets on request, in bodies.
+const MAX_SERVED_BODY_COUNT: usize = 2;
+/// A repairer of a cell announces nothing to it after this many others have.
+const MAX_CELL_ANNOUNCER_COUNT: usize = 2;
 
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
     stripes: Vec<Option<Bytes>>,
-    states: Vec<StripeState>,
-    /// Peers that asked for a stripe before it arrived.
-    waiters: BTreeSet<(usize, ValidatorIndex)>,
-    /// The first peer that sent a stripe to this validator as a member.
-    first_sender: Option<ValidatorIndex>,
-    /// The longest pause between two stripes that causes no pull.
-    pull_timeout_us: u64,
-    pull: Backoff,
-    /// The number of pulls from peers nearer to the proposer.
-    source_index: usize,
-    pull_peers: BTreeSet<ValidatorIndex>,
-    request_counts: BTreeMap<ValidatorIndex, u8>,
-    repair_at_us: Option<u64>,
+    /// All stripes, or only the data once the parity has proved wrong.
+    usable: StripeSet,
+    /// The stripes that came along their trees, without a repair on the way.
+    timely: StripeSet,
+    /// The stripes that this region's relays are known to have passed on, this validator among them.
+    relayed_in_region: StripeSet,
+    /// Likewise for the relays of its cell.
+    relayed_in_cell: StripeSet,
+    /// The repairers of its cell that have announced the body to the cell.
+    cell_announcers: Vec<ValidatorIndex>,
+    /// Whether the dependents of this validator have been told of the body.
+    is_announced: bool,
+    pulls: Pulls,
+    /// Set while this validator sends its own block.
+    upload: Option<Upload>,
+    served_counts: BTreeMap<ValidatorIndex, usize>,
     sent_bytes: usize,
-    /// Whether a stripe that was pulled has still come along its tree.
-    pub has_spurious_pull: bool,
     /// Set once the body is complete and matches the header.
     pub block: Option<Arc<Block>>,
 }
 
 impl Assembly {
-    pub fn new(proposal: Arc<VerifiedProposal>, pull_timeout_us: u64) -> Self {
+    pub fn new(proposal: Arc<VerifiedProposal>, context: &Context) -> Self {
         let stripe_count = proposal.layout.hashes.len();
-        let state = StripeState { forwarded: Hop::Direct, is_relayed: false, is_pulled: false };
         Self {
             proposal,
             stripes: vec![None; stripe_count],
-            states: vec![state; stripe_count],
-            waiters: BTreeSet::new(),
-            first_sender: None,
-            pull_timeout_us,
-            pull: Backoff::default(),
-            source_index: 0,
-            pull_peers: BTreeSet::new(),
-            request_counts: BTreeMap::new(),
-            repair_at_us: None,
+            usable: StripeSet::below(stripe_count),
+            timely: StripeSet::default(),
+            relayed_in_region: StripeSet::default(),
+            relayed_in_cell: StripeSet::default(),
+            cell_announcers: Vec::new(),
+            is_announced: false,
+            pulls: Pulls::new(context.now.monotonic_us),
+            upload: None,
+            served_counts: BTreeMap::new(),
             sent_bytes: 0,
-            has_spurious_pull: false,
             block: None,
         }
     }
 
-    /// Sends the `stripes` of this validator's own `block` to every region.
+    /// Begins to send the `stripes` of this validator's own `block` to the relays of its region.
     pub fn publish(
         proposal: Arc<VerifiedProposal>,
         (block, stripes): (Block, Vec<Bytes>),
         context: &Context,
         outbox: &mut Outbox,
     ) -> Self {
-        let mut assembly = Self::new(proposal, 0);
+        let (tree, mut assembly) = (Tree::new(&proposal, context), Self::new(proposal, context));
         assembly.stripes = stripes.into_iter().map(Some).collect();
+        assembly.timely = assembly.usable;
         assembly.block = Some(Arc::new(block));
-        for (index, relays) in tree::list_first_hops(&assembly.proposal, context) {
-            assembly.send(relays, index, Hop::Region, context, outbox);
-        }
+        assembly.upload = Some(Upload::new(&tree.proposal.layout));
+        assembly.continue_upload(&tree, outbox);
         assembly
     }
 
@@ -107,18 +87,22 @@ impl Assembly {
         self.stripes.get(index)?.as_ref()
     }
 
-    fn count_missing(&self) -> usize {
-        self.proposal.layout.get_data_count().saturating_sub(self.stripes.iter().flatten().count())
+    fn get_held(&self) -> StripeSet {
+        (0..self.stripes.len()).filter(|&index| self.stripes[index].is_some()).collect()
+    }
+
+    fn count_needed(&self) -> usize {
+        self.proposal.layout.get_data_count().saturating_sub((self.get_held() & self.usable).count())
     }
 
     /// Whether enough stripes are held to restore the body.
     pub fn is_complete(&self) -> bool {
-        self.count_missing() == 0
+        self.count_needed() == 0
     }
 
-    /// Whether one more stripe would only postpone the pull: it is not the last one, and no pull has been made.
-    pub fn is_streaming(&self) -> bool {
-        self.count_missing() > 1 && self.pull_peers.is_empty()
+    /// Whether a message with `stripe_count` stripes may complete the body or cause a request.
+    pub fn needs_poll(&self, stripe_count: usize) -> bool {
+        !self.is_complete() && (self.count_needed() <= stripe_count || self.pulls.is_overdue)
     }
 
     /// Whether the block is incomplete here, and proven in `chain`.
@@ -127,189 +111,244 @@ impl Assembly {
         !self.is_complete() && chain.get_tree().lacks_proven_block(header, header.compute_hash())
     }
 
+    /// Whether the proposer has signed wrong parity.
+    pub fn has_wrong_parity(&self) -> bool {
+        self.usable.count() < self.stripes.len()
+    }
+
     /// The stripe bytes that were sent, divided by the size of a complete body of many stripes.
     pub fn get_amplification(&self) -> Option<f64> {
         let is_large = self.proposal.layout.get_data_count() >= MIN_MEASURED_STRIPE_COUNT;
         Some(self.sent_bytes as f64 / self.block.as_ref().filter(|_| is_large)?.body.len() as f64)
     }
 
-    /// Stores an authentic stripe, and passes it on as `hop` asks. Returns whether it completes the body.
+    /// Stores authentic `stripes`, and passes on those whose relay this validator is. Returns whether they complete
+    /// the body.
     pub fn insert(
         &mut self,
         sender: ValidatorIndex,
-        (index, bytes, hop): (usize, Bytes, Hop),
+        (stripes, announced, is_repair): (Vec<(u8, Bytes)>, StripeSet, bool),
         context: &Context,
         outbox: &mut Outbox,
     ) -> bool {
-        let (was_complete, config, state) = (self.is_complete(), &context.config, &mut self.states[index]);
-        let is_local = |peer: ValidatorIndex| config.topology.get_region(peer) == config.region;
-        if !self.pull_peers.contains(&sender) {
-            state.is_relayed |= is_local(sender);
-            self.has_spurious_pull |= state.is_pulled;
-            // The tree has worked after all, so the waiters get this stripe from it too.
-            self.waiters.retain(|&(waited_index, waiter)| waited_index != index || !is_local(waiter));
+        let (was_complete, tree) = (self.is_complete(), Tree::new(&self.proposal, context));
+        let received = StripeSet::from_iter(stripes.iter().map(|(index, _)| usize::from(*index)));
+        if !is_repair {
+            self.timely |= received;
         }
-        if hop == Hop::Direct {
-            self.first_sender.get_or_insert(sender);
+        for (index, bytes) in stripes {
+            self.stripes[usize::from(index)].get_or_insert(bytes);
         }
-        if self.stripes[index].is_none() {
-            self.stripes[index] = Some(bytes);
-            // After a late repair of the region, the nearest sources are worth asking again.
-            (self.pull, self.source_index) =
-                (Backoff::starting_at(context.get_deadline_us(self.pull_timeout_us)), 0);
+
+        let in_region =
+            StripeSet::from_iter(announced.iter().filter(|&index| tree.get_relay(index) == sender));
+        let in_cell = received & tree.get_cell_stripes(sender);
+        let data = StripeSet::below(self.proposal.layout.get_data_count());
+        if !is_repair
+            && !(((in_region - self.relayed_in_region) | (in_cell - self.relayed_in_cell)) & data).is_empty()
+        {
+            self.pulls.record_progress(context.now.monotonic_us);
         }
-        if hop > Hop::Direct && tree::is_upstream(&self.proposal, sender, hop, context) {
-            self.forward(index, hop, context, outbox);
+        self.relayed_in_region |= in_region;
+        self.relayed_in_cell |= in_cell;
+        if !was_complete && !announced.is_empty() {
+            self.pulls.record_announcement(sender, announced, &tree);
         }
-        self.serve_waiters(context, outbox);
+        // A repairer of the region announces every body, but not to the whole cell.
+        if announced.count() >= self.proposal.layout.get_data_count()
+            && tree.get_cell_repairers().contains(&sender)
+            && !tree.get_repairers().contains(&sender)
+            && !self.cell_announcers.contains(&sender)
+        {
+            self.cell_announcers.push(sender);
+        }
+
+        if let Some(upload) = &mut self.upload {
+            upload.acknowledge(in_region);
+            self.continue_upload(&tree, outbox);
+        } else if !received.is_empty() {
+            self.relay_held(&tree, outbox);
+        }
         !was_complete && self.is_complete()
     }
 
     fn send(
         &mut self,
+        recipients: &[ValidatorIndex],
+        stripes: StripeSet,
+        announced: StripeSet,
+        outbox: &mut Outbox,
+    ) {
+        let is_repair = !((stripes | announced) - self.timely).is_empty()
+            || recipients.iter().all(|peer| self.served_counts.contains_key(peer));
+        let stripes = stripes.iter().filter_map(|index| Some((index as u8, self.get_stripe(index)?.clone())));
+        let (proposal, stripes) = (self.proposal.clone(), Vec::from_iter(stripes));
+        self.sent_bytes += proposal.layout.get_stripe_bytes() * stripes.len() * recipients.len();
+        outbox.send(recipients.iter().copied(), Message::Stripes { proposal, stripes, announced, is_repair });
+    }
+
+    /// Tells `recipients` that they may request the `announced` stripes. A copied body is so small that it comes along.
+    fn announce(
+        &mut self,
         mut recipients: Vec<ValidatorIndex>,
-        index: usize,
-        hop: Hop,
+        announced: StripeSet,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let Some(bytes) = self.get_stripe(index).cloned() else { return };
-        let own_index = context.config.index;
-        if hop == Hop::Direct {
-            recipients.retain(|&peer| peer != own_index && peer != self.proposal.header.get_proposer());
-        }
-        self.sent_bytes += bytes.len() * recipients.iter().filter(|&&peer| peer != own_index).count();
-        let (proposal, index) = (self.proposal.clone(), index as u8);
-        outbox.send(recipients, Message::Stripe { proposal, index, bytes, hop });
+        recipients.retain(|&recipient| recipient != context.config.index);
+        let attached = announced.iter().take(self.proposal.layout.is_copied().into()).collect();
+        self.send(&recipients, attached, announced, outbox);
     }
 
-    fn forward(&mut self, index: usize, hop: Hop, context: &Context, outbox: &mut Outbox) {
-        let previous_hop = self.states[index].forwarded;
-        if hop > previous_hop {
-            self.states[index].forwarded = hop;
-            for (recipients, hop) in tree::list_next_hops(&self.proposal, index, (previous_hop, hop), context)
-            {
-                self.send(recipients, index, hop, context, outbox);
+    pub fn announce_held(&mut self, recipients: Vec<ValidatorIndex>, context: &Context, outbox: &mut Outbox) {
+        self.announce(recipients, self.get_held() & self.usable, context, outbox);
+    }
+
+    fn continue_upload(&mut self, tree: &Tree, outbox: &mut Outbox) {
+        let (Some(mut upload), Context { config, now, timeouts, failures, .. }) =
+            (self.upload.take(), tree.context)
+        else {
+            return;
+        };
+        while let released = upload.release_stripes(timeouts.local_us, now.monotonic_us, &mut outbox.timers)
+            && !released.is_empty()
+        {
+            for index in released.iter() {
+                let (relay, stripe) = (tree.get_relay(index), StripeSet::from_iter([index]));
+                if relay == config.index {
+                    self.relay_in_region(stripe, tree, outbox);
+                } else {
+                    self.send(&[relay], stripe, StripeSet::default(), outbox);
+                }
+                if relay == config.index || failures.is_avoided(relay) {
+                    upload.acknowledge(stripe);
+                }
             }
         }
+        // All other relays wait for the data, so the proposer serves its own cell after that.
+        if upload.get_released().count() > self.proposal.layout.get_data_count() {
+            self.relay_in_cell(tree, outbox);
+        }
+        if upload.is_finished() {
+            self.announce_held(tree.get_repairers().to_vec(), tree.context, outbox);
+        } else {
+            self.upload = Some(upload);
+        }
     }
 
-    fn serve_waiters(&mut self, context: &Context, outbox: &mut Outbox) {
-        let served: Vec<_> =
-            self.waiters.extract_if(.., |(index, _)| self.stripes[*index].is_some()).collect();
-        for waiters in served.chunk_by(|first, second| first.0 == second.0) {
-            self.send(
-                waiters.iter().map(|(_, peer)| *peer).collect(),
-                waiters[0].0,
-                Hop::Direct,
-                context,
-                outbox,
-            );
+    /// A relay passes each of its stripes on once, however it got the stripe.
+    fn relay_held(&mut self, tree: &Tree, outbox: &mut Outbox) {
+        if self.proposal.layout.is_relayable(&tree.context.config.parameters) {
+            self.relay_in_region(self.get_held(), tree, outbox);
+            self.relay_in_cell(tree, outbox);
+        }
+    }
+
+    fn relay_in_region(&mut self, stripes: StripeSet, tree: &Tree, outbox: &mut Outbox) {
+        let (own_index, proposer) = (tree.context.config.index, self.proposal.header.get_proposer());
+        for index in
+            (stripes - self.relayed_in_region).iter().filter(|&index| tree.get_relay(index) == own_index)
+        {
+            let stripe = StripeSet::from_iter([index]);
+            self.relayed_in_region |= stripe;
+            let acknowledged = Vec::from_iter(tree.is_local(proposer).then_some(proposer));
+            self.announce(acknowledged, stripe, tree.context, outbox);
+            self.send(&tree.list_next_relays(index), stripe, StripeSet::default(), outbox);
+            self.announce(tree.list_unserved_repairers(index), stripe, tree.context, outbox);
+        }
+    }
+
+    fn relay_in_cell(&mut self, tree: &Tree, outbox: &mut Outbox) {
+        let pending = tree.get_cell_stripes(tree.context.config.index) - self.relayed_in_cell;
+        let ready = pending & self.get_held();
+        if ready.is_empty() || (tree.is_bundled() && ready != pending) {
+            return;
+        }
+        self.relayed_in_cell |= ready;
+        self.send_stripes(&tree.list_members(), ready, tree, outbox);
+    }
+
+    fn send_stripes(
+        &mut self,
+        recipients: &[ValidatorIndex],
+        stripes: StripeSet,
+        tree: &Tree,
+        outbox: &mut Outbox,
+    ) {
+        let indices = Vec::from_iter(stripes.iter().take(self.proposal.layout.get_data_count()));
+        for bundle in indices.chunks(if tree.is_bundled() { self.stripes.len() } else { 1 }) {
+            self.send(recipients, bundle.iter().copied().collect(), StripeSet::default(), outbox);
         }
     }
 
     pub fn handle_request(
         &mut self,
         sender: ValidatorIndex,
-        indices: &[u8],
+        (stripes, is_query): (StripeSet, bool),
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let request_count = self.request_counts.entry(sender).or_default();
-        if *request_count == MAX_REQUEST_COUNT {
+        let stripes = stripes & self.get_held();
+        if stripes.is_empty() {
             return;
         }
-        *request_count += 1;
-        let requested =
-            (0..self.proposal.layout.get_data_count()).filter(|&index| indices.contains(&(index as u8)));
-        let had_waiters = !self.waiters.is_empty();
-        self.waiters.extend(requested.map(|index| (index, sender)));
-        self.serve_waiters(context, outbox);
-        // Its own timeout has passed if it has pulled, and it now pulls for the waiters.
-        if !had_waiters && !self.waiters.is_empty() && self.source_index == 0 && !self.pull_peers.is_empty() {
-            self.pull.reschedule(0);
+        if is_query {
+            return self.announce_held(vec![sender], context, outbox);
+        }
+        let served_count = self.served_counts.entry(sender).or_default();
+        if *served_count + stripes.count() <= MAX_SERVED_BODY_COUNT * self.proposal.layout.get_data_count() {
+            *served_count += stripes.count();
+            self.send_stripes(&[sender], stripes, &Tree::new(&self.proposal, context), outbox);
         }
     }
 
-    /// Sends one stripe, after which `recipient` pulls the others.
-    pub fn announce(&mut self, recipient: ValidatorIndex, context: &Context, outbox: &mut Outbox) {
-        if let Some(index) = self.stripes.iter().position(Option::is_some) {
-            self.send(vec![recipient], index, Hop::Direct, context, outbox);
-        }
-    }
-
-    /// Restores the body. A proposer whose stripes yield no block is blamed, and gets no vote from this validator.
+    /// Restores the body, and blames a proposer whose stripes yield no block. Wrong parity leaves the body incomplete,
+    /// since the data stripes may still be those of a block that others prepare.
     pub fn build_block(&mut self, context: &Context, outbox: &mut Outbox) {
         let VerifiedProposal { header, metadata, layout, .. } = &*self.proposal;
-        let body = layout.decode(&mut self.stripes).ok();
-        let Some(block) =
-            body.and_then(|body| Block::from_parts(header.clone(), metadata.clone(), body).ok())
-        else {
+        let Ok(body) = layout.decode(&mut self.stripes) else {
+            self.usable = StripeSet::below(layout.get_data_count());
             return outbox.blame_signer(header.get_proposer());
         };
-        let rank = context.get_roles(header.get_view()).get_repairer_rank(context.config.index);
-        self.repair_at_us = rank
-            .map(|rank| context.get_deadline_us(REPAIR_DELAY_US + rank as u64 * self.pull_timeout_us / 3));
-        self.block = Some(Arc::new(block));
-        self.serve_waiters(context, outbox);
+        match Block::from_parts(header.clone(), metadata.clone(), body) {
+            Ok(block) => self.block = Some(Arc::new(block)),
+            Err(_) => outbox.blame_signer(header.get_proposer()),
+        }
+        self.relay_held(&Tree::new(&self.proposal, context), outbox);
     }
 
-    /// As a repairer, takes the place of the relays whose stripes are overdue.
-    pub fn repair(&mut self, context: &Context, outbox: &mut Outbox) {
-        let states = &self.states[..self.proposal.layout.get_spread_count()];
-        let overdue = (0..states.len()).filter(|&index| !states[index].is_relayed);
-        let mut overdue = overdue.filter(|&index| states[index].forwarded < Hop::Region).peekable();
-        if self.proposal.layout.is_relayable(&context.config.parameters)
-            && self
-                .repair_at_us
-                .is_some_and(|repair_at_us| overdue.peek().is_some() && outbox.timers.poll(repair_at_us))
+    /// As a repairer, announces a complete body: at once to its dependents, and to its cell if a relay there is overdue.
+    pub fn announce_body(&mut self, context: &Context, outbox: &mut Outbox) {
+        let own_index = context.config.index;
+        let is_cell_served = self.relayed_in_cell.count() >= self.proposal.layout.get_data_count()
+            || self.cell_announcers.len() >= MAX_CELL_ANNOUNCER_COUNT
+            || self.cell_announcers.contains(&own_index)
+            || self.proposal.header.get_proposer() == own_index;
+        if self.block.is_none() || self.upload.is_some() || (self.is_announced && is_cell_served) {
+            return;
+        }
+        let tree = Tree::new(&self.proposal, context);
+        if !std::mem::replace(&mut self.is_announced, true) {
+            self.announce_held(tree.list_dependents(), context, outbox);
+        }
+        if let Some(rank) = tree.find_rank(tree.get_cell_repairers()).filter(|_| !is_cell_served)
+            && outbox.timers.poll(self.pulls.get_overdue_us(4 + rank, &tree))
         {
-            let overdue: Vec<_> = overdue.collect();
-            overdue.iter().for_each(|&index| self.forward(index, Hop::Region, context, outbox));
-            if overdue.len() >= MASS_LOSS_STRIPE_COUNT {
-                let repairers = tree::list_served_repairers(&self.proposal, context);
-                overdue
-                    .iter()
-                    .for_each(|&index| self.send(repairers.clone(), index, Hop::Direct, context, outbox));
-            }
+            self.cell_announcers.push(own_index);
+            self.announce_held(tree.list_members(), context, outbox);
         }
     }
 
-    /// Requests as many data stripes as are still needed, once they are overdue.
+    /// Requests as many stripes as are still needed, once they are overdue.
     pub fn pull_missing(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.is_complete() {
-            return;
-        }
-        let Some(attempt) = context.poll_retry(&mut self.pull, RetryKind::Pull, &mut outbox.timers) else {
-            return;
-        };
-        let (view, proposer) = (self.proposal.header.get_view(), self.proposal.header.get_proposer());
-        // The members of a cell all lack the same stripes. They ask one relay, and only that one asks further.
-        let roles = context.get_roles(view);
-        let is_repairer = roles.get_repairer_rank(context.config.index).is_some();
-        let mut peers = match self.first_sender {
-            Some(relay) if self.waiters.is_empty() && !is_repairer => {
-                Vec::from_iter((attempt == 0).then_some(relay))
-            }
-            _ => {
-                self.source_index += 1;
-                tree::list_sources(&self.proposal, self.source_index - 1, &roles, context)
-            }
-        };
-        if peers.is_empty() {
-            peers.push(context.select_pull_peer(attempt));
-        }
-        // A peer of this region answers at once or not at all.
-        let config = &context.config;
-        if config.topology.get_region(peers[0]) == config.region && attempt < 4 {
-            self.pull.reschedule(
-                outbox.timers.start(self.pull_timeout_us * if self.waiters.is_empty() { 3 } else { 1 }),
+        if !self.is_complete() {
+            let needed = (self.usable - self.get_held(), self.count_needed());
+            self.pulls.poll(
+                needed,
+                !self.cell_announcers.is_empty(),
+                &Tree::new(&self.proposal, context),
+                outbox,
             );
         }
-        let missing = (0..self.stripes.len()).filter(|&index| self.stripes[index].is_none());
-        let indices: Vec<_> = missing.take(self.count_missing()).map(|index| index as u8).collect();
-        indices.iter().for_each(|&index| self.states[usize::from(index)].is_pulled = true);
-        self.pull_peers.extend(&peers);
-        outbox.send(peers, Message::StripeRequest { view, proposer, indices });
     }
 }

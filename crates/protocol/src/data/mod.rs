@@ -8,9 +8,11 @@ mod forwarding;
 mod offers;
 mod pool;
 mod proposals;
+mod pulls;
 mod sealing;
 mod transactions;
 mod tree;
+mod upload;
 
 pub use self::{
     proposals::{Arrival, Proposals, is_scheduled},

@@ -15,16 +15,11 @@ use tiercert_types::{Block, Certificate, Header, ValidatorIndex, View};
 use super::{assembly::Assembly, tree::plan_transits};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
-    coding::StripeLayout,
+    coding::{StripeLayout, StripeSet},
     keys::Signer,
-    message::{Hop, Proposal, VerifiedProposal},
+    message::{Proposal, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
 };
-
-/// The rate at which a body is expected to spread, before any backoff.
-const BODY_BYTES_PER_US: u64 = 20;
-/// The backoff of the pull timeout is in eighths.
-const MAX_PULL_BACKOFF: u64 = 56;
 
 /// How much of a view's proposal has arrived.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,9 +50,7 @@ pub struct Proposals {
     assemblies: BTreeMap<Key, Assembly>,
     /// The complete proposals whose bodies are not yet hashed.
     completed: Vec<Key>,
-    /// Grows when stripes were pulled that were only slow, since each such pull adds to the load.
-    pull_backoff: u64,
-    /// The peers that asked for the proposal of this view before any of it had arrived here.
+    /// The peers that asked for the proposal of this view before it was complete here.
     waiters: (View, BTreeSet<ValidatorIndex>),
     pub max_amplification: f64,
 }
@@ -86,30 +79,27 @@ impl Proposals {
         arrivals.max().unwrap_or(Arrival::Nothing)
     }
 
-    /// Stores and passes on one stripe.
-    pub fn handle_stripe(
+    pub fn handle_stripes(
         &mut self,
         sender: ValidatorIndex,
         proposal: Arc<VerifiedProposal>,
-        (index, bytes, hop): (u8, Bytes, Hop),
+        content: (Vec<(u8, Bytes)>, StripeSet, bool),
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
         let key = get_key(&proposal.header);
         if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain) {
-            let base_us =
-                context.timeouts.local_us + u64::from(proposal.layout.body_bytes) / BODY_BYTES_PER_US;
-            let pull_timeout_us = base_us * (8 + self.pull_backoff) / 8;
-            let assembly =
-                self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, pull_timeout_us));
-            if assembly.insert(sender, (index.into(), bytes, hop), context, outbox) {
+            let assembly = self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, context));
+            if assembly.insert(sender, content, context, outbox) {
                 self.completed.push(key);
             }
-            if self.waiters.0 == key.0 {
-                std::mem::take(&mut self.waiters.1)
-                    .into_iter()
-                    .for_each(|waiter| assembly.announce(waiter, context, outbox));
+            if self.waiters.0 == key.0 && assembly.is_complete() {
+                assembly.announce_held(
+                    std::mem::take(&mut self.waiters.1).into_iter().collect(),
+                    context,
+                    outbox,
+                );
             }
         }
     }
@@ -118,12 +108,12 @@ impl Proposals {
         &mut self,
         sender: ValidatorIndex,
         key: Key,
-        indices: &[u8],
+        request: (StripeSet, bool),
         context: &Context,
         outbox: &mut Outbox,
     ) {
         if let Some(assembly) = self.assemblies.get_mut(&key) {
-            assembly.handle_request(sender, indices, context, outbox);
+            assembly.handle_request(sender, request, context, outbox);
         }
     }
 
@@ -134,7 +124,7 @@ impl Proposals {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        if self.get_arrival(view) == Arrival::Nothing {
+        if self.get_arrival(view) != Arrival::Complete {
             if std::mem::replace(&mut self.waiters.0, view) != view {
                 self.waiters.1.clear();
             }
@@ -142,10 +132,10 @@ impl Proposals {
         }
         self.assemblies
             .range_mut(get_keys(view))
-            .for_each(|(_, assembly)| assembly.announce(recipient, context, outbox));
+            .for_each(|(_, assembly)| assembly.announce_held(vec![recipient], context, outbox));
     }
 
-    /// Signs this validator's `block`, and sends it to every region.
+    /// Signs this validator's `block`, and begins to send it.
     pub fn publish(
         &mut self,
         (block, evidence): (Block, Vec<Certificate>),
@@ -155,7 +145,8 @@ impl Proposals {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (layout, stripes) = StripeLayout::encode(&block.body, &context.config.parameters);
+        let region_size = context.config.topology.get_mean_region_size();
+        let (layout, stripes) = StripeLayout::encode(&block.body, &context.config.parameters, region_size);
         let mut proposal = Proposal {
             header: block.header.clone(),
             metadata: block.metadata.clone(),
@@ -182,22 +173,18 @@ impl Proposals {
         let first_key = (chain.get_view() - 1, ValidatorIndex(0));
         for (_, assembly) in self.assemblies.extract_if(..first_key, |_, _| true) {
             self.max_amplification = self.max_amplification.max(assembly.get_amplification().unwrap_or(0.0));
-            self.pull_backoff = match assembly.has_spurious_pull {
-                true => (2 * self.pull_backoff + 8).min(MAX_PULL_BACKOFF),
-                false => self.pull_backoff * 15 / 16,
-            };
         }
     }
 
-    /// Whether a block that `chain` lacks is partly here.
+    /// Whether a block that `chain` lacks is partly here, and its proposer is not known to be faulty.
     pub fn is_assembling(&self, chain: &Chain) -> bool {
-        self.assemblies.values().any(|assembly| assembly.is_missed_by(chain))
+        self.assemblies.values().any(|assembly| assembly.is_missed_by(chain) && !assembly.has_wrong_parity())
     }
 
-    /// Repairs the overdue stripes, and pulls those of the current view on and of proven blocks.
+    /// Announces complete bodies, and pulls the overdue stripes of the current view on and of proven blocks.
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         for (key, assembly) in &mut self.assemblies {
-            assembly.repair(context, outbox);
+            assembly.announce_body(context, outbox);
             if key.0 >= chain.get_view() || assembly.is_missed_by(chain) {
                 assembly.pull_missing(context, outbox);
             }

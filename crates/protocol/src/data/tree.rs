@@ -1,167 +1,158 @@
-//! The tree of each stripe.
+//! The tree of each stripe, as one validator sees it.
 //!
 //! ```text
-//! proposer -> the stripe's relay in each region -> its relay in each cell -> validator
-//!                           |-> the region's repairers
+//! proposer -> the stripe's relay in its region -> its relay in each other region
+//! each of those relays -> the stripe's relay in each cell of the region -> validator
 //! ```
 //!
-//! A region whose shortest path from the proposer leads through another region is served by that region's relays.
-//! Parity stripes end at the repairers, which take the place of a relay whose data stripe did not come.
+//! A validator's own role decides what it passes on, and no message does. Parity stripes end at the regions' relays.
 
-use tiercert_types::{Statement, ValidatorIndex};
+use std::sync::Arc;
+
+use tiercert_types::ValidatorIndex;
 
 use crate::{
-    message::{Hop, Transit, VerifiedProposal},
-    overlay::{
-        context::Context,
-        roles::{REPAIRER_COUNT, Roles},
-    },
+    coding::{MAX_STRIPE_COUNT, StripeSet},
+    message::{Transit, VerifiedProposal},
+    overlay::{context::Context, roles::Roles},
 };
 
-/// From this many skipped views on, a proposal also goes to relays that change with every view.
-const ROTATION_SKIP_COUNT: usize = 3;
+/// A cell's relay sends its stripes in one message unless they are larger, and then each as soon as it has it.
+const MAX_BUNDLED_STRIPE_BYTES: usize = 32 << 10;
 
-fn count_skips(proposal: &VerifiedProposal) -> usize {
-    proposal.proofs.iter().filter(|proof| matches!(proof.statement, Statement::Skip { .. })).count()
-}
-
-/// Whether `sender` may have this validator act at level `hop`, which multiplies what `sender` sent.
-pub fn is_upstream(proposal: &VerifiedProposal, sender: ValidatorIndex, hop: Hop, context: &Context) -> bool {
-    let (config, roles) = (&context.config, context.get_roles(proposal.header.get_view()));
-    let region = config.topology.get_region(sender);
-    let is_relay = roles.regions[region].relays.contains(&sender);
-    proposal.layout.is_relayable(&config.parameters)
-        && match hop {
-            Hop::Direct => true,
-            Hop::Shard => {
-                region == config.region
-                    && (is_relay
-                        || roles.get_aggregator_rank(sender).is_some()
-                        || count_skips(proposal) >= ROTATION_SKIP_COUNT)
-            }
-            Hop::Region => {
-                sender == proposal.header.get_proposer()
-                    || (is_relay && proposal.find_transit(config.region) == Some(region))
-            }
-        }
-}
-
-/// Returns the regions that this validator reaches sooner through another one.
+/// Returns the regions that this validator reaches sooner through another one, which must have active validators.
 pub fn plan_transits(context: &Context) -> Vec<Transit> {
-    let (config, delays) = (&context.config, &context.delays);
-    let find_transit = |destination| delays.find_transit(config.region, destination);
+    let (config, roles) = (&context.config, context.get_current_roles());
+    let find_transit = |destination| context.delays.find_transit(config.region, destination);
+    let is_active =
+        |region: usize| config.topology.regions[region].iter().any(|&member| roles.active.contains(member));
     let transits = (0..config.topology.region_count).filter_map(|destination| {
-        let via = find_transit(destination).filter(|&via| find_transit(via).is_none())?;
+        let via = find_transit(destination).filter(|&via| find_transit(via).is_none() && is_active(via))?;
         Some(Transit { via: via as u32, destination: destination as u32 })
     });
     transits.collect()
 }
 
-/// Returns each stripe that the proposer sends with its recipients, the most urgent first.
-pub fn list_first_hops(proposal: &VerifiedProposal, context: &Context) -> Vec<(usize, Vec<ValidatorIndex>)> {
-    let (config, view) = (&context.config, proposal.header.get_view());
-    let (roles, layout) = (context.get_roles(view), &proposal.layout);
-    let get_delay_us = |region: usize| {
-        let served = proposal.iter_destinations(region).chain([region]);
-        served.map(|destination| context.delays.get_delay_us(config.region, destination)).max()
-    };
-    let mut regions: Vec<_> = (0..roles.regions.len()).collect();
-    regions.sort_by_key(|&region| (region == config.region, std::cmp::Reverse(get_delay_us(region))));
-    let (direct, indirect): (Vec<usize>, Vec<usize>) =
-        regions.iter().partition(|&&region| proposal.find_transit(region).is_none());
-    let (data, parity) = (0..layout.get_data_count(), layout.get_data_count()..layout.hashes.len());
-    // The direct parity shows a region the block even if its transit region fails.
-    let rounds = [(&direct, data.clone()), (&direct, parity.clone()), (&indirect, parity)];
-    let mut hops = Vec::new();
-    for (regions, indices) in rounds {
-        for &region in regions {
-            let relays = &roles.regions[region].relays;
-            hops.extend(indices.clone().map(|index| (index, vec![context.select_relay(relays, index)])));
-        }
-    }
-    // Roles change only with a prepared block, which failed relays would prevent.
-    let skip_count = count_skips(proposal);
-    for region in regions.into_iter().filter(|_| skip_count > 0) {
-        for index in data.clone() {
-            let mut relays = vec![context.select_relay(&roles.regions[region].aggregators, index)];
-            if skip_count >= ROTATION_SKIP_COUNT {
-                let members = &config.topology.regions[region];
-                relays.push(context.select_relay(members, (view.0 % members.len() as u64) as usize + index));
-            }
-            hops.push((index, relays));
-        }
-    }
-    hops
+pub struct Tree<'a> {
+    pub context: &'a Context,
+    pub proposal: Arc<VerifiedProposal>,
+    roles: Arc<Roles>,
+    /// This validator's cell, and the relays of its region.
+    cell: usize,
+    relays: [ValidatorIndex; MAX_STRIPE_COUNT],
 }
 
-/// Returns where a stripe goes from a validator that acts at level `hop`, and has acted at `previous_hop` before.
-pub fn list_next_hops(
-    proposal: &VerifiedProposal,
-    index: usize,
-    (previous_hop, hop): (Hop, Hop),
-    context: &Context,
-) -> Vec<(Vec<ValidatorIndex>, Hop)> {
-    let view = proposal.header.get_view();
-    let (config, roles) = (&context.config, context.get_roles(view));
-    let is_spread = index < proposal.layout.get_spread_count();
-
-    let (mut hops, mut is_cell_relay) = (Vec::new(), hop == Hop::Shard);
-    if hop == Hop::Region {
-        // A repairer has no connection to the relays there, and they have their own parity.
-        let is_relay = roles.regions[config.region].relays.contains(&config.index);
-        let destinations = proposal.iter_destinations(config.region).filter(|_| is_relay);
-        hops.push((
-            destinations.map(|region| context.select_relay(&roles.regions[region].relays, index)).collect(),
-            Hop::Region,
-        ));
-        let cells = roles.iter_cells(config.region).filter(|_| is_spread);
-        let mut relays: Vec<_> =
-            cells.map(|cell| context.select_relay(&cell.relays, cell.get_relay_index(index, view))).collect();
-        // The only cell of a region needs no relay of its own.
-        is_cell_relay = relays.len() == 1 || relays.contains(&config.index);
-        relays.retain(|&relay| relay != config.index && roles.iter_cells(config.region).count() > 1);
-        hops.push((relays, Hop::Shard));
-        hops.push((roles.iter_repairers(config.region).collect(), Hop::Direct));
+impl<'a> Tree<'a> {
+    pub fn new(proposal: &Arc<VerifiedProposal>, context: &'a Context) -> Self {
+        let (config, view) = (&context.config, proposal.header.get_view());
+        let roles = context.get_roles(view);
+        let (cell, relays) =
+            (config.topology.get_cell(config.index), roles.relays.list_relays(config.region, view));
+        Self { context, proposal: proposal.clone(), roles, cell, relays }
     }
-    if is_cell_relay && previous_hop == Hop::Direct {
-        let members = &config.topology.cells[config.topology.get_cell(config.index)].members;
-        let is_served = |member| hop == Hop::Region && roles.get_repairer_rank(member).is_some();
-        hops.push((members.iter().copied().filter(|&member| !is_served(member)).collect(), Hop::Direct));
+
+    pub fn is_local(&self, peer: ValidatorIndex) -> bool {
+        self.context.config.topology.get_region(peer) == self.context.config.region
     }
-    hops
-}
 
-/// Returns the repairers of the regions that get the stripes through this validator's region.
-pub fn list_served_repairers(proposal: &VerifiedProposal, context: &Context) -> Vec<ValidatorIndex> {
-    let roles = context.get_roles(proposal.header.get_view());
-    let destinations = proposal.iter_destinations(context.config.region);
-    destinations.flat_map(|region| roles.iter_repairers(region)).collect()
-}
+    /// The next of `relays` replaces one that refuses connections, which is the only failure that all peers see alike.
+    fn select_relay(&self, relays: &[ValidatorIndex], index: usize) -> ValidatorIndex {
+        let mut candidates = (index..index + relays.len()).map(|position| relays[position % relays.len()]);
+        candidates
+            .find(|&relay| !self.context.failures.is_unreachable(relay))
+            .unwrap_or(relays[index % relays.len()])
+    }
 
-/// Returns the peers that a relay or a repairer asks for missing stripes in its `attempt`, or none if any will do.
-pub fn list_sources(
-    proposal: &VerifiedProposal,
-    attempt: usize,
-    roles: &Roles,
-    context: &Context,
-) -> Vec<ValidatorIndex> {
-    let config = &context.config;
-    let select_repairer = |region| {
-        context.select(
-            &roles.iter_repairers(region).collect::<Vec<_>>(),
-            config.index.as_usize() + attempt,
-            1,
-        )
-    };
-    match (roles.get_repairer_rank(config.index), proposal.find_transit(config.region)) {
-        _ if attempt >= 2 * REPAIRER_COUNT => Vec::new(),
-        (None, _) => select_repairer(config.region),
-        (Some(_), Some(via)) if attempt == 0 => select_repairer(via),
-        (Some(_), None) if attempt == 0 => vec![proposal.header.get_proposer()],
-        // The proposer may have failed while it was sending, so any region may be the only one with a stripe.
-        (Some(_), _) => (0..roles.regions.len())
-            .filter(|&other| other != config.region)
-            .flat_map(select_repairer)
-            .collect(),
+    /// The relay of stripe `index` in this region.
+    pub fn get_relay(&self, index: usize) -> ValidatorIndex {
+        self.select_relay(&self.relays, index)
+    }
+
+    fn get_relay_of_cell(&self, cell: usize, index: usize) -> Option<ValidatorIndex> {
+        let relays = self.roles.relays.get_cell_relays(cell).unwrap_or(&self.relays);
+        (index < self.proposal.layout.get_spread_count()).then(|| self.select_relay(relays, index))
+    }
+
+    /// The stripes that `relay` sends to this validator's cell.
+    pub fn get_cell_stripes(&self, relay: ValidatorIndex) -> StripeSet {
+        let indices = 0..self.proposal.layout.get_spread_count();
+        indices.filter(|&index| self.get_relay_of_cell(self.cell, index) == Some(relay)).collect()
+    }
+
+    /// Whether each relay of this validator's cell sends all its stripes in one message.
+    pub fn is_bundled(&self) -> bool {
+        self.proposal.layout.get_stripe_bytes() <= MAX_BUNDLED_STRIPE_BYTES
+    }
+
+    /// The other members of this validator's cell that need the block. Its repairers come first, so that a relay with
+    /// a slow link does not look to them like one that has failed.
+    pub fn list_members(&self) -> Vec<ValidatorIndex> {
+        let (config, repairers) = (&self.context.config, self.get_cell_repairers());
+        let mut members = config.topology.cells[self.cell].members.clone();
+        members.retain(|member| ![config.index, self.proposal.header.get_proposer()].contains(member));
+        members.sort_by_cached_key(|member| {
+            repairers.iter().position(|other| other == member).unwrap_or(usize::MAX)
+        });
+        members
+    }
+
+    /// Returns the relays to which this region's relay passes stripe `index`, those of other regions first.
+    ///
+    /// Two thirds of the parity take no detour, so that a region does not depend on its transit region.
+    pub fn list_next_relays(&self, index: usize) -> Vec<ValidatorIndex> {
+        let (config, relays) = (&self.context.config, &self.roles.relays);
+        let VerifiedProposal { header, layout, .. } = &*self.proposal;
+        let parity_count = layout.hashes.len() - layout.get_data_count();
+        let takes_detour = index < layout.get_data_count() + parity_count.div_ceil(3);
+        let origin = config.topology.get_region(header.get_proposer());
+        let get_upstream =
+            |region| self.proposal.find_transit(region).filter(|_| takes_detour).unwrap_or(origin);
+        let mut regions = Vec::from_iter(0..config.topology.region_count);
+        regions.retain(|&region| {
+            ![origin, config.region].contains(&region) && get_upstream(region) == config.region
+        });
+        let remote = regions
+            .into_iter()
+            .map(|region| self.select_relay(&relays.list_relays(region, header.get_view()), index));
+        let local =
+            relays.get_cells(config.region).iter().filter_map(|&cell| self.get_relay_of_cell(cell, index));
+        remote.chain(local).filter(|relay| ![config.index, header.get_proposer()].contains(relay)).collect()
+    }
+
+    pub fn get_repairers(&self) -> &[ValidatorIndex] {
+        self.roles.relays.get_repairers(self.context.config.region)
+    }
+
+    /// The repairers of this region that do not get stripe `index` from this validator as members of its cell.
+    pub fn list_unserved_repairers(&self, index: usize) -> Vec<ValidatorIndex> {
+        let config = &self.context.config;
+        let serves_cell = self.get_relay_of_cell(self.cell, index) == Some(config.index);
+        let is_served = |repairer| {
+            repairer == self.proposal.header.get_proposer()
+                || (serves_cell && config.topology.get_cell(repairer) == self.cell)
+        };
+        self.get_repairers().iter().copied().filter(|&repairer| !is_served(repairer)).collect()
+    }
+
+    pub fn get_cell_repairers(&self) -> &[ValidatorIndex] {
+        self.roles.relays.get_cell_repairers(self.cell)
+    }
+
+    /// This validator's position among `repairers`.
+    pub fn find_rank(&self, repairers: &[ValidatorIndex]) -> Option<u64> {
+        repairers.iter().position(|&repairer| repairer == self.context.config.index).map(|rank| rank as u64)
+    }
+
+    /// The peers to which this validator announces each complete body.
+    pub fn list_dependents(&self) -> Vec<ValidatorIndex> {
+        self.roles.relays.list_dependents(self.context.config.index)
+    }
+
+    /// Whether a role of `peer` has it announce stripe `index`.
+    pub fn is_expected_source(&self, peer: ValidatorIndex, index: usize) -> bool {
+        let region = self.context.config.topology.get_region(peer);
+        self.roles.relays.get_repairers(region).contains(&peer)
+            || self.get_cell_repairers().contains(&peer)
+            || [self.get_relay(index), self.proposal.header.get_proposer()].contains(&peer)
     }
 }

@@ -151,15 +151,6 @@ impl Context {
         self.select(candidates, start, count).into_iter().chain(regular).collect()
     }
 
-    /// Returns the relay of stripe `index`, or the next one that runs. Parity covers one that is only suspected, and
-    /// avoiding it would make two stripes depend on one relay.
-    pub fn select_relay(&self, relays: &[ValidatorIndex], index: usize) -> ValidatorIndex {
-        let candidates = relays.iter().copied().cycle().skip(index).take(relays.len());
-        let is_down =
-            |relay: &ValidatorIndex| self.failures.is_unreachable(*relay) || self.failures.is_silent(*relay);
-        candidates.min_by_key(is_down).expect("every region and cell has a relay")
-    }
-
     /// Odd hedges prefer recent signers. Even ones never do, since a signer may withhold.
     pub fn select_for_attempt(
         &self,

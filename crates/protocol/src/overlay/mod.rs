@@ -16,6 +16,7 @@ mod detector;
 pub mod failures;
 pub mod outbox;
 mod own_votes;
+mod relays;
 mod report;
 pub mod roles;
 mod tally;
@@ -377,10 +378,16 @@ impl Overlay {
         for roles in role_sets {
             peers.extend(roles.get_peers(index));
             if is_proposer {
-                peers.extend(
-                    roles.regions.iter().flat_map(|region| region.aggregators.iter().chain(&region.relays)),
-                );
+                peers.extend(roles.regions.iter().flat_map(|region| &region.aggregators));
             }
+        }
+        for (offset, _) in (0..).zip(self.list_proposers(chain)).filter(|(_, proposer)| *proposer == index) {
+            peers.extend(
+                context
+                    .get_roles(view + offset)
+                    .relays
+                    .list_proposer_peers(self.config.region, view + offset),
+            );
         }
         peers.remove(&index);
         if peers != self.peers {
@@ -396,7 +403,10 @@ impl Overlay {
             proposers: self.list_proposers(chain).into_iter().map(|index| index.0).collect(),
             aggregators: roles.iter_all_aggregators().map(|index| index.0).collect(),
             combiners: roles.iter_all_combiners().map(|index| index.0).collect(),
-            relays: roles.regions.iter().flat_map(|region| &region.relays).map(|index| index.0).collect(),
+            relays: (0..roles.regions.len())
+                .flat_map(|region| roles.relays.list_relays(region, chain.get_view()))
+                .map(|index| index.0)
+                .collect(),
             mergers: roles.regions.iter().flat_map(|region| &region.mergers).map(|index| index.0).collect(),
         }
     }

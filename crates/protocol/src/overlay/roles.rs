@@ -11,16 +11,12 @@ use std::{
 
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
-use crate::{
-    coding::{MAX_DATA_STRIPE_COUNT, MAX_STRIPE_COUNT},
-    topology::Topology,
-};
+use super::relays::{REPAIRER_COUNT, Relays, mix_bits};
+use crate::topology::Topology;
 
 pub const MERGER_COUNT: usize = 24;
 const STANDBY_AGGREGATOR_COUNT: usize = 2;
-/// This many of a region's aggregators also repair blocks.
-pub const REPAIRER_COUNT: usize = 3;
-/// A relay or merger is connected to this many of each other region: its counterpart, and the next ones.
+/// A merger is connected to this many of each other region: its counterpart, and the next ones.
 const COUNTERPART_COUNT: usize = 3;
 /// From this many validators on, no process merges more than a quarter of a certificate's shares.
 pub const LARGE_SET_SIZE: usize = 100;
@@ -28,28 +24,13 @@ pub const LARGE_SET_SIZE: usize = 100;
 pub struct RegionRoles {
     /// The working aggregators, then the standby ones. The first one coordinates the merge.
     pub aggregators: Vec<ValidatorIndex>,
-    /// One for each stripe.
-    pub relays: Vec<ValidatorIndex>,
+    repairers: Vec<ValidatorIndex>,
     pub mergers: Vec<ValidatorIndex>,
 }
 
 pub struct ShardRoles {
     /// All members, in the order in which they serve as combiners.
     pub combiners: Vec<ValidatorIndex>,
-}
-
-pub struct CellRoles {
-    /// One for each data stripe, or all members if none is active.
-    pub relays: Vec<ValidatorIndex>,
-    is_active: bool,
-}
-
-impl CellRoles {
-    /// Returns the index of the relay of `stripe`. A cell may be inactive only because its relays are dead, so its
-    /// relays then change with each view.
-    pub fn get_relay_index(&self, stripe: usize, view: View) -> usize {
-        stripe + if self.is_active { 0 } else { (view.0 % self.relays.len() as u64) as usize }
-    }
 }
 
 pub struct Roles {
@@ -59,7 +40,7 @@ pub struct Roles {
     pub active: Bitmap,
     pub regions: Vec<RegionRoles>,
     pub shards: Vec<ShardRoles>,
-    cells: Vec<CellRoles>,
+    pub relays: Relays,
 }
 
 /// Fills `count` positions from the front of `order`, replacing inactive validators with later ones.
@@ -110,12 +91,7 @@ fn rotate<T: Clone>(items: &[T], distance: u64) -> Vec<T> {
 /// Returns `members` in an order that is unrelated to that of other terms.
 fn shuffle(members: &[ValidatorIndex], term: u64) -> Vec<ValidatorIndex> {
     let mut members = members.to_vec();
-    members.sort_by_cached_key(|member| {
-        // The finalizer of SplitMix64.
-        let key = (term << 32 | u64::from(member.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let key = (key ^ key >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        (key ^ key >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
-    });
+    members.sort_by_cached_key(|member| mix_bits(term << 32 | u64::from(member.0)));
     members
 }
 
@@ -128,7 +104,7 @@ struct Orders {
 }
 
 fn count_regional_roles(topology: &Topology) -> usize {
-    topology.redundancy + STANDBY_AGGREGATOR_COUNT + MAX_STRIPE_COUNT + MERGER_COUNT
+    topology.redundancy + STANDBY_AGGREGATOR_COUNT + REPAIRER_COUNT + MERGER_COUNT
 }
 
 impl Orders {
@@ -169,17 +145,17 @@ impl Roles {
         let min_merger_count = if topology.validator_count >= LARGE_SET_SIZE { 8 } else { 2 };
         let regions = orders.regions.iter().map(|order| {
             let mut aggregators = assign(order, count_regional_roles(&topology), &active);
-            let mergers = aggregators.split_off(aggregator_count + MAX_STRIPE_COUNT);
-            let relays = aggregators.split_off(aggregator_count);
+            let mergers = aggregators.split_off(aggregator_count + REPAIRER_COUNT);
+            let repairers = extend_distinct(&aggregators.split_off(aggregator_count), [], 0);
             // A region with too few validators borrows mergers, so that the merge is always split.
             let borrowed = topology.proposer_order.iter().copied().filter(is_active);
             RegionRoles {
                 aggregators: extend_distinct(&aggregators, [], 0),
-                relays,
+                repairers,
                 mergers: extend_distinct(&mergers, borrowed, min_merger_count),
             }
         });
-        let regions = regions.collect();
+        let regions: Vec<_> = regions.collect();
         let shards = orders.shards.iter().map(|order| {
             let mut combiners = extend_distinct(&assign(order, topology.redundancy, &active), [], 0);
             let mut standby =
@@ -189,28 +165,10 @@ impl Roles {
             ShardRoles { combiners }
         });
         let shards = shards.collect();
-        let cells = orders.cells.iter().map(|order| {
-            let is_active = order.iter().any(is_active);
-            CellRoles {
-                relays: if is_active { assign(order, MAX_DATA_STRIPE_COUNT, &active) } else { order.clone() },
-                is_active,
-            }
-        });
-        let cells = cells.collect();
-        Self { topology, term, orders, active, regions, shards, cells }
-    }
-
-    pub fn iter_cells(&self, region: usize) -> impl Iterator<Item = &CellRoles> {
-        let cells = self.cells.iter().zip(&self.topology.cells);
-        cells.filter(move |(_, cell)| cell.region == region).map(|(roles, _)| roles)
-    }
-
-    pub fn iter_repairers(&self, region: usize) -> impl Iterator<Item = ValidatorIndex> + '_ {
-        self.regions[region].aggregators.iter().copied().take(REPAIRER_COUNT)
-    }
-
-    pub fn get_repairer_rank(&self, validator: ValidatorIndex) -> Option<usize> {
-        self.get_aggregator_rank(validator).filter(|&rank| rank < REPAIRER_COUNT)
+        let repairers = regions.iter().map(|region| region.repairers.clone());
+        let assign_in_cell = |cell: usize, count| assign(&orders.cells[cell], count, &active);
+        let relays = Relays::new(topology.clone(), (term, &active), repairers, assign_in_cell);
+        Self { topology, term, orders, active, regions, shards, relays }
     }
 
     /// The position of `validator` among the mergers of its own region.
@@ -284,7 +242,7 @@ impl Roles {
 
     /// The peers to which `validator` sends in its roles, other than as a proposer.
     pub fn get_peers(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let (topology, home) = (&self.topology, self.topology.get_region(validator));
+        let topology = &self.topology;
         let mut peers = topology.shards[topology.get_shard(validator)].members.clone();
         if self.is_combiner(validator) || self.get_aggregator_rank(validator).is_some() {
             peers.extend(self.regions.iter().flat_map(|region| &region.aggregators));
@@ -292,21 +250,7 @@ impl Roles {
         let list_counterparts = |holders: &[ValidatorIndex], rank: usize| {
             holders.iter().copied().cycle().skip(rank).take(COUNTERPART_COUNT).collect::<Vec<_>>()
         };
-        let (cell, is_single_cell) = (topology.get_cell(validator), self.iter_cells(home).count() == 1);
-        for stripe in 0..MAX_STRIPE_COUNT {
-            let is_relay = self.regions[home].relays[stripe] == validator;
-            if is_relay {
-                peers
-                    .extend(self.regions.iter().flat_map(|region| list_counterparts(&region.relays, stripe)));
-                peers.extend(self.iter_repairers(home));
-            }
-            if is_relay || self.get_repairer_rank(validator) == Some(0) {
-                peers.extend(self.iter_cells(home).filter_map(|cell| cell.relays.get(stripe)));
-            }
-            if (is_relay && is_single_cell) || self.cells[cell].relays.get(stripe) == Some(&validator) {
-                peers.extend(&topology.cells[cell].members);
-            }
-        }
+        peers.extend(self.relays.list_peers(validator));
         if self.get_checkers(validator)[0] == validator {
             let group = topology.get_group(validator);
             peers.extend(self.iter_mergers(validator).map(|mergers| mergers[group % mergers.len()]));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tiercert_protocol::{BlockId, FullProof, Hop, MergeRequest, Message, Proposal, ShareRoute};
+use tiercert_protocol::{BlockId, FullProof, MergeRequest, Message, Proposal, ShareRoute};
 use tiercert_types::{Aggregate, Bitmap, ByteArray, Certificate, Statement, ValidatorIndex, View};
 
 use super::{Adversary, Injection};
@@ -42,15 +42,19 @@ impl Adversary {
 
     /// Overtakes a correct proposer's stripe with a copy that carries a forged proof.
     pub(super) fn attach_forged_proof(&mut self, stripe: &Message) {
-        let Message::Stripe { proposal, index, bytes, hop: Hop::Region } = stripe else { return };
+        let Message::Stripes { proposal, stripes, announced, .. } = stripe else { return };
         let view = View(self.rng.random_range(0..=proposal.header.view));
         let aggregate =
             Aggregate { signers: Bitmap::full(self.keys.schemes.len()), signature: Default::default() };
         let mut proposal = Proposal::clone(proposal);
         proposal.proofs.push(Certificate { statement: Statement::Skip { view }, aggregate });
         let sender = self.draw_sender();
-        let (proposal, bytes) = (Arc::new(proposal), bytes.clone());
-        self.inject(sender, 0, Message::Stripe { proposal, index: *index, bytes, hop: Hop::Region });
+        let (proposal, stripes) = (Arc::new(proposal), stripes.clone());
+        self.inject(
+            sender,
+            0,
+            Message::Stripes { proposal, stripes, announced: *announced, is_repair: false },
+        );
     }
 
     /// Overtakes the shares of a correct checker with forged ones, as if a merger had relayed them.

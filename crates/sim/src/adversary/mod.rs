@@ -43,6 +43,9 @@ pub enum ProposalTactic {
     SteeredSchedule,
     /// Signs parity stripes that do not belong to its block.
     InconsistentParity,
+    /// Sends only such parity to the next correct proposer and its neighbours, and the block to a quorum. No
+    /// Byzantine validator serves blocks.
+    SelectiveParity,
     /// Lists validators without valid evidence, or draws the roles anew against the rule.
     FalseRoles,
     /// Proposes nothing.
@@ -64,6 +67,8 @@ pub struct Tactics {
     pub attaches_forged_proofs: bool,
     /// Overtakes the stripes of correct proposers with forged ones.
     pub forges_stripes: bool,
+    /// Sends each stripe to every validator, as if that were its relay.
+    pub misroutes_stripes: bool,
     /// Overtakes the shares of correct checkers with forged ones, on the route of relayed shares.
     pub forges_relayed_shares: bool,
     /// Answers probes with false delays between the regions.
@@ -114,7 +119,7 @@ pub struct Adversary {
     schedule: Schedule,
     /// The statements whose certificate [`Tactics::omits_voters`] has sent.
     omitted_statements: BTreeSet<Statement>,
-    crafted_view: View,
+    pub crafted_views: BTreeSet<View>,
     /// The header of the next block of [`ProposalTactic::ClaimedViews`].
     next_claim: Option<Header>,
 }
@@ -135,7 +140,7 @@ impl Adversary {
             rng: ChaCha8Rng::seed_from_u64(seed),
             recorded: Vec::new(),
             surveys: Default::default(),
-            crafted_view: View::ZERO,
+            crafted_views: BTreeSet::new(),
             next_claim: None,
         }
     }
@@ -192,23 +197,30 @@ impl Adversary {
         if self.tactics.flood_count > 0 {
             self.record_message(message);
         }
+        if self.tactics.misroutes_stripes {
+            self.misroute_stripes(sender, message);
+        }
         if !self.byzantine.contains(&sender) {
             self.observe_correct_message(sender, message, checker);
             return Interception::Deliver;
         }
         match message {
-            Message::Stripe { proposal, .. }
+            Message::Stripes { proposal, .. }
                 if self.tactics.proposals != ProposalTactic::Correct
                     && proposal.header.get_proposer() == sender =>
             {
-                if proposal.header.get_view() > self.crafted_view {
-                    self.crafted_view = proposal.header.get_view();
+                if self.crafted_views.insert(proposal.header.get_view()) {
                     self.craft_proposals(proposal, checker);
                 }
                 match self.tactics.proposals {
                     ProposalTactic::Variants | ProposalTactic::FabricatedParents => Interception::Deliver,
                     _ => Interception::Drop,
                 }
+            }
+            Message::Block(_) | Message::Final { .. }
+                if self.tactics.proposals == ProposalTactic::SelectiveParity =>
+            {
+                Interception::Drop
             }
             Message::RecoveryResponse(_) | Message::Survey { .. } | Message::ClockResponse { .. }
                 if self.tactics.falsifies_recovery =>
@@ -233,6 +245,7 @@ impl Adversary {
         match self.tactics.proposals {
             ProposalTactic::Correct | ProposalTactic::Withheld => {}
             ProposalTactic::InconsistentParity => self.send_inconsistent_stripes(original),
+            ProposalTactic::SelectiveParity => self.send_selective_parity(original),
             ProposalTactic::FalseRoles => {
                 let variant = self.build_false_roles(original, checker);
                 self.broadcast(proposer, variant);
@@ -264,7 +277,7 @@ impl Adversary {
 
     fn observe_correct_message(&mut self, sender: ValidatorIndex, message: &Message, checker: &Checker) {
         match message {
-            Message::Stripe { proposal, .. } if proposal.header.get_proposer() == sender => {
+            Message::Stripes { proposal, .. } if proposal.header.get_proposer() == sender => {
                 let header = &proposal.header;
                 if header.get_view() > self.latest.0 {
                     let block_id = BlockId { height: header.get_height(), block_hash: header.compute_hash() };

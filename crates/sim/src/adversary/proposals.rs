@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{RngExt, seq::IteratorRandom};
-use tiercert_protocol::{Hop, Message, Proposal};
+use tiercert_protocol::{Message, Proposal};
 use tiercert_types::{
     Bitmap, Block, ByteArray, Certificate, Hash, Header, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, Transaction,
     ValidatorIndex,
@@ -79,7 +79,7 @@ impl Adversary {
         evidence: Vec<Certificate>,
     ) -> Message {
         let proposal = self.sign_proposal(Proposal { evidence, ..Proposal::for_whole_block(block, proofs) });
-        Message::Stripe { proposal, index: 0, bytes: block.body.clone(), hop: Hop::Direct }
+        Message::from_stripe(proposal, 0, block.body.clone())
     }
 
     /// Likewise, with the proofs and the evidence of `original`.

@@ -78,6 +78,7 @@ impl Campaign {
             fills_pools: self.rng.random_bool(0.1),
             attaches_forged_proofs: self.rng.random_bool(0.1),
             forges_stripes: self.rng.random_bool(0.1),
+            misroutes_stripes: self.rng.random_bool(0.1),
             forges_relayed_shares: self.rng.random_bool(0.1),
             falsifies_delays: self.rng.random_bool(0.3),
             sends_reminders: self.rng.random_bool(0.05),

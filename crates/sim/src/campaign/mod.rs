@@ -1,5 +1,6 @@
 //! Derives a cluster and a fault schedule from a seed, and requires progress once the faults have ended.
 
+mod dissemination;
 mod episodes;
 mod faults;
 mod requirements;
@@ -222,6 +223,9 @@ impl Campaign {
             }
             if self.allows_catch_up() && self.rng.random_bool(0.02) {
                 self.require_catch_up()?;
+            }
+            if self.allows_selective_parity() && self.rng.random_bool(0.2) {
+                self.require_final_proposals()?;
             }
         }
         self.simulation.finish()

@@ -103,7 +103,7 @@ impl Campaign {
     }
 
     /// Starts all validators, which deviate only by `tactics`. Returns the correct ones once they save a new block.
-    fn start_all(&mut self, tactics: Tactics) -> Result<Vec<ProcessId>, Violation> {
+    pub(super) fn start_all(&mut self, tactics: Tactics) -> Result<Vec<ProcessId>, Violation> {
         self.log(format_args!("all validators run, with {tactics:?}"));
         let (correct, timeout_us) =
             (self.list_processes(Simulation::is_correct), self.get_progress_timeout_us());

@@ -6,6 +6,7 @@ mod memory;
 mod proposals;
 mod readiness;
 mod recovery;
+mod relaying;
 mod votes;
 
 use std::{
@@ -72,6 +73,7 @@ pub struct Checker {
     proven_voters: BTreeMap<Hash, Bitmap>,
     /// The last one whose signature was verified.
     last_proposal: Option<Arc<Proposal>>,
+    stripe_traffic: BTreeMap<View, relaying::StripeTraffic>,
 }
 
 impl Checker {
@@ -108,6 +110,7 @@ impl Checker {
             verified: BTreeSet::new(),
             proven_voters: BTreeMap::new(),
             last_proposal: None,
+            stripe_traffic: BTreeMap::new(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tiercert_protocol::Proposal;
 use tiercert_types::{Block, Certificate, Header, Statement, ValidatorIndex};
 
@@ -17,20 +18,19 @@ fn is_recent(votes: &Certificate, header: &Header) -> bool {
 }
 
 impl Checker {
-    pub(super) fn check_stripe(
+    pub(super) fn check_stripes(
         &mut self,
         sender: ValidatorIndex,
         proposal: &Arc<Proposal>,
-        (index, bytes): (u8, &[u8]),
+        stripes: &[(u8, Bytes)],
     ) {
         let is_signed = self.last_proposal.as_ref() == Some(proposal) || self.record_proposal(proposal);
-        let is_authentic = || {
-            proposal.layout.hashes.get(usize::from(index))
+        let is_authentic = |(index, bytes): &(u8, Bytes)| {
+            proposal.layout.hashes.get(usize::from(*index))
                 == Some(&tiercert_protocol::StripeLayout::hash_stripe(bytes))
         };
-        if !(self.byzantine.contains(sender) || (is_signed && is_authentic())) {
-            let detail =
-                format!("validator {sender} passes on the forged stripe {index} of {:?}", proposal.header);
+        if !(self.byzantine.contains(sender) || (is_signed && stripes.iter().all(is_authentic))) {
+            let detail = format!("validator {sender} passes on a forged stripe of {:?}", proposal.header);
             self.report(Property::Verification, detail);
         }
     }

@@ -21,7 +21,7 @@ fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
         Message::Final { proof, .. } | Message::Full(proof) => {
             vec![(proof.block_id.to_statement(), &proof.preliminary)]
         }
-        Message::Stripe { proposal, .. } => {
+        Message::Stripes { proposal, .. } => {
             proposal.proofs.iter().map(|proof| (proof.statement, &proof.aggregate)).collect()
         }
         Message::Survey { certificates, .. } => {
@@ -113,9 +113,14 @@ impl Checker {
             }
         }
         match message {
-            Message::Stripe { proposal, index, bytes, .. } => {
-                self.check_stripe(sender, proposal, (*index, bytes))
+            Message::Stripes { proposal, stripes, .. } => {
+                self.check_stripes(sender, proposal, stripes);
+                // A copied body is smaller than the proposal, and accompanies every announcement.
+                for (index, _) in stripes.iter().filter(|_| !proposal.layout.is_copied()) {
+                    self.check_relaying(sender, recipients, (proposal.header.get_view(), *index));
+                }
             }
+            Message::StripeRequest { view, .. } => self.record_stripe_request(sender, recipients, *view),
             _ if !is_correct => {}
             Message::Vote { statement, .. } => self.record_vote(sender, disk, *statement, Level::Preliminary),
             Message::Share { block_id, .. } => {

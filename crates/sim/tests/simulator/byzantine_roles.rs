@@ -33,7 +33,7 @@ fn start_attack(
 fn count_lost_proposals(simulation: &mut Simulation, correct: &[ProcessId]) -> Result<u64, Violation> {
     let proposers = correct.to_vec();
     let hashes = record_messages(simulation, move |sender, message| match message {
-        Message::Stripe { proposal, .. } if proposal.header.get_proposer() == to_index(sender) => {
+        Message::Stripes { proposal, .. } if proposal.header.get_proposer() == to_index(sender) => {
             proposers.contains(&sender).then(|| proposal.header.compute_hash())
         }
         _ => None,

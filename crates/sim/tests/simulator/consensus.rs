@@ -80,7 +80,7 @@ fn block_with_a_distant_slot_gets_no_vote() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     simulation.processes[3].clock_offset_us = 3600 * SECOND as i64;
     let distant_proposals = record_messages(&mut simulation, |_, message| {
-        matches!(message, Message::Stripe { proposal, .. } if proposal.header.slot > 7000).then_some(())
+        matches!(message, Message::Stripes { proposal, .. } if proposal.header.slot > 7000).then_some(())
     });
     simulation.run_for(10 * SECOND)?;
     simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 3 * SECOND)?;

@@ -106,7 +106,7 @@ fn is_certificate(message: &Message, expected: Statement) -> bool {
 }
 
 fn is_stripe(message: &Message, block_hash: Hash) -> bool {
-    matches!(message, Message::Stripe { proposal, .. } if proposal.header.compute_hash() == block_hash)
+    matches!(message, Message::Stripes { proposal, .. } if proposal.header.compute_hash() == block_hash)
 }
 
 fn is_recovery(message: &Message) -> bool {
@@ -197,7 +197,7 @@ fn prepare_two_blocks(
     let has_passed_floor = script.try_deliver_until(
         |from, to, message| {
             let is_next_proposal =
-                matches!(message, Message::Stripe { proposal, .. } if proposal.header.get_view() > view);
+                matches!(message, Message::Stripes { proposal, .. } if proposal.header.get_view() > view);
             [(a, b), (b, a)].contains(&(from, to))
                 && (is_pull(message) || is_next_proposal || is_certificate(message, prepare_x))
         },

@@ -5,6 +5,7 @@ mod catch_up;
 mod censorship;
 mod consensus;
 mod disk_sequence;
+mod dissemination;
 mod first_release;
 mod history_peers;
 mod hostile_input;

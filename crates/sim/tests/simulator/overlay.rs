@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiercert_protocol::{Hop, Message, ShareRoute};
+use tiercert_protocol::{Message, ShareRoute};
 use tiercert_sim::{Config, SECOND, Simulation, Traffic};
 use tiercert_types::{Level, State, development::Faults, get_threshold};
 
@@ -107,16 +107,13 @@ fn silent_aggregators_lose_their_roles() -> TestResult {
     Ok(())
 }
 
-/// With one region, a proposal depends on three relays. Exactly t validators run, so all must receive it.
+/// All relays of a view fall silent. Exactly t validators run, so all must receive it.
 #[test]
 fn silent_relays_do_not_block_every_proposal() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 100], ..Config::new(100) })?;
-    let relays = record_messages(&mut simulation, |sender, message| {
-        matches!(message, Message::Stripe { hop: Hop::Shard, .. }).then_some(sender)
-    });
     simulation.run_for(SECOND)?;
-    let mut silent = BTreeSet::from_iter(relays.take());
-    assert_eq!(silent.len(), 3);
+    let mut silent = BTreeSet::from_iter(to_processes(get_diagnostics(&simulation, 0).roles.relays));
+    assert_eq!(silent.len(), 24);
     for process in (2..100).step_by(3) {
         if silent.len() < 33 {
             silent.insert(process);

@@ -1,6 +1,6 @@
 //! Slow and withholding validators lose their roles, and blocks take the shortest paths.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use rand::RngExt;
 use tiercert_protocol::Message;
@@ -107,19 +107,23 @@ fn aggregators_cannot_keep_offline_validators_active() {
 }
 
 #[test]
-fn stripe_of_a_silent_relay_is_repaired_without_a_pull() {
+fn stripe_of_a_silent_relay_is_repaired_within_each_region() {
     let relays = to_processes(get_initial_roles(VALIDATOR_COUNT).relays);
     let silent: Vec<_> = relays.chunks(relays.len() / 3).map(|region| region[0]).collect();
     run_trials(SEED_COUNT, |trial| {
         let mut simulation = start_seeded_cluster(trial, &[])?;
         let all = list_others(&simulation, &[]);
         drop_traffic(&mut simulation, &all, &silent, &[Traffic::Proposals]);
-        let dropped = silent.clone();
-        let pulls = record_messages(&mut simulation, move |sender, message| {
-            (matches!(message, Message::StripeRequest { .. }) && !dropped.contains(&sender)).then_some(sender)
-        });
+        let (regions, pull_count) = (simulation.config.regions.clone(), Rc::new(Cell::new(0)));
+        let counter = pull_count.clone();
+        simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
+            let is_remote = recipients.iter().any(|&recipient| regions[recipient] != regions[sender]);
+            counter.update(|count| {
+                count + u64::from(is_remote && matches!(message, Message::StripeRequest { .. }))
+            });
+        }));
         require_normal_rounds(trial, &mut simulation, (&silent, 0))?;
-        trial.record_figure("pulls", pulls.borrow().len() as u64, 0);
+        trial.record_figure("pulls between regions", pull_count.get(), 0);
         Ok(())
     });
 }

@@ -1,0 +1,189 @@
+//! Requests the stripes that the relays did not deliver.
+//!
+//! A stripe is requested only from a peer that has announced it, and from one peer at a time. So a request never goes
+//! to a peer that is silent or still waiting, and none is made while all are slow.
+
+use tiercert_types::ValidatorIndex;
+
+use super::tree::Tree;
+use crate::{
+    coding::StripeSet,
+    message::Message,
+    overlay::{backoff::Backoff, outbox::Outbox},
+};
+
+struct Source {
+    peer: ValidatorIndex,
+    is_local: bool,
+    announced: StripeSet,
+    requested: StripeSet,
+    timeout_count: u32,
+}
+
+pub struct Pulls {
+    started_at_us: u64,
+    /// Each time from then at which a relay delivered or announced a new data stripe.
+    arrivals_us: Vec<u64>,
+    /// In the order of their first announcements, so the nearest of the remote ones comes first.
+    sources: Vec<Source>,
+    /// The timeouts of the requests to other regions, and of those within this one.
+    answer_backoffs: [Backoff; 2],
+    query_backoff: Backoff,
+    /// Whether the next announcement may cause a request at once.
+    pub is_overdue: bool,
+}
+
+impl Pulls {
+    pub fn new(now_us: u64) -> Self {
+        let (sources, answer_backoffs, query_backoff) = Default::default();
+        Self {
+            started_at_us: now_us,
+            arrivals_us: Vec::new(),
+            sources,
+            answer_backoffs,
+            query_backoff,
+            is_overdue: false,
+        }
+    }
+
+    pub fn record_progress(&mut self, now_us: u64) {
+        self.arrivals_us.push(now_us - self.started_at_us);
+    }
+
+    pub fn record_announcement(&mut self, peer: ValidatorIndex, announced: StripeSet, tree: &Tree) {
+        match self.sources.iter_mut().find(|source| source.peer == peer) {
+            Some(source) => source.announced |= announced,
+            None => {
+                let (is_local, requested) = (tree.is_local(peer), StripeSet::default());
+                self.sources.push(Source { peer, is_local, announced, requested, timeout_count: 0 });
+            }
+        }
+    }
+
+    /// How long the stripes of this block have taken so far, which is long where links or hosts are slow. It follows
+    /// from the median, so that a few late relays do not prolong it.
+    fn get_spread_us(&self) -> u64 {
+        self.arrivals_us
+            .get(self.arrivals_us.len().saturating_sub(1) / 2)
+            .map_or(0, |median_us| 2 * median_us)
+    }
+
+    /// The time at which a missing stripe trails the others by their spread and `quarter_count` quarters of `local_us`.
+    pub fn get_overdue_us(&self, quarter_count: u64, tree: &Tree) -> u64 {
+        self.started_at_us
+            + 2 * self.get_spread_us().min(tree.context.timeouts.pull_us)
+            + quarter_count * tree.context.timeouts.local_us / 4
+    }
+
+    /// Requests `needed_count` of the `missing` stripes once they are overdue.
+    ///
+    /// Those on which others wait go first: the region's repairers, and a relay that lacks a stripe for its cell.
+    /// The cell's repairers follow one by one, until one has announced that the body `is_in_cell`. Likewise across regions.
+    pub fn poll(
+        &mut self,
+        (missing, needed_count): (StripeSet, usize),
+        is_in_cell: bool,
+        tree: &Tree,
+        outbox: &mut Outbox,
+    ) {
+        let (rank, cell_rank) =
+            (tree.find_rank(tree.get_repairers()), tree.find_rank(tree.get_cell_repairers()));
+        let is_awaited =
+            rank.is_some() || !(tree.get_cell_stripes(tree.context.config.index) & missing).is_empty();
+        let quarter_count = cell_rank.map_or(4, |rank| if is_in_cell { (2 + rank).min(4) } else { 2 + rank });
+        let local_at_us = self.get_overdue_us(if is_awaited { 2 } else { quarter_count }, tree);
+        self.is_overdue = outbox.timers.poll(local_at_us);
+        if !self.is_overdue {
+            return;
+        }
+        let local = self.request_stripes(true, (missing, needed_count), tree, outbox);
+        let remote_at_us = self.get_overdue_us(6 * (rank.unwrap_or(0) + 1), tree);
+        if local.count() >= needed_count || !outbox.timers.poll(remote_at_us) {
+            return;
+        }
+        let remote =
+            self.request_stripes(false, (missing - local, needed_count - local.count()), tree, outbox);
+        let timeout_us = tree.context.timeouts.pull_us;
+        if (local | remote).count() < needed_count
+            && outbox.timers.poll(remote_at_us + timeout_us)
+            && let Some(attempt) = self.query_backoff.poll(timeout_us, &mut outbox.timers)
+        {
+            let repairers =
+                if cell_rank.or(rank).is_some() { tree.get_repairers() } else { tree.get_cell_repairers() };
+            let mut peers = tree.context.select(repairers, attempt as usize, 1);
+            peers.push(tree.context.select_pull_peer(attempt));
+            peers.extend(rank.map(|_| tree.proposal.header.get_proposer()));
+            peers.retain(|&peer| peer != tree.context.config.index);
+            send_request(peers, (missing, true), tree, outbox);
+        }
+    }
+
+    /// Uses the sources of this region if `is_local`, and otherwise the others. Returns what is requested from them.
+    fn request_stripes(
+        &mut self,
+        is_local: bool,
+        (missing, needed_count): (StripeSet, usize),
+        tree: &Tree,
+        outbox: &mut Outbox,
+    ) -> StripeSet {
+        let (context, timeouts) = (tree.context, &tree.context.timeouts);
+        let timeout_us =
+            2 * (timeouts.local_us + self.get_spread_us() + if is_local { 0 } else { timeouts.delay_us });
+        let backoff = &mut self.answer_backoffs[usize::from(is_local)];
+        let mut sources =
+            Vec::from_iter(self.sources.iter_mut().filter(|source| source.is_local == is_local));
+        let mut previous =
+            sources.iter().fold(StripeSet::default(), |all, source| all | source.requested) & missing;
+        let has_timer = !previous.is_empty();
+        if has_timer && backoff.poll(timeout_us, &mut outbox.timers).is_some() {
+            for source in sources.iter_mut().filter(|source| !(source.requested & missing).is_empty()) {
+                (source.announced, source.requested) = Default::default();
+                source.timeout_count += 1;
+            }
+            previous = StripeSet::default();
+        }
+
+        // Local sources of equal standing take turns, so that the requesters spread over them.
+        let (source_count, proposer) = (sources.len(), tree.proposal.header.get_proposer());
+        let get_standing = |source: &Source, index| {
+            let Source { peer, timeout_count, .. } = *source;
+            (
+                timeout_count,
+                !tree.is_expected_source(peer, index),
+                context.failures.is_avoided(peer),
+                peer == proposer,
+            )
+        };
+        let choose_source = |index: usize| {
+            let holders = (0..source_count).filter(|&position| sources[position].announced.contains(index));
+            let holders = holders.map(|position| (get_standing(sources[position], index), position));
+            let best = holders.clone().min()?.0;
+            let equal = Vec::from_iter(holders.filter(|holder| holder.0 == best));
+            let turn = if is_local { context.config.index.as_usize() + index } else { 0 };
+            Some((best, index, equal[turn % equal.len()].1))
+        };
+        let mut choices = Vec::from_iter((missing - previous).iter().filter_map(choose_source));
+        choices.sort_unstable();
+        choices.truncate(needed_count.saturating_sub(previous.count()));
+        choices.sort_by_key(|(_, _, position)| *position);
+        for group in choices.chunk_by(|first, second| first.2 == second.2) {
+            let (source, stripes) = (&mut sources[group[0].2], group.iter().map(|choice| choice.1).collect());
+            source.requested |= stripes;
+            send_request(vec![source.peer], (stripes, false), tree, outbox);
+        }
+        if !has_timer && !choices.is_empty() {
+            backoff.reschedule(outbox.timers.start(timeout_us));
+        }
+        previous | choices.iter().map(|choice| choice.1).collect()
+    }
+}
+
+fn send_request(
+    peers: Vec<ValidatorIndex>,
+    (stripes, is_query): (StripeSet, bool),
+    tree: &Tree,
+    outbox: &mut Outbox,
+) {
+    let (view, proposer) = (tree.proposal.header.get_view(), tree.proposal.header.get_proposer());
+    outbox.send(peers, Message::StripeRequest { view, proposer, stripes, is_query });
+}

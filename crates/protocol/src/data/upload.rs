@@ -1,0 +1,91 @@
+//! The order in which a proposer's stripes leave.
+//!
+//! Each stripe has a TCP connection of its own. Sent at once they would share the link, and the first data stripe
+//! would arrive no sooner than the last parity stripe. So only a window of them is unacknowledged.
+
+use crate::{
+    coding::{StripeLayout, StripeSet},
+    time::Timers,
+};
+
+/// What a link of 1 Gbit/s carries in a round trip of 2 ms.
+const WINDOW_BYTES: usize = 256 << 10;
+const MIN_WINDOW_STRIPE_COUNT: usize = 4;
+
+pub struct Upload {
+    stripe_count: usize,
+    window_count: usize,
+    released_count: usize,
+    /// The stripes that were acknowledged, or have timed out.
+    settled: StripeSet,
+    progress_at_us: u64,
+}
+
+impl Upload {
+    pub fn new(layout: &StripeLayout) -> Self {
+        let stripe_count = layout.hashes.len();
+        let window_count = match layout.is_copied() {
+            true => stripe_count,
+            false => (WINDOW_BYTES / layout.get_stripe_bytes())
+                .min(layout.get_data_count())
+                .max(MIN_WINDOW_STRIPE_COUNT),
+        };
+        Self {
+            stripe_count,
+            window_count,
+            released_count: 0,
+            settled: StripeSet::default(),
+            progress_at_us: 0,
+        }
+    }
+
+    pub fn acknowledge(&mut self, stripes: StripeSet) {
+        self.settled |= stripes & self.get_released();
+    }
+
+    pub fn get_released(&self) -> StripeSet {
+        StripeSet::below(self.released_count)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.released_count == self.stripe_count
+    }
+
+    /// Returns the stripes to send now. After `timeout_us` without any, the unacknowledged ones leave the window.
+    pub fn release_stripes(&mut self, timeout_us: u64, now_us: u64, timers: &mut Timers) -> StripeSet {
+        let previous = self.get_released();
+        if self.progress_at_us + timeout_us <= now_us {
+            self.settled = previous;
+        }
+        self.released_count = (self.settled.count() + self.window_count).min(self.stripe_count);
+        if self.get_released() != previous {
+            self.progress_at_us = now_us;
+        }
+        if !self.is_finished() {
+            timers.wake_at(self.progress_at_us + timeout_us);
+        }
+        self.get_released() - previous
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiercert_types::Parameters;
+
+    use super::*;
+    use crate::time::Time;
+
+    #[test]
+    fn acknowledgements_and_timeouts_move_the_window() {
+        let (layout, _) = StripeLayout::encode(&vec![1; 1 << 20].into(), &Parameters::default(), 100);
+        let (mut upload, mut timers) = (Upload::new(&layout), Timers::new(Time::default()));
+        let mut release = |acknowledged: &[usize], now_us| {
+            upload.acknowledge(acknowledged.iter().copied().collect());
+            Vec::from_iter(upload.release_stripes(100, now_us, &mut timers).iter())
+        };
+        assert_eq!(release(&[], 0), [0, 1, 2, 3]);
+        assert_eq!(release(&[2, 20], 10), [4]);
+        assert!(release(&[2], 109).is_empty());
+        assert_eq!(release(&[], 110), [5, 6, 7, 8]);
+    }
+}

@@ -1,0 +1,161 @@
+//! Who passes on each stripe of a block.
+//!
+//! A *lane* is one validator of each region. They keep connections to each other open, and carry one stripe index.
+//! Each view draws one of a few lanes for each index. So faulty relays never hold all stripes for long, although
+//! nobody detects them, and the change opens no connection.
+
+use std::sync::Arc;
+
+use tiercert_types::{Bitmap, ValidatorIndex, View};
+
+use crate::{
+    coding::{MAX_DATA_STRIPE_COUNT, MAX_STRIPE_COUNT},
+    topology::Topology,
+};
+
+/// If a third of the validators fail, all repairers of a region do with a probability of 0.14%.
+pub const REPAIRER_COUNT: usize = 6;
+/// The most lanes of one stripe index. A *row* has one lane for each index.
+const MAX_ROW_COUNT: usize = 4;
+/// Within a host, messages cost more than bytes. So its cell has few relays, each with several stripes.
+const HOST_RELAY_COUNT: usize = 3;
+const HOST_REPAIRER_COUNT: usize = 8;
+
+/// The finalizer of SplitMix64.
+pub(super) fn mix_bits(key: u64) -> u64 {
+    let key = key.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let key = (key ^ key >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (key ^ key >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
+}
+
+fn draw_index(seed: u64, salt: usize, count: usize) -> usize {
+    (mix_bits(seed << 16 | salt as u64) >> 32) as usize % count
+}
+
+/// Returns the member of `order` in `lane`. The substitute for an inactive one changes no other lane.
+fn find_lane_member(order: &[ValidatorIndex], lane: u64, active: &Bitmap) -> ValidatorIndex {
+    let position = (lane % order.len() as u64) as usize;
+    let drawn = (0..order.len()).map(|attempt| draw_index(lane, attempt, order.len()));
+    let positions =
+        [position, position + MAX_DATA_STRIPE_COUNT].into_iter().chain(drawn).chain(0..order.len());
+    let mut candidates = positions.map(|position| order[position % order.len()]);
+    candidates.find(|&candidate| active.contains(candidate)).unwrap_or(order[position])
+}
+
+struct RegionRelays {
+    /// The region's member of each lane, row by row.
+    lanes: Vec<ValidatorIndex>,
+    repairers: Vec<ValidatorIndex>,
+    cells: Vec<usize>,
+}
+
+pub struct Relays {
+    topology: Arc<Topology>,
+    /// Whether a view takes its lanes from several rows. The rows of small regions overlap, so that would give
+    /// some validators several stripes and others none.
+    mixes_rows: bool,
+    regions: Vec<RegionRelays>,
+    /// The repairers of each cell. The first ones are also its relays.
+    cell_repairers: Vec<Vec<ValidatorIndex>>,
+}
+
+impl Relays {
+    /// `assign_in_cell` returns the given number of active members of a cell.
+    pub(super) fn new(
+        topology: Arc<Topology>,
+        (term, active): (u64, &Bitmap),
+        repairers: impl Iterator<Item = Vec<ValidatorIndex>>,
+        assign_in_cell: impl Fn(usize, usize) -> Vec<ValidatorIndex>,
+    ) -> Self {
+        let disjoint_count = (topology.get_mean_region_size() / MAX_STRIPE_COUNT).min(MAX_ROW_COUNT);
+        let mixes_rows = disjoint_count > 1;
+        let lane_count = MAX_STRIPE_COUNT * if mixes_rows { disjoint_count } else { MAX_ROW_COUNT };
+        let build_region = |(region, repairers): (usize, _)| {
+            let order = topology.spread_over_hosts(&topology.regions[region]);
+            // Each term replaces one row.
+            let lanes = (0..lane_count as u64)
+                .map(|lane| term.wrapping_mul(MAX_STRIPE_COUNT as u64).wrapping_add(lane));
+            RegionRelays {
+                lanes: lanes.map(|lane| find_lane_member(&order, lane, active)).collect(),
+                repairers,
+                cells: (0..topology.cells.len())
+                    .filter(|&cell| topology.cells[cell].region == region)
+                    .collect(),
+            }
+        };
+        let regions: Vec<_> = repairers.enumerate().map(build_region).collect();
+        let list_repairers = |cell: usize| match &regions[topology.cells[cell].region] {
+            region if region.cells.len() == 1 => region.repairers.clone(),
+            _ if topology.is_host_cell(cell) => assign_in_cell(cell, HOST_REPAIRER_COUNT),
+            _ => assign_in_cell(cell, MAX_DATA_STRIPE_COUNT),
+        };
+        let cell_repairers = (0..topology.cells.len()).map(list_repairers).collect();
+        Self { topology, mixes_rows, regions, cell_repairers }
+    }
+
+    /// Returns the relay of each stripe.
+    pub fn list_relays(&self, region: usize, view: View) -> [ValidatorIndex; MAX_STRIPE_COUNT] {
+        let lanes = &self.regions[region].lanes;
+        std::array::from_fn(|stripe| {
+            let row =
+                draw_index(view.0, if self.mixes_rows { stripe } else { 0 }, lanes.len() / MAX_STRIPE_COUNT);
+            lanes[row * MAX_STRIPE_COUNT + stripe]
+        })
+    }
+
+    pub fn get_repairers(&self, region: usize) -> &[ValidatorIndex] {
+        &self.regions[region].repairers
+    }
+
+    pub fn get_cells(&self, region: usize) -> &[usize] {
+        &self.regions[region].cells
+    }
+
+    /// Returns the relays that take the data stripes in turn, or `None` for the only cell of a region, which the
+    /// region's relays serve.
+    pub fn get_cell_relays(&self, cell: usize) -> Option<&[ValidatorIndex]> {
+        let count = if self.topology.is_host_cell(cell) { HOST_RELAY_COUNT } else { MAX_DATA_STRIPE_COUNT };
+        (self.get_cells(self.topology.cells[cell].region).len() > 1)
+            .then(|| &self.cell_repairers[cell][..count])
+    }
+
+    pub fn get_cell_repairers(&self, cell: usize) -> &[ValidatorIndex] {
+        &self.cell_repairers[cell]
+    }
+
+    /// Returns the validators to which `repairer` announces a complete body: all other repairers of regions, and a
+    /// third of those of its region's cells. So each of the latter hears from two.
+    pub fn list_dependents(&self, repairer: ValidatorIndex) -> Vec<ValidatorIndex> {
+        let RegionRelays { repairers, cells, .. } = &self.regions[self.topology.get_region(repairer)];
+        let Some(rank) = repairers.iter().position(|&other| other == repairer) else { return Vec::new() };
+        let step = repairers.len().div_ceil(2);
+        let in_cells = cells
+            .iter()
+            .flat_map(|&cell| self.cell_repairers[cell].iter().skip((rank + cell) % step).step_by(step));
+        in_cells.chain(self.regions.iter().flat_map(|region| &region.repairers)).copied().collect()
+    }
+
+    /// The peers to which `validator` sends stripes or announcements while nothing fails, other than as a proposer.
+    pub fn list_peers(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
+        let (home, cell) =
+            (&self.regions[self.topology.get_region(validator)], self.topology.get_cell(validator));
+        let mut peers = self.list_dependents(validator);
+        for lane in (0..home.lanes.len()).filter(|&lane| home.lanes[lane] == validator) {
+            let stripe = lane % MAX_STRIPE_COUNT;
+            let cell_relays = home.cells.iter().filter_map(|&cell| self.get_cell_relays(cell));
+            let cell_relays = cell_relays.filter(|_| stripe < MAX_DATA_STRIPE_COUNT);
+            peers.extend(cell_relays.map(|relays| relays[stripe % relays.len()]));
+            peers.extend(self.regions.iter().map(|region| region.lanes[lane]));
+            peers.extend(&home.repairers);
+        }
+        if self.get_cell_relays(cell).is_none_or(|relays| relays.contains(&validator)) {
+            peers.extend(&self.topology.cells[cell].members);
+        }
+        peers
+    }
+
+    /// The peers to which a proposer of `region` sends its block of `view`.
+    pub fn list_proposer_peers(&self, region: usize, view: View) -> Vec<ValidatorIndex> {
+        [&self.list_relays(region, view), self.get_repairers(region)].concat()
+    }
+}
