@@ -304,6 +304,10 @@ pub struct Resources {
     /// The mean duration of one `fdatasync`.
     pub sync_wait_ms: f64,
     pub syncs_per_validator_block: f64,
+    /// This and the next two are `None` without a block, and in a summary of version 0.2.0 or earlier.
+    pub messages_per_validator_block: Option<f64>,
+    pub handshakes_per_validator_block: Option<f64>,
+    pub signature_checks_per_validator_block: Option<f64>,
     pub view_timeouts: u64,
     pub hedges: u64,
     /// Over all validators that ran in the measured window.

@@ -82,6 +82,21 @@ pub(super) fn evaluate_expectations(
             busiest_cpu_ms.and(Some(summary.resources.cpu_ms_per_validator_block_without_combine)),
         ),
         ("max_busiest_cpu_ms_per_block", expect.max_busiest_cpu_ms_per_block, busiest_cpu_ms),
+        (
+            "max_messages_per_block",
+            expect.max_messages_per_block,
+            summary.resources.messages_per_validator_block,
+        ),
+        (
+            "max_handshakes_per_block",
+            expect.max_handshakes_per_block,
+            summary.resources.handshakes_per_validator_block,
+        ),
+        (
+            "max_signature_checks_per_block",
+            expect.max_signature_checks_per_block,
+            summary.resources.signature_checks_per_validator_block,
+        ),
     ];
     let best_mbit_s = transactions.best_warmup_throughput_mbit_s.filter(|&best_mbit_s| best_mbit_s > 0.0);
     let throughput_fraction = transactions.throughput_mbit_s.zip(best_mbit_s).map(|(own, best)| own / best);

@@ -108,6 +108,11 @@ impl<'a> ClusterUsage<'a> {
         let cpu_ms = self.compute_per_validator_block(|usage| usage.cpu_us) / 1e3;
         let combine_ms = self.compute_per_validator_block(|usage| usage.statistics.combine_cpu_us) / 1e3;
         let sync_wait_ms = self.sum_counter(|usage| usage.statistics.sync_wait_us) as f64 / 1e3;
+        // Every block takes signature checks, so a history without them is from a version that did not count them.
+        let has_counts = self.compute_per_block(|usage| usage.statistics.signature_checks) > 0.0;
+        let compute_count = |get_counter: fn(&ValidatorUsage) -> u64| {
+            has_counts.then(|| self.compute_per_validator_block(get_counter))
+        };
         Resources {
             cpu_cores: self.compute_rate(|usage| usage.cpu_us as f64) / 1e6,
             max_validator_rss_mb: per_validator.rss_mb.max,
@@ -127,6 +132,9 @@ impl<'a> ClusterUsage<'a> {
                 self.sum_counter(|usage| usage.statistics.syncs) as f64,
             ),
             syncs_per_validator_block: self.compute_per_validator_block(|usage| usage.statistics.syncs),
+            messages_per_validator_block: compute_count(|usage| usage.statistics.messages_sent),
+            handshakes_per_validator_block: compute_count(|usage| usage.statistics.handshakes),
+            signature_checks_per_validator_block: compute_count(|usage| usage.statistics.signature_checks),
             view_timeouts: self.sum_counter(|usage| usage.statistics.view_timeouts),
             hedges: self.sum_counter(|usage| usage.statistics.hedges),
             per_validator,

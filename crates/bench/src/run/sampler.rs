@@ -56,7 +56,7 @@ impl Sampler {
             add_differences!(
                 view_timeouts hedges combine_cpu_us shares_checked bad_shares_sent bad_shares_rejected
                 bad_signatures_rejected bytes_sent cross_region_bytes_sent disk_bytes_written syncs sync_wait_us
-                handshakes messages_sent
+                handshakes messages_sent signature_checks
             );
             total.max_backlog = total.max_backlog.max(reading.max_backlog);
             total.max_share_fraction = total.max_share_fraction.max(reading.max_share_fraction);

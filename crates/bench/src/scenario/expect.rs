@@ -61,6 +61,13 @@ pub struct Expect {
     /// The same for the busiest validator.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_busiest_cpu_ms_per_block: Option<f64>,
+    /// This and the next two are the mean counts of a validator for a block.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_messages_per_block: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_handshakes_per_block: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_signature_checks_per_block: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settled: Option<Settled>,
 }

@@ -215,3 +215,22 @@ fn limits_on_costs_and_the_start_are_missed_without_a_measurement() {
     assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), expected);
     assert!(format_summary(&run.summarize()).contains("amplification not measured"));
 }
+
+#[test]
+fn limits_on_counts_apply_to_the_mean_of_a_validator_and_block() {
+    let mut run = Run::new();
+    run.override_scenario(&[
+        "expect={ max_handshakes_per_block = 1, max_messages_per_block = 20, max_signature_checks_per_block = 6 }",
+    ]);
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), [(None, false); 3]);
+    run.add_event(Event::HostUsage(HostUsage { span_s: 2.0, ..Default::default() }));
+    for messages_sent in [40, 160] {
+        let mut usage = ValidatorUsage { running_s: 2.0, ..Default::default() };
+        let statistics = &mut usage.statistics;
+        (statistics.handshakes, statistics.messages_sent, statistics.signature_checks) =
+            (2, messages_sent, 20);
+        run.add_event(Event::ValidatorUsage(Box::new(usage)));
+    }
+    let expected = [(Some(0.5), true), (Some(25.0), false), (Some(5.0), true)];
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), expected);
+}
