@@ -63,7 +63,7 @@ impl Forger {
                 votes.aggregate.signers = Bitmap::full(self.validator_count)
             }
             _ if !faults.corrupt_combine => {}
-            Message::ShardVotes { votes: certificate, .. } | Message::Certificate(certificate) => {
+            Message::Votes(certificate) | Message::Certificate(certificate) => {
                 certificate.aggregate.signature = self.forge_point();
             }
             Message::Full(proof) => proof.full.signature = self.forge_point(),

@@ -29,14 +29,13 @@ fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
     match message {
         Message::Stripes { proposal, .. } => proposal.header.get_proposer() != index,
         Message::Transactions { hop, .. } => matches!(hop, Hop::Region | Hop::Direct),
-        Message::ShardVotes { .. }
+        Message::Votes(_)
         | Message::Certificate(_)
         | Message::ProposalSignature(_)
         | Message::Full(_)
         | Message::CheckedShares { .. }
         | Message::MergeRequest { .. }
         | Message::PartialSum { .. }
-        | Message::VoteReminder
         | Message::Activity(_) => true,
         _ => false,
     }

@@ -122,7 +122,7 @@ impl Budget {
             FinalRequest { .. } | BlockRequest { .. } | StripeRequest { .. } => {
                 return Some(Account::Transfers);
             }
-            Progress(_) | Probe { .. } | ResendRequest { .. } | VoteReminder | RecoveryRequest { .. } => {
+            Progress(_) | Probe { .. } | ResendRequest { .. } | RecoveryRequest { .. } => {
                 return Some(Account::Requests);
             }
             _ => return None,

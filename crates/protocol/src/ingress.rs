@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
-use tiercert_types::{Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, ValidatorIndex};
+use tiercert_types::{Aggregate, Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, ValidatorIndex};
 
 use crate::{
     budget::{Account, Budget, LARGE_MESSAGE_BYTES, get_message_cost_us},
@@ -20,7 +20,7 @@ use crate::{
         BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, ShareRoute, VerifiedMessage,
         VerifiedProposal,
     },
-    overlay::{context::Context, outbox::Outbox},
+    overlay::{context::Context, goal::Goal, outbox::Outbox, results::Results},
     recovery::Surveys,
     schedule::MAX_EVIDENCE_COUNT,
     sync::Fetcher,
@@ -43,6 +43,7 @@ fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
 /// The parts whose state decides what is needed.
 pub struct Ingress<'a> {
     pub config: &'a Config,
+    pub results: &'a mut Results,
     pub budget: &'a mut Budget,
     pub verifier: &'a Verifier,
     pub chain: &'a Chain,
@@ -81,6 +82,9 @@ impl Ingress<'_> {
             if let Message::Final { proof, .. } = &message {
                 self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, context);
             }
+            if let Some(goal) = Goal::for_result(&message) {
+                self.results.record_delivery(sender, goal, context, outbox);
+            }
             Ok((self.verify(message)?, account))
         });
         match result {
@@ -105,11 +109,18 @@ impl Ingress<'_> {
             |bitmap: &Bitmap, other| bitmap.iter_validators().all(|member| is_in_shard_of(member, other));
         match message {
             Message::Vote { is_direct: false, .. } => self.config.is_shard_member(sender),
-            Message::ShardVotes { votes: Certificate { aggregate, .. }, is_relayed } => {
-                let first_signer =
-                    aggregate.signers.iter_validators().next().filter(|_| is_set(&aggregate.signers));
-                first_signer.is_some_and(|first| {
-                    is_in_one_shard(&aggregate.signers, if *is_relayed { first } else { sender })
+            Message::Votes(Certificate { aggregate: Aggregate { signers, .. }, .. }) => {
+                signers.iter_validators().next().filter(|_| is_set(signers)).is_some_and(|first| {
+                    let origin = topology.get_region(first);
+                    match topology.get_region(sender) == self.config.region {
+                        true => is_in_one_shard(signers, sender),
+                        false => {
+                            origin != self.config.region
+                                && signers
+                                    .iter_validators()
+                                    .all(|signer| topology.get_region(signer) == origin)
+                        }
+                    }
                 })
             }
             Message::Activity(votes) => is_set(&votes.aggregate.signers),
@@ -207,10 +218,10 @@ impl Ingress<'_> {
                 Message::Vote { statement, signature, attempt, is_direct }
             }
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
-            Message::ShardVotes { votes, is_relayed } => Message::ShardVotes { votes, is_relayed },
+            Message::Votes(votes) => Message::Votes(votes),
             Message::ProposalSignature(signature) => Message::ProposalSignature(signature),
             Message::Activity(votes) => Message::Activity(votes),
-            Message::VoteReminder => Message::VoteReminder,
+
             Message::Probe { sent_at_us } => Message::Probe { sent_at_us },
             Message::ProbeReply { sent_at_us, delays_us } => Message::ProbeReply { sent_at_us, delays_us },
             Message::Share { block_id, share, attempt, is_direct } => {

@@ -43,6 +43,10 @@ impl Log {
         }
     }
 
+    pub fn is_syncing(&self) -> bool {
+        self.completed_sync < self.requested_sync
+    }
+
     pub fn is_synced(&self, sync_id: SyncId) -> bool {
         sync_id <= self.completed_sync
     }

@@ -155,8 +155,6 @@ pub enum Hop {
 pub enum ShareRoute {
     /// From their checker.
     Regular,
-    /// From a checker to which their owners repeated them.
-    Hedged,
     /// From a merger of another region, which has not checked them.
     Relayed,
 }
@@ -238,19 +236,13 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         statement: Statement,
         is_share: bool,
     },
-    /// The aggregate of one shard, from one of its members or relayed by an aggregator. It proves nothing by
-    /// itself, and is verified as part of a quorum.
-    ShardVotes {
-        votes: Certificate,
-        is_relayed: bool,
-    },
+    /// The votes of a shard from its combiner, or those of a region from an aggregator. The sender has verified them.
+    Votes(Certificate),
     Certificate(C),
     /// Answers a vote for another block of the view, or is one half of a proof of equivocation.
     ProposalSignature(ProposalSignature),
-    /// The commit votes that reached an aggregator in time. They need not be a quorum.
+    /// The commit votes of its region that reached an aggregator in time.
     Activity(Certificate),
-    /// The sender, an aggregator, lacks the recipient's vote and many others of its shard.
-    VoteReminder,
     Probe {
         sent_at_us: u64,
     },

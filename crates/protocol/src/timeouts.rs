@@ -1,24 +1,48 @@
 //! The durations of the protocol, in microseconds. Comments give the values at the default parameters.
+//!
+//! `hedge_us` follows the measured time from a vote or share to its certificate. `local_us` follows the part of that
+//! which the network does not explain, and the time of this validator's own syncs.
 
 use crate::config::Config;
 
-/// How long a combiner waits for the rest of its shard after the first vote. A checker waits twice as long.
-pub const BATCH_DELAY_US: u64 = 16_000;
-/// How long one set of fallback collectors and mergers serves, in units of the unstretched `hedge_us`. It
-/// outlasts the stretched one, so that all senders meet at each collector.
-const FALLBACK_TERM_HEDGES: u64 = 5;
-const MAX_STRETCH: u64 = 3;
+/// For how long a peer counts as failed, at least, unless it shows that it works.
+pub const FAILURE_US: u64 = 60_000_000;
+/// Likewise after it has passed on something invalid that it need not have verified.
+pub const SUSPICION_US: u64 = 4_000_000;
+
+/// Faulty role holders can delay certificates, but not this validator's syncs. So `hedge_us` is at most these
+/// multiples of its least value and of the time of a sync, added up.
+const MAX_HEDGE_FACTORS: (u64, u64) = (4, 8);
+
+/// The latest measurements of one duration.
+#[derive(Clone, Copy, Default)]
+struct Samples([u32; 16]);
+
+impl Samples {
+    fn insert(&mut self, duration_us: u64) {
+        self.0.rotate_right(1);
+        self.0[0] = duration_us.try_into().unwrap_or(u32::MAX);
+    }
+
+    /// The second highest, because one long sample may be the wait for a failover.
+    fn get_high_us(mut self) -> u64 {
+        self.0.sort_unstable();
+        self.0[self.0.len() - 2].into()
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Timeouts {
     /// The longest one-way delay: 150 ms.
     pub delay_us: u64,
     pub block_interval_us: u64,
-    /// For an answer from the same region: 37.5 ms.
+    /// For an answer from the same region: 37.5 ms, and more on slow hosts.
     pub local_us: u64,
-    /// Between two pulls: 150 ms, stretched like `hedge_us`.
+    /// How long a combiner waits for the rest of its shard: 16 ms, growing like `local_us`. A checker waits twice as long.
+    pub batch_us: u64,
+    /// Between two pulls: 150 ms, growing like `hedge_us`.
     pub pull_us: u64,
-    /// Between two attempts to send a vote or share: 400 ms, stretched while the overlay is slow.
+    /// Between two attempts to send a vote or share: 1.5 times the measured time, and at least 300 ms.
     pub hedge_us: u64,
     /// For a request and its answer over a new connection: 1,100 ms.
     pub connect_us: u64,
@@ -42,24 +66,27 @@ pub struct Timeouts {
     pub staleness_us: u64,
     /// The time from a submission to its block, with one slot to spare: 1,600 ms.
     pub inclusion_us: u64,
+    certificate_samples: Samples,
+    sync_samples: Samples,
 }
 
 fn get_base_hedge_us(delay_us: u64) -> u64 {
-    2 * delay_us + 100_000
+    (2 * delay_us).max(200_000)
 }
 
 impl Timeouts {
     pub fn new(config: &Config) -> Self {
         let delay_us = config.parameters.max_delay_ms.max(50) * 1000;
         let block_interval_us = config.slots.interval_ms * 1000;
-        Self {
+        let mut timeouts = Self {
             delay_us,
             block_interval_us,
-            local_us: (delay_us / 4).max(30_000),
-            pull_us: delay_us,
-            hedge_us: get_base_hedge_us(delay_us),
+            local_us: 0,
+            batch_us: 0,
+            pull_us: 0,
+            hedge_us: 0,
             connect_us: 6 * delay_us + 200_000,
-            fallback_term_us: (FALLBACK_TERM_HEDGES * get_base_hedge_us(delay_us)).max(2_000_000),
+            fallback_term_us: (7 * get_base_hedge_us(delay_us)).max(2_000_000),
             proposal_us: delay_us + 300_000,
             punctual_proposal_us: delay_us + 200_000,
             body_us: 3 * delay_us + 300_000,
@@ -68,7 +95,11 @@ impl Timeouts {
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
             staleness_us: block_interval_us.max(500_000) + (8 * delay_us + 1_300_000).max(2_500_000),
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
-        }
+            certificate_samples: Samples::default(),
+            sync_samples: Samples::default(),
+        };
+        timeouts.apply_samples();
+        timeouts
     }
 
     /// With long block intervals, a lost transaction must still be repeated before its expiry.
@@ -81,20 +112,26 @@ impl Timeouts {
         (self.block_interval_us + self.hedge_us).min(self.quorum_us)
     }
 
-    pub fn is_stretched(&self) -> bool {
-        self.hedge_us > get_base_hedge_us(self.delay_us) * 3 / 2
+    /// Takes the time from a vote or share to its certificate. Beyond `hedge_us` that may be the wait for a hedge,
+    /// which a longer timeout would prolong, so the timeout grows by at most half at a time.
+    pub fn observe_certificate(&mut self, elapsed_us: u64) {
+        self.certificate_samples.insert(elapsed_us.min(self.hedge_us));
+        self.apply_samples();
     }
 
-    /// Adapts to the time from a vote to a certificate that arrived on the primary path.
-    ///
-    /// A latency beyond `hedge_us` may be the wait for a hedge past a silent peer, which each stretch would
-    /// prolong, so it counts only up to `hedge_us`. The intervals grow quickly and shrink slowly.
-    pub fn observe_latency(&mut self, latency_us: u64) {
-        let base_us = get_base_hedge_us(self.delay_us);
-        let latency_us = latency_us.min(self.hedge_us);
-        let target_us = (latency_us * 5 / 4).clamp(base_us, MAX_STRETCH * base_us);
-        let weight = if target_us > self.hedge_us { 2 } else { 4 };
-        self.hedge_us = (self.hedge_us * (weight - 1) + target_us) / weight;
+    pub fn observe_sync(&mut self, elapsed_us: u64) {
+        self.sync_samples.insert(elapsed_us.min(self.hedge_us));
+        self.apply_samples();
+    }
+
+    fn apply_samples(&mut self) {
+        let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
+        let max_us = MAX_HEDGE_FACTORS.0 * base_us + MAX_HEDGE_FACTORS.1 * sync_us;
+        let certificate_us = self.certificate_samples.get_high_us();
+        self.hedge_us = (certificate_us * 3 / 2).clamp(base_us + 2 * sync_us, max_us);
         self.pull_us = self.delay_us * self.hedge_us / base_us;
+        self.local_us =
+            (self.delay_us / 4).max(30_000).max(2 * sync_us).max(certificate_us.saturating_sub(base_us));
+        self.batch_us = self.local_us * 3 / 7;
     }
 }

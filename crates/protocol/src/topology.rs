@@ -116,10 +116,14 @@ impl Topology {
         }
     }
 
-    /// How long roles last. A change opens connections at every validator and slows about
-    /// ten rounds, by more in a larger set.
+    /// How long a validator holds a role.
     pub fn get_term_views(&self) -> u64 {
         (4 * self.validator_count as u64).max(256)
+    }
+
+    /// A quorum that can do without three whole shards needs only half the redundancy in each.
+    pub fn get_combiner_count(&self) -> usize {
+        if self.shards.len() > 9 { self.redundancy.div_ceil(2) } else { self.redundancy }
     }
 
     pub fn get_shard(&self, validator: ValidatorIndex) -> usize {

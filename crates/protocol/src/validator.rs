@@ -25,6 +25,8 @@ use crate::{
     overlay::{
         Overlay,
         context::Context,
+        failures::Failure,
+        goal::Goal,
         outbox::{Outbox, Report},
     },
     presigning::Presigning,
@@ -33,6 +35,7 @@ use crate::{
     sync::{Fetcher, ViewStatus, serve_blocks},
     threshold::Threshold,
     time::{Time, Timers},
+    timeouts::SUSPICION_US,
     traces::{TRACE_COUNT, Traces},
 };
 
@@ -56,6 +59,7 @@ pub struct Validator {
     readiness: Readiness,
     traces: Traces,
     deadline_us: u64,
+    sync_started_at_us: Option<u64>,
     /// The time of the last pass, if it had no effect and no input since then has needed another.
     settled_at: Option<Time>,
     max_backlog: u64,
@@ -104,6 +108,7 @@ impl Validator {
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
             settled_at: None,
+            sync_started_at_us: None,
             max_backlog: 0,
             outbox: Outbox::new(config.clone(), now),
             budget: Budget::default(),
@@ -125,7 +130,12 @@ impl Validator {
                 let needs_pass = self.handle_bytes(sender, &bytes) | self.apply_reports();
                 self.settled_at = settled_at.filter(|_| !needs_pass && !self.outbox.has_output());
             }
-            Input::Synced(sync_id) => self.log.handle_synced(sync_id),
+            Input::Synced(sync_id) => {
+                self.log.handle_synced(sync_id);
+                if let Some(started_at_us) = self.sync_started_at_us.take() {
+                    self.context.timeouts.observe_sync(now.monotonic_us - started_at_us);
+                }
+            }
             Input::JobFinished(result) => {
                 self.threshold.handle_job_result(result, &self.context, &mut self.outbox)
             }
@@ -171,6 +181,9 @@ impl Validator {
         });
         (self.deadline_us, self.settled_at) =
             (self.outbox.timers.get_deadline_us(), (!has_effect).then_some(now));
+        if self.log.is_syncing() {
+            self.sync_started_at_us.get_or_insert(now.monotonic_us);
+        }
         has_effect
     }
 
@@ -179,14 +192,23 @@ impl Validator {
         let Self { context, outbox, budget, .. } = self;
         let (reports, now_us) = (outbox.take_reports(), context.now.monotonic_us);
         for &(peer, report) in &reports {
+            let failures = &mut context.failures;
             match report {
-                Report::Late => context.failures.report_late(peer),
-                Report::Suspected => context.failures.suspect(peer),
-                Report::InvalidSignature | Report::InvalidVote { .. } => context.failures.blame_signer(peer),
-                Report::InvalidRelay => context.failures.blame_relay(peer),
+                Report::Failure(failure) => {
+                    if failure == Failure::Invalid && !failures.is_suspected(peer) {
+                        tracing::warn!(%peer, "a validator passed on invalid data: it is avoided for up to two minutes");
+                    }
+                    failures.insert(peer, failure, failures.duration_us)
+                }
+                Report::Recovery(failure) => failures.remove(peer, failure),
+                Report::Suspicion => failures.insert(peer, Failure::Invalid, SUSPICION_US),
+                Report::InvalidSignature | Report::InvalidVote { .. } => {}
             }
-            if matches!(report, Report::InvalidSignature | Report::InvalidVote { .. } | Report::InvalidRelay)
-            {
+            if matches!(
+                report,
+                Report::InvalidSignature | Report::InvalidVote { .. } | Report::Failure(Failure::Invalid)
+            ) {
+                failures.count_invalid_input(peer);
                 budget.charge_invalid_input(peer, now_us);
             }
             if let Report::InvalidVote { statement, is_share } = report
@@ -263,12 +285,14 @@ impl Validator {
     /// and the stripes between the first and the last.
     fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) -> bool {
         let Self { config, budget, verifier, chain, proposals, fetcher, surveys, context, outbox, .. } = self;
-        let (was_avoided, revision) = (context.failures.is_avoided(sender), chain.get_revision());
+        let (was_down, revision, results) =
+            (context.failures.is_down(sender), chain.get_revision(), &mut self.overlay.results);
         context.failures.set_reachable(sender, true);
-        let (message, account) = Ingress { config, budget, verifier, chain, proposals, fetcher, surveys }
-            .admit(sender, bytes, context, outbox)
-            .unzip();
-        let needs_pass = was_avoided
+        let (message, account) =
+            Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }
+                .admit(sender, bytes, context, outbox)
+                .unzip();
+        let needs_pass = was_down
             || match &message {
                 // The fetcher notes the arrival of a stored block, even if it is rejected.
                 None => Message::has_final_tag(bytes),
@@ -289,9 +313,7 @@ impl Validator {
     }
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
-        if let Message::Vote { statement, .. }
-        | Message::ShardVotes { votes: Certificate { statement, .. }, .. } = message
-        {
+        if let Message::Vote { statement, .. } | Message::Votes(Certificate { statement, .. }) = message {
             self.agreement.equivocation.observe_vote(
                 (sender, statement),
                 &self.proposals,
@@ -300,6 +322,9 @@ impl Validator {
             );
         }
         let Self { chain, context, outbox, overlay, threshold, proposals, .. } = self;
+        if let Some(goal) = Goal::for_input(&message).filter(|_| sender != self.config.index) {
+            overlay.results.subscribe(sender, goal, chain, outbox);
+        }
         match message {
             Message::Final { block, proof } => {
                 self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, context)
@@ -338,41 +363,29 @@ impl Validator {
             Message::StripeRequest { view, proposer, stripes, is_query } => {
                 proposals.handle_request(sender, (view, proposer), (stripes, is_query), context, outbox)
             }
-            Message::Vote { statement, signature, is_direct: true, .. } => {
-                overlay.handle_direct_vote(sender, (statement, signature), chain, context)
-            }
-            Message::Vote { statement, signature, attempt, .. } => {
-                overlay.handle_member_vote(sender, (statement, signature), attempt, chain, context, outbox)
+            Message::Vote { statement, signature, attempt, is_direct } => {
+                overlay.handle_vote(sender, (statement, signature), (attempt, is_direct), chain, context)
             }
             Message::ResendRequest { statement, is_share: false } => {
-                overlay.handle_resend_request(sender, statement, context, outbox)
+                overlay.handle_resend_request(sender, statement, outbox)
             }
             Message::ResendRequest { statement, is_share: true } => {
-                threshold.handle_resend_request(sender, statement, context, outbox)
+                threshold.handle_resend_request(sender, statement, outbox)
             }
-            Message::ShardVotes { votes, is_relayed } => {
-                overlay.handle_shard_votes(sender, votes, is_relayed, chain, context, outbox)
-            }
-            Message::Certificate(certificate) => {
-                overlay.observe_certificate_sender(sender, context);
-                self.accept_certificate(&certificate, sender);
-            }
+            Message::Votes(votes) => overlay.handle_votes(sender, votes, chain, context),
+            Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
-            Message::VoteReminder => {
-                if overlay.handle_reminder(sender, context)
-                    && proposals.get_arrival(chain.get_view()) == Arrival::Nothing
-                {
-                    self.fetcher.pull_view_from(sender);
-                }
-            }
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],
                 Message::ProbeReply { sent_at_us, delays_us: context.delays.get_own_row_us() },
             ),
             Message::ProbeReply { sent_at_us, delays_us } => {
-                let (region, now_us) = (self.config.topology.get_region(sender), context.now.monotonic_us);
-                if overlay.finish_probe(sender, sent_at_us) {
-                    context.delays.record_round_trip(region, now_us - sent_at_us, delays_us)
+                if let Some(round_trip_us) = overlay.handle_probe_reply(sender, sent_at_us, context) {
+                    context.delays.record_round_trip(
+                        self.config.topology.get_region(sender),
+                        round_trip_us,
+                        delays_us,
+                    )
                 }
             }
             Message::Share { block_id, .. }
@@ -481,7 +494,9 @@ impl Validator {
         if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
             self.readiness.record_proof(&self.context);
         }
-        self.overlay.observe_certificate(certificate, sender, &mut self.context);
+        if let Some(elapsed_us) = self.overlay.get_elapsed_us(&statement, &self.context) {
+            self.context.timeouts.observe_certificate(elapsed_us);
+        }
         self.overlay.forward_certificate(certificate, sender, &self.chain, &self.context, &mut self.outbox);
         self.chain.insert_certificate(certificate.clone());
         self.update_roles();
@@ -494,8 +509,10 @@ impl Validator {
 
     fn accept_full(&mut self, proof: Verified<FullProof>, sender: ValidatorIndex) {
         self.accept_certificate(&get_preliminary(&proof), sender);
-        let waiters = self.threshold.get_waiters(proof.block_id);
-        self.overlay.forward_full(&proof, (sender, waiters), &self.chain, &self.context, &mut self.outbox);
+        if let Some(elapsed_us) = self.threshold.get_elapsed_us(proof.block_id, &self.context) {
+            self.context.timeouts.observe_certificate(elapsed_us);
+        }
+        self.overlay.forward_full(&proof, sender, &self.chain, &self.context, &mut self.outbox);
         self.chain.insert_full(proof);
     }
 
@@ -583,9 +600,7 @@ impl Validator {
             proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.context),
             missing: self.agreement.get_missing(),
         };
-        if self.fetcher.poll(status, &self.chain, &self.log, &self.context, &mut self.outbox) {
-            self.overlay.enable_standby();
-        }
+        self.fetcher.poll(status, &self.chain, &self.log, &self.context, &mut self.outbox);
     }
 
     fn advance_recovery(&mut self) {

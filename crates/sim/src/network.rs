@@ -78,7 +78,7 @@ impl Traffic {
         match message {
             Message::Stripes { .. } => Self::Proposals,
             Message::Vote { statement, .. } => classify_statement(statement).0,
-            Message::ShardVotes { votes, .. } => classify_statement(&votes.statement).0,
+            Message::Votes(votes) => classify_statement(&votes.statement).0,
             Message::Certificate(certificate) => classify_statement(&certificate.statement).1,
             Message::Full(_) => Self::FullCertificates,
             Message::Share { .. } | Message::CheckedShares { .. } => Self::Shares,

@@ -100,7 +100,8 @@ impl Equivocation {
         self.state.signatures = other.into_iter().chain([signature]).collect();
         if self.is_proven(view) {
             let roles = context.get_current_roles();
-            let aggregators = roles.iter_all_aggregators().filter(|_| roles.is_combiner(index));
+            let aggregators =
+                roles.iter_aggregators(context.config.region).filter(|_| roles.is_combiner(index));
             let peers = aggregators.chain(roles.get_downstream(index)).chain([sender]);
             let peers: Vec<_> = peers.filter(|&peer| peer != index).collect();
             for &signature in &self.state.signatures {

@@ -272,6 +272,23 @@ impl Chain {
         }
     }
 
+    /// Whether `statement` names no block, or one that is valid or proven.
+    pub fn is_known(&self, statement: &Statement) -> bool {
+        match *statement {
+            Statement::Prepare { view, block_hash } => {
+                self.tree.get_block(&block_hash).is_some_and(|block| block.header.get_view() == view)
+            }
+            Statement::Commit { height, block_hash } => {
+                self.get_final_hash(height) == Some(block_hash)
+                    || self
+                        .tree
+                        .get_block(&block_hash)
+                        .is_some_and(|block| block.header.get_height() == height)
+            }
+            Statement::Skip { .. } | Statement::Store { .. } => true,
+        }
+    }
+
     /// Whether votes on `statement` are collected.
     pub fn needs_votes(&self, statement: &Statement) -> bool {
         !self.is_certified(statement) && self.get_windows().is_open(statement)

@@ -205,11 +205,6 @@ impl Capacity {
         context: &Context,
     ) {
         let (config, now, timeouts) = (&context.config, context.now, context.timeouts);
-        // The failure explains the delay, and the quorum that is left may be farther away than the baseline knows.
-        if context.failures.is_failing_over() {
-            self.prepare_baseline = Baseline::default();
-            return;
-        }
         // The proposer sent the block between its slot and the time at which this validator entered the view.
         let slot_us = now.to_monotonic_us(config.slots.get_time_ms(header.slot));
         let earliest_us =

@@ -8,11 +8,7 @@ use tiercert_types::ValidatorIndex;
 use super::pool::{Entry, EntryId, Forward, Pool};
 use crate::{
     message::{Hop, Message},
-    overlay::{
-        backoff::{Backoff, RetryKind},
-        context::Context,
-        outbox::Outbox,
-    },
+    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
     time::Timers,
 };
 
@@ -98,7 +94,8 @@ impl Forwarder {
     pub fn add_local(&mut self, (entry_id, entry): (EntryId, &mut Entry), context: &Context) {
         let now_us = context.now.monotonic_us;
         let timeout_us = context.timeouts.get_transaction_us();
-        entry.retry = Backoff::repeating_at(now_us, now_us + timeout_us);
+        entry.retry = Backoff::default();
+        entry.retry.poll(timeout_us, &mut Timers::new(context.now));
         let path = if self.detour.1 > now_us { self.detour.0 } else { 0 };
         self.add_relayed((entry_id, entry), context.config.index, path);
     }
@@ -141,7 +138,7 @@ impl Forwarder {
             let attempt_count = entry.retry.get_attempt_count();
             let is_due = entry.sender == own_index
                 && entry.received_at_us + min_age_us <= now_us
-                && context.poll_retry(&mut entry.retry, RetryKind::Transaction, &mut entry_timers).is_some();
+                && entry.retry.poll(timeout_us, &mut entry_timers).is_some();
             if entry.retry.get_attempt_count() > attempt_count {
                 (forward.origin, forward.path) = (own_index, forward.path.wrapping_add(1));
                 if attempt_count == 1 && !is_congested {

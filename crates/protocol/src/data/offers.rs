@@ -68,7 +68,7 @@ fn find_target(parent: &Parent, open_view: View, period_us: u64, chain: &Chain, 
         // This validator seals whatever it holds by then.
         let (transit, delay_us) =
             routes.find(|(_, delay_us)| *delay_us < remaining_us || proposer == config.index)?;
-        let is_down = context.failures.is_unreachable(proposer) || context.failures.is_silent(proposer);
+        let is_down = context.failures.is_down(proposer);
         passed_count += u64::from(is_down);
         let slack_us = remaining_us.saturating_sub(delay_us);
         (!is_down || passed_count > MAX_PASSED_COUNT).then_some(Target { view, proposer, transit, slack_us })

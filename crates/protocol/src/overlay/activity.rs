@@ -1,7 +1,8 @@
 //! Which validators vote promptly, from their signatures.
 //!
-//! A certificate lists only the fastest t voters. So each aggregator adds up all commit votes that came in time, and
-//! sends that aggregate to the next proposers, which verify it. No aggregator can claim a vote that was not cast.
+//! A certificate lists only the fastest t voters. So each aggregator adds up the commit votes of its region that
+//! came in time, and sends that aggregate to the next proposers, which verify it.
+//! No aggregator can claim a vote that was not cast.
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
@@ -9,7 +10,7 @@ use tiercert_consensus::BlockId;
 use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Statement, ValidatorIndex, View};
 
 use super::{context::Context, outbox::Outbox};
-use crate::{chain::Chain, keys::Verifier, timeouts::BATCH_DELAY_US};
+use crate::{chain::Chain, keys::Verifier};
 
 /// A validator counts as prompt for an aggregator if it was so at one of this many heights.
 const MEMORY_HEIGHTS: usize = 3;
@@ -30,8 +31,8 @@ struct Collection {
 }
 
 /// An aggregator that is new or cut off hears only some shards, and must not count as a witness against the others.
-fn is_representative(signer_count: usize, context: &Context) -> bool {
-    2 * signer_count > context.config.validator_count
+fn is_representative(signer_count: usize, region: usize, context: &Context) -> bool {
+    2 * signer_count > context.config.topology.regions[region].len()
 }
 
 /// Returns the largest of `parts` of each shard.
@@ -79,10 +80,10 @@ impl Activity {
         Self { verifier, collections, closed_height, received }
     }
 
-    /// The votes of the farthest region are due a round trip after this validator's own, which no peer can hasten.
+    /// The votes of the region are due one timeout after this validator's own, which no peer can hasten.
     pub fn observe_own_vote(&mut self, statement: &Statement, context: &Context) {
         if let Some(id) = BlockId::from_statement(statement).filter(|id| id.height > self.closed_height) {
-            let close_at_us = context.get_deadline_us(2 * context.timeouts.delay_us + BATCH_DELAY_US);
+            let close_at_us = context.get_deadline_us(context.timeouts.hedge_us);
             let collection =
                 self.collections.entry(id).or_insert(Collection { close_at_us, parts: Vec::new() });
             collection.close_at_us = collection.close_at_us.min(close_at_us);
@@ -117,7 +118,7 @@ impl Activity {
         }
     }
 
-    /// Returns the prompt votes for a block, once those of the farthest region are due.
+    /// Returns the prompt votes for a block, once all are due.
     pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Certificate> {
         let (id, Collection { parts, .. }) = self
             .collections
@@ -125,22 +126,14 @@ impl Activity {
             .next()?;
         self.closed_height = self.closed_height.max(id.height);
         outbox.timers.start(0);
-        let topology = context.config.topology.clone();
-        let prompt = (0..topology.region_count).flat_map(|region| {
-            let local = parts.iter().filter(|part| topology.shards[part.shard].region == region);
-            // A forged part would hide the real one of its shard.
-            let is_suspected = |part: &Part| context.failures.is_suspected(part.sender);
-            let has_alternative =
-                |part: &Part| parts.iter().any(|other| other.shard == part.shard && !is_suspected(other));
-            let usable: Vec<_> =
-                local.filter(|part| !(is_suspected(part) && has_alternative(part))).collect();
-            select_prompt(&usable, 2 * context.timeouts.local_us)
-        });
-        let (prompt, statement): (Vec<_>, _) = (prompt.collect(), id.to_statement());
+        // A forged part would hide the real one of its shard.
+        let usable: Vec<_> =
+            parts.iter().filter(|part| !context.failures.is_suspected(part.sender)).collect();
+        let (prompt, statement) = (select_prompt(&usable, 2 * context.timeouts.local_us), id.to_statement());
         let votes: Vec<_> = prompt.iter().map(|part| &part.votes).collect();
         let signer_count = votes.iter().map(|votes| votes.signers.count()).sum();
-        let sum =
-            is_representative(signer_count, context).then(|| self.verifier.aggregate(&statement, &votes))?;
+        let sum = is_representative(signer_count, context.config.region, context)
+            .then(|| self.verifier.aggregate(&statement, &votes))?;
         sum.invalid_parts.iter().for_each(|&part| outbox.blame_relay(prompt[part].sender));
         Some(Certificate { statement, aggregate: sum.aggregate? })
     }
@@ -160,7 +153,11 @@ impl Activity {
         let latest_height = chain.get_latest().block.header.get_height();
         let recent = latest_height.saturating_sub(MEMORY_VIEWS)..=latest_height + 1;
         if get_height(&votes).is_none_or(|height| Some(height) <= previous || !recent.contains(&height))
-            || !is_representative(votes.aggregate.signers.count(), context)
+            || !is_representative(
+                votes.aggregate.signers.count(),
+                context.config.topology.get_region(sender),
+                context,
+            )
         {
             return;
         }
@@ -184,15 +181,32 @@ impl Activity {
         self.received.values().flatten().map(|(_, votes)| votes)
     }
 
-    /// Returns the validators that at least half of the aggregators found prompt, unless no aggregator has reported.
-    pub fn find_prompt(&self, validator_count: usize) -> Option<Bitmap> {
-        let is_prompt = |validator: &ValidatorIndex| {
-            let witnesses = self.received.values().filter(|received| {
-                received.iter().any(|(_, votes)| votes.aggregate.signers.contains(*validator))
-            });
-            2 * witnesses.count() >= self.received.len()
-        };
-        let prompt = ValidatorIndex::iter_all(validator_count).filter(is_prompt);
-        (!self.received.is_empty()).then(|| Bitmap::from_indices(validator_count, prompt))
+    /// Returns the validators that at least half of their region's reporting aggregators found prompt. Without any
+    /// such report, the latest certificates tell for the shards that they include, and `fallback` for the others.
+    pub fn find_prompt(&self, fallback: &Bitmap, chain: &Chain, context: &Context) -> Bitmap {
+        let (topology, mut signers) = (&context.config.topology, Bitmap::new(context.config.validator_count));
+        let certificates = chain.get_tree().iter_proofs().cloned().chain(chain.iter_preliminary());
+        certificates.for_each(|certificate| signers.union_with(&certificate.aggregate.signers));
+        let prompt = topology.shards.iter().flat_map(|shard| {
+            let witnesses =
+                self.received.iter().filter(|(sender, _)| topology.get_region(**sender) == shard.region);
+            let witnesses: Vec<_> = witnesses.collect();
+            let listed = if shard.members.iter().any(|&member| signers.contains(member)) {
+                &signers
+            } else {
+                fallback
+            };
+            shard.members.iter().copied().filter(move |&member| {
+                let others = witnesses.iter().filter(|(sender, _)| **sender != member);
+                let agreeing = others.clone().filter(|(_, received)| {
+                    received.iter().any(|(_, votes)| votes.aggregate.signers.contains(member))
+                });
+                match others.count() {
+                    0 => listed.contains(member),
+                    count => 2 * agreeing.count() >= count,
+                }
+            })
+        });
+        Bitmap::from_indices(topology.validator_count, prompt)
     }
 }

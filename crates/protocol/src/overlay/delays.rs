@@ -34,6 +34,18 @@ impl RegionDelays {
         samples.push_front(Sample { delay_us: (round_trip_us / 2) as u32, row_us });
     }
 
+    pub fn is_measured(&self, region: usize) -> bool {
+        self.samples.contains_key(&region)
+    }
+
+    /// The regions to which this one passes what comes from `origin`.
+    pub fn iter_destinations(&self, origin: usize) -> impl Iterator<Item = usize> {
+        (0..self.region_count).filter(move |&other| {
+            other != self.own_region
+                && (origin == self.own_region || self.find_transit(origin, other) == Some(self.own_region))
+        })
+    }
+
     /// This validator's delay to each region.
     pub fn get_own_row_us(&self) -> Vec<u32> {
         (0..self.region_count).map(|region| self.get_delay_us(self.own_region, region) as u32).collect()

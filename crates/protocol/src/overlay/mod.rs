@@ -1,7 +1,7 @@
-//! The tree along which votes go up and certificates go down.
+//! The tree along which votes go up and certificates go down, and the failover of all roles.
 //!
 //! ```text
-//! validator -> shard combiners -> aggregators of every region -> shard combiners -> validator
+//! validator <-> combiner of its shard <-> aggregators of its region <-> aggregators of the other regions
 //! ```
 //!
 //! No role is trusted or holds durable state. A validator acts in whatever role a message addresses, so
@@ -10,45 +10,46 @@
 mod activity;
 mod aggregation;
 pub mod backoff;
+mod combiner;
+mod connections;
 pub mod context;
 mod delays;
-mod detector;
 pub mod failures;
+pub mod goal;
 pub mod outbox;
 mod own_votes;
+mod prober;
 mod relays;
 mod report;
+pub mod results;
 pub mod roles;
+pub mod routes;
 mod tally;
+pub mod transmission;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use tiercert_consensus::{Verified, VotePermit};
 use tiercert_crypto::Claim;
 use tiercert_types::{
-    Certificate, Header, Signature, Statement, ValidatorIndex, View,
+    Certificate, Header, Signature, Statement, ValidatorIndex,
     development::{RoleAssignment, Statistics},
 };
 
 use self::{
-    activity::Activity, aggregation::Aggregation, context::Context, outbox::Outbox, own_votes::OwnVotes,
-    roles::Roles,
+    activity::Activity, aggregation::Aggregation, connections::Connections, context::Context, goal::Goal,
+    outbox::Outbox, own_votes::OwnVotes, results::Results,
 };
 use crate::{
     chain::Chain,
     config::Config,
     keys::{Signer, Verifier},
-    message::{FullProof, Message, Progress},
+    message::{FullProof, Message},
     schedule::{CONNECT_AHEAD_VIEWS, Metadata, Parent},
 };
 
 /// The number of next proposers to which an aggregator reports the prompt voters.
 const INFORMED_PROPOSER_COUNT: usize = 4;
-/// How long a peer gets certificates after its last vote or aggregate on a standby path, beyond one block interval.
-const SUBSCRIPTION_US: u64 = 3_500_000;
 
 pub struct Overlay {
     config: Arc<Config>,
@@ -56,12 +57,8 @@ pub struct Overlay {
     own_votes: OwnVotes,
     aggregation: Aggregation,
     activity: Activity,
-    /// The peers that get every certificate although the roles do not say so, each with its expiry time.
-    subscribers: BTreeMap<ValidatorIndex, u64>,
-    /// The view for which delays were probed and `peers` was computed.
-    view: View,
-    probes: BTreeMap<ValidatorIndex, u64>,
-    peers: BTreeSet<ValidatorIndex>,
+    connections: Connections,
+    pub results: Results,
 }
 
 impl Overlay {
@@ -72,98 +69,46 @@ impl Overlay {
             aggregation: Aggregation::new(verifier.clone()),
             activity: Activity::new(verifier.clone()),
             verifier,
-            subscribers: BTreeMap::new(),
-            view: View::ZERO,
-            probes: BTreeMap::new(),
-            peers: BTreeSet::new(),
+            connections: Connections::default(),
+            results: Results::default(),
         }
     }
 
     pub fn cast_vote(&mut self, permit: VotePermit, chain: &Chain, context: &Context) {
-        self.own_votes.insert(permit, chain, context);
-        if context.get_current_roles().is_aggregator(self.config.index) {
+        self.own_votes.insert(permit, chain);
+        if context.get_current_roles().get_aggregator_rank(self.config.index).is_some() {
             self.activity.observe_own_vote(&permit.get_statement(), context);
         }
-        self.aggregation.observe_own_vote(permit.get_statement(), chain, context);
     }
 
-    /// Sends new votes to the standby combiners too, until a regular one delivers a certificate.
-    pub fn enable_standby(&mut self) {
-        self.own_votes.uses_standby = true;
+    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
+        self.own_votes.handle_resend_request(sender, statement, outbox);
     }
 
-    /// Returns whether `sender` may send a reminder.
-    pub fn handle_reminder(&mut self, sender: ValidatorIndex, context: &Context) -> bool {
-        let is_aggregator =
-            context.get_current_roles().regions[self.config.region].aggregators.contains(&sender);
-        if is_aggregator {
-            self.own_votes.hedge_now();
-        }
-        is_aggregator
-    }
-
-    pub fn handle_resend_request(
-        &self,
-        sender: ValidatorIndex,
-        statement: Statement,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
-        self.own_votes.handle_resend_request(sender, statement, context, outbox);
-    }
-
-    /// The roles that carry `statement`, or the current ones if its view is distant.
-    fn get_roles(statement: &Statement, chain: &Chain, context: &Context) -> Arc<Roles> {
-        let view = chain.get_statement_view(statement);
-        let is_near = view.0.abs_diff(chain.get_view().0) < context.config.topology.get_term_views();
-        context.get_roles(if is_near { view } else { chain.get_view() })
-    }
-
-    pub fn handle_direct_vote(
+    pub fn handle_vote(
         &mut self,
         voter: ValidatorIndex,
         vote: (Statement, Signature),
+        (attempt, is_direct): (u32, bool),
         chain: &Chain,
         context: &Context,
     ) {
-        self.aggregation.handle_direct_vote(voter, vote, chain, context);
+        self.aggregation.handle_vote(voter, vote, (attempt, is_direct), chain, context);
     }
 
-    pub fn handle_member_vote(
-        &mut self,
-        voter: ValidatorIndex,
-        vote @ (statement, _): (Statement, Signature),
-        attempt: u32,
-        chain: &Chain,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
-        if !Self::get_roles(&statement, chain, context).is_combiner(self.config.index) {
-            self.subscribe_peer(voter, chain, context, outbox);
-        }
-
-        self.aggregation.handle_member_vote(voter, vote, attempt > 0, chain, context);
-    }
-
-    pub fn handle_shard_votes(
+    /// The signers of `votes` are of the shard of `sender`, or of one region if `sender` is not of this one.
+    pub fn handle_votes(
         &mut self,
         sender: ValidatorIndex,
         votes: Certificate,
-        is_relayed: bool,
         chain: &Chain,
         context: &Context,
-        outbox: &mut Outbox,
     ) {
-        let roles = Self::get_roles(&votes.statement, chain, context);
-        if !is_relayed && roles.get_aggregator_rank(self.config.index).is_some() {
-            if roles.is_aggregator(self.config.index) {
-                self.activity.record_votes(sender, &votes, chain, context);
-            }
-            if !roles.is_combiner(sender) {
-                self.subscribe_peer(sender, chain, context, outbox);
-            }
+        let is_local = self.config.topology.get_region(sender) == self.config.region;
+        if is_local && context.get_current_roles().get_aggregator_rank(self.config.index).is_some() {
+            self.activity.record_votes(sender, &votes, chain, context);
         }
-        self.aggregation.handle_shard_votes(sender, votes, is_relayed, chain, context, outbox);
+        self.aggregation.handle_votes(sender, votes, chain, context);
     }
 
     pub fn handle_activity(
@@ -174,7 +119,8 @@ impl Overlay {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        if Self::get_roles(&votes.statement, chain, context).is_aggregator(sender) {
+        if context.get_roles(chain.get_statement_view(&votes.statement)).get_aggregator_rank(sender).is_some()
+        {
             self.activity.handle_votes(sender, votes, chain, context, outbox);
         }
     }
@@ -194,59 +140,28 @@ impl Overlay {
         self.aggregation.iter_verified_votes()
     }
 
-    /// A new subscriber also gets the latest certificates, since its hedge may have come after the quorum.
-    fn subscribe_peer(
+    /// The peers that get the new certificate of `goal` on `statement`. Its `sender` is one only as a subscriber.
+    fn list_recipients(
         &mut self,
-        peer: ValidatorIndex,
+        (goal, statement): (Goal, &Statement),
+        sender: ValidatorIndex,
         chain: &Chain,
         context: &Context,
-        outbox: &mut Outbox,
-    ) {
-        let expiry_us = context.get_deadline_us(context.timeouts.block_interval_us + SUBSCRIPTION_US);
-        let previous_expiry_us = self.subscribers.insert(peer, expiry_us);
-        if previous_expiry_us.is_none_or(|expiry_us| expiry_us <= context.now.monotonic_us)
-            && peer != self.config.index
-        {
-            let height = chain.get_full_height().saturating_sub(1);
-            let progress = Progress {
-                view: chain.get_tree().get_highest_view(),
-                has_proposal: true,
-                missing_proof: None,
-                preliminary_height: height,
-                full_height: height,
-                saved_height: chain.get_highest_saved(),
-            };
-            chain
-                .collect_certificates(&progress)
-                .into_iter()
-                .for_each(|message| outbox.send([peer], message));
-        }
-    }
-
-    /// A certificate from a combiner of this shard shows that the primary path works.
-    pub fn observe_certificate_sender(&mut self, sender: ValidatorIndex, context: &Context) {
-        let is_combiner =
-            || self.config.is_shard_member(sender) && context.get_current_roles().is_combiner(sender);
-        if self.own_votes.uses_standby && !context.failures.is_suspected(sender) && is_combiner() {
-            self.own_votes.uses_standby = false;
-        }
-    }
-
-    /// The peers that get a new certificate from `sender`: those down the tree, and the subscribers.
-    fn list_recipients(
-        &self,
-        sender: ValidatorIndex,
-        roles: &Roles,
-        context: &Context,
     ) -> Vec<ValidatorIndex> {
-        let mut recipients = roles.get_downstream(self.config.index);
-        if sender == self.config.index {
-            recipients.extend(roles.iter_all_aggregators());
+        let (roles, config) = (context.get_roles(chain.get_statement_view(statement)), &self.config);
+        let (mut recipients, subscribers) =
+            (roles.get_downstream(config.index), self.results.record_result(goal, context));
+        // A combiner that has taken over also serves the members that do not vote.
+        let members = config.get_shard_members();
+        if 2 * subscribers.iter().filter(|&&peer| config.is_shard_member(peer)).count() > members.len() {
+            recipients.extend(members);
         }
-        let now_us = context.now.monotonic_us;
-        recipients.extend(
-            self.subscribers.iter().filter(|(_, expiry_us)| **expiry_us > now_us).map(|(&peer, _)| peer),
-        );
+        if let Some(view) = statement.get_view().filter(|_| roles.is_aggregator(config.index)) {
+            recipients.insert(0, chain.get_proposer(view + 1));
+        }
+        recipients.retain(|&recipient| recipient != sender);
+        recipients.extend(subscribers);
+        recipients.retain(|&recipient| recipient != config.index);
         recipients
     }
 
@@ -260,57 +175,42 @@ impl Overlay {
         outbox: &mut Outbox,
     ) {
         let statement = &certificate.statement;
-        let roles = Self::get_roles(statement, chain, context);
-
-        let mut recipients = self.list_recipients(sender, &roles, context);
-        if roles.is_aggregator(self.config.index) && statement.get_view().is_some() {
-            recipients.insert(0, chain.get_proposer(chain.get_view() + 1));
-        }
-        let is_served =
-            |sender: &ValidatorIndex| roles.is_aggregator(self.config.index) && roles.is_combiner(*sender);
-        recipients
-            .extend(self.aggregation.take_senders(statement).into_iter().filter(|sender| !is_served(sender)));
-        recipients.retain(|recipient| ![sender, self.config.index].contains(recipient));
+        let recipients =
+            self.list_recipients((Goal::for_votes(statement), statement), sender, chain, context);
         outbox.send_with_hint(recipients, Message::Certificate(certificate.clone()), || {
             self.verifier.select_hint(Claim::Aggregate(statement, &certificate.aggregate), sender)
         });
     }
 
-    pub fn observe_certificate(
-        &self,
-        certificate: &Certificate,
-        sender: ValidatorIndex,
-        context: &mut Context,
-    ) {
-        let (statement, roles) = (&certificate.statement, context.get_current_roles());
-        context.observe_certificate(certificate, self.own_votes.is_hedged(statement));
-        let is_primary = roles.is_combiner(sender) || roles.is_aggregator(sender);
-        if let Some(sent_at_us) = self.own_votes.get_first_sent_at_us(statement).filter(|_| is_primary) {
-            context.observe_latency(context.now.monotonic_us - sent_at_us);
-        }
+    /// The time since this validator sent its vote for `statement`.
+    pub fn get_elapsed_us(&self, statement: &Statement, context: &Context) -> Option<u64> {
+        self.own_votes.get_elapsed_us(statement, context)
     }
 
-    pub fn finish_probe(&mut self, peer: ValidatorIndex, sent_at_us: u64) -> bool {
-        self.probes.extract_if(peer..=peer, |_, time_us| *time_us == sent_at_us).next().is_some()
+    /// Returns the round trip, if the reply matches a probe.
+    pub fn handle_probe_reply(
+        &mut self,
+        peer: ValidatorIndex,
+        sent_at_us: u64,
+        context: &Context,
+    ) -> Option<u64> {
+        self.connections.prober.handle_reply(peer, sent_at_us, context)
     }
 
-    /// Passes on a new full certificate, also to the `waiters` that hedged to this validator.
+    /// Passes on a new full certificate.
     pub fn forward_full(
-        &self,
+        &mut self,
         proof: &Verified<FullProof>,
-        (sender, waiters): (ValidatorIndex, Vec<ValidatorIndex>),
+        sender: ValidatorIndex,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let statement = proof.block_id.to_statement();
-        let roles = Self::get_roles(&statement, chain, context);
-        let recipients = self.list_recipients(sender, &roles, context).into_iter().chain(waiters);
-        outbox.send_with_hint(
-            recipients.filter(|recipient| ![sender, self.config.index].contains(recipient)),
-            Message::Full(proof.clone()),
-            || self.verifier.select_hint(Claim::Group(&statement, &proof.full.signature), sender),
-        );
+        let (goal, statement) = (Goal::for_shares(proof.block_id.height), proof.block_id.to_statement());
+        let recipients = self.list_recipients((goal, &statement), sender, chain, context);
+        outbox.send_with_hint(recipients, Message::Full(proof.clone()), || {
+            self.verifier.select_hint(Claim::Group(&statement, &proof.full.signature), sender)
+        });
     }
 
     /// Returns a certificate if this validator has formed one.
@@ -320,12 +220,10 @@ impl Overlay {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
+        self.results.poll(outbox);
         self.own_votes.poll(chain, context, outbox);
         if outbox.has_output() {
             return None;
-        }
-        for member in std::mem::take(&mut self.aggregation.cut_off) {
-            self.subscribe_peer(member, chain, context, outbox);
         }
         self.aggregation.poll(chain, context, outbox)
     }
@@ -335,24 +233,7 @@ impl Overlay {
         views.map(|view| chain.get_proposer(view)).collect()
     }
 
-    /// Probes the delays that this validator needs: as a merger to its counterparts, and otherwise to aggregators.
-    fn probe_delays(&mut self, is_proposer: bool, context: &Context, outbox: &mut Outbox) {
-        let (roles, index) = (context.get_current_roles(), self.config.index);
-        let (now_us, timeout_us) = (context.now.monotonic_us, context.timeouts.connect_us);
-        self.probes.retain(|_, sent_at_us| *sent_at_us + timeout_us > now_us);
-        for (_, region) in roles.regions.iter().enumerate().filter(|(other, _)| *other != self.config.region)
-        {
-            let mut peers = match roles.get_merger_rank(index) {
-                _ if is_proposer || roles.is_aggregator(index) => context.select(&region.aggregators, 0, 2),
-                Some(rank) => context.select(&region.mergers, rank, 1),
-                None => return,
-            };
-            peers.retain(|&peer| *self.probes.entry(peer).or_insert(now_us) == now_us);
-            outbox.send(peers, Message::Probe { sent_at_us: now_us });
-        }
-    }
-
-    /// Reports activity, and once in each view probes delays and opens connections. None is on the critical path.
+    /// Reports activity, probes peers and opens connections. None is on the critical path.
     pub fn prepare_next_views(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         if let Some(votes) = self.activity.poll(context, outbox) {
             outbox.send(
@@ -360,40 +241,10 @@ impl Overlay {
                 Message::Activity(votes),
             );
         }
-        let (view, index) = (chain.get_view(), self.config.index);
-        if std::mem::replace(&mut self.view, view) == view {
-            return;
-        }
-        let is_proposer = chain.is_turn_near(index);
-        self.activity.prune(view);
-        self.probe_delays(is_proposer, context, outbox);
 
-        // Late votes and shares still follow the roles of the last views.
-        let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
-            .map(|view| context.get_roles(view))
-            .to_vec();
-        role_sets.extend(context.predict_roles(view, &chain.get_latest().metadata.report));
-        role_sets.dedup_by(|first, second| Arc::ptr_eq(first, second));
-        let mut peers = BTreeSet::new();
-        for roles in role_sets {
-            peers.extend(roles.get_peers(index));
-            if is_proposer {
-                peers.extend(roles.regions.iter().flat_map(|region| &region.aggregators));
-            }
-        }
-        for (offset, _) in (0..).zip(self.list_proposers(chain)).filter(|(_, proposer)| *proposer == index) {
-            peers.extend(
-                context
-                    .get_roles(view + offset)
-                    .relays
-                    .list_proposer_peers(self.config.region, view + offset),
-            );
-        }
-        peers.remove(&index);
-        if peers != self.peers {
-            outbox.set_persistent_peers(peers.iter().copied().collect());
-            self.peers = peers;
-        }
+        self.activity.prune(chain.get_view());
+
+        self.connections.poll(chain, context, outbox);
     }
 
     pub fn get_role_assignment(&self, chain: &Chain, context: &Context) -> RoleAssignment {

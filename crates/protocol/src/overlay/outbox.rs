@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use tiercert_crypto::Hint;
 use tiercert_types::{Bitmap, Height, Statement, ValidatorIndex};
 
+use super::{failures::Failure, goal::Goal};
 use crate::{
     config::Config,
     interface::Output,
@@ -15,24 +16,39 @@ use crate::{
 /// What a part has found out about a peer. It takes effect before the next step.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Report {
-    Late,
-    Suspected,
+    Failure(Failure),
+    /// The end of that failure.
+    Recovery(Failure),
+    /// It passed on something invalid, which it need not have verified.
+    Suspicion,
     InvalidSignature,
-    InvalidRelay,
-    InvalidVote { statement: Statement, is_share: bool },
+    InvalidVote {
+        statement: Statement,
+        is_share: bool,
+    },
 }
 
 pub struct Outbox {
     config: Arc<Config>,
     outputs: VecDeque<Output>,
     reports: Vec<(ValidatorIndex, Report)>,
+    /// The recipients of votes and shares, which now owe their certificates.
+    contributions: Vec<(Goal, ValidatorIndex)>,
+    is_overdue: bool,
     /// Holds the deadline of the present pass over the parts.
     pub timers: Timers,
 }
 
 impl Outbox {
     pub fn new(config: Arc<Config>, now: Time) -> Self {
-        Self { config, outputs: VecDeque::new(), reports: Vec::new(), timers: Timers::new(now) }
+        Self {
+            config,
+            outputs: VecDeque::new(),
+            reports: Vec::new(),
+            contributions: Vec::new(),
+            is_overdue: false,
+            timers: Timers::new(now),
+        }
     }
 
     pub fn send(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: VerifiedMessage) {
@@ -58,6 +74,9 @@ impl Outbox {
         }
         let bytes = message.encode_with_hint(select_hint().as_ref());
 
+        if let Some(goal) = Goal::for_input(&message) {
+            self.contributions.extend(peers.iter().map(|&peer| (goal, peer)));
+        }
         if !peers.is_empty() {
             self.outputs.push_back(Output::Send {
                 recipients: peers,
@@ -95,14 +114,22 @@ impl Outbox {
         self.outputs.pop_front()
     }
 
-    /// Reports that `peer` did not deliver what others have delivered.
-    pub fn report_late(&mut self, peer: ValidatorIndex) {
-        self.reports.push((peer, Report::Late));
+    /// Reports a timeout, which has the candidates of all hops probed.
+    pub fn report_overdue(&mut self) {
+        self.is_overdue = true;
+    }
+
+    pub fn report_failure(&mut self, peer: ValidatorIndex, failure: Failure) {
+        self.reports.push((peer, Report::Failure(failure)));
+    }
+
+    pub fn report_recovery(&mut self, peer: ValidatorIndex, failure: Failure) {
+        self.reports.push((peer, Report::Recovery(failure)));
     }
 
     /// Reports that `peer` passed on something invalid, which it need not have verified.
     pub fn suspect(&mut self, peer: ValidatorIndex) {
-        self.reports.push((peer, Report::Suspected));
+        self.reports.push((peer, Report::Suspicion));
     }
 
     /// Reports that `peer` signed something invalid.
@@ -112,12 +139,20 @@ impl Outbox {
 
     /// Reports that `peer` passed on something invalid that a correct validator would have verified.
     pub fn blame_relay(&mut self, peer: ValidatorIndex) {
-        self.reports.push((peer, Report::InvalidRelay));
+        self.report_failure(peer, Failure::Invalid);
     }
 
     /// Blames `signer` for an invalid vote or share, which is requested again if few validators are active.
     pub fn reject_vote(&mut self, signer: ValidatorIndex, statement: Statement, is_share: bool) {
         self.reports.push((signer, Report::InvalidVote { statement, is_share }));
+    }
+
+    pub(super) fn take_contributions(&mut self) -> Vec<(Goal, ValidatorIndex)> {
+        std::mem::take(&mut self.contributions)
+    }
+
+    pub(super) fn take_overdue(&mut self) -> bool {
+        std::mem::take(&mut self.is_overdue)
     }
 
     pub fn take_reports(&mut self) -> Vec<(ValidatorIndex, Report)> {

@@ -1,8 +1,7 @@
-//! Sends this validator's votes, and hedges until their certificates exist.
+//! Sends this validator's votes until their certificates exist.
 //!
-//! Attempt 0 goes to the shard's combiners. Each later attempt adds the next candidates, and from
-//! `DIRECT_ATTEMPT` on also two collectors that rotate through all validators. So any t correct, connected
-//! validators form a certificate in the end, without all-to-all traffic.
+//! From `DIRECT_ATTEMPT` on, a vote also goes to two collectors that rotate through all validators. So any t
+//! correct, connected validators form a certificate in the end, without all-to-all traffic.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +9,10 @@ use tiercert_consensus::{BlockId, VotePermit};
 use tiercert_types::{Signature, Statement, ValidatorIndex};
 
 use super::{
-    backoff::{Backoff, RetryKind},
     context::{COLLECTOR_COUNT, Context},
     outbox::Outbox,
+    routes::Route,
+    transmission::Transmission,
 };
 use crate::{chain::Chain, keys::Signer, message::Message};
 
@@ -22,18 +22,12 @@ const REPEATED_HEIGHT_COUNT: u64 = 8;
 
 struct OwnVote {
     signature: Signature,
-    retry: Backoff,
-    /// Whether the first attempt included the standby combiners, and so counts as two.
-    is_widened: bool,
-    first_sent_at_us: u64,
+    transmission: Transmission,
 }
 
 pub struct OwnVotes {
     signer: Signer,
     votes: BTreeMap<Statement, OwnVote>,
-    /// Whether new votes also go to standby combiners, so that only the first vote waits for a hedge while the
-    /// combiners fail. One that withholds still votes, and keeps its role. See `journal/fault-latency.md`.
-    pub uses_standby: bool,
     pub hedge_count: u64,
 }
 
@@ -50,94 +44,53 @@ fn is_useful(statement: &Statement, is_sent: bool, chain: &Chain) -> bool {
     }
 }
 
+/// Whether votes on `statement` are sent again after a timeout, by their voters and by those who add them up.
+pub fn is_repeated(statement: &Statement, chain: &Chain) -> bool {
+    is_useful(statement, true, chain)
+        && BlockId::from_statement(statement).is_none_or(|BlockId { height, .. }| {
+            height <= chain.get_preliminary_height() + REPEATED_HEIGHT_COUNT
+                || chain.get_windows().is_near_top_height(height)
+        })
+}
+
 impl OwnVotes {
     pub fn new(signer: Signer) -> Self {
-        Self { signer, votes: BTreeMap::new(), uses_standby: false, hedge_count: 0 }
+        Self { signer, votes: BTreeMap::new(), hedge_count: 0 }
     }
 
-    pub fn insert(&mut self, permit: VotePermit, chain: &Chain, context: &Context) {
+    pub fn insert(&mut self, permit: VotePermit, chain: &Chain) {
         let statement = permit.get_statement();
         if is_useful(&statement, false, chain) {
             self.votes.entry(statement).or_insert_with(|| OwnVote {
                 signature: self.signer.sign_vote(permit),
-                retry: Backoff::default(),
-                // A timeout suggests that the combiners may have failed too.
-                is_widened: matches!(statement, Statement::Skip { .. })
-                    || (self.uses_standby && !context.get_current_roles().is_combiner(context.config.index)),
-                first_sent_at_us: context.now.monotonic_us,
+                transmission: Transmission::default(),
             });
         }
     }
 
-    /// Sends the votes that went only to the regular combiners to the standby ones now.
-    pub fn hedge_now(&mut self) {
-        self.uses_standby = true;
-        let unhedged =
-            self.votes.values_mut().filter(|vote| vote.retry.get_attempt_count() == 1 && !vote.is_widened);
-        unhedged.for_each(|vote| vote.retry.reschedule(0));
+    /// The time since the vote for `statement` was sent.
+    pub fn get_elapsed_us(&self, statement: &Statement, context: &Context) -> Option<u64> {
+        self.votes.get(statement)?.transmission.get_elapsed_us(context)
     }
 
-    pub fn get_first_sent_at_us(&self, statement: &Statement) -> Option<u64> {
-        Some(self.votes.get(statement)?.first_sent_at_us)
-    }
-
-    pub fn is_hedged(&self, statement: &Statement) -> bool {
-        self.votes.get(statement).is_some_and(|vote| vote.retry.get_attempt_count() > 1)
-    }
-
-    pub fn handle_resend_request(
-        &self,
-        sender: ValidatorIndex,
-        statement: Statement,
-        _context: &Context,
-        outbox: &mut Outbox,
-    ) {
+    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
         if let Some(&OwnVote { signature, .. }) = self.votes.get(&statement) {
             outbox.send([sender], Message::Vote { statement, signature, attempt: 0, is_direct: false });
         }
     }
 
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
-        self.votes.retain(|statement, vote| is_useful(statement, vote.retry.get_attempt_count() > 0, chain));
-        let config = context.config.clone();
-        for (&statement, OwnVote { signature, retry, is_widened, .. }) in &mut self.votes {
-            let is_postponed =
-                BlockId::from_statement(&statement).is_some_and(|BlockId { height, .. }| {
-                    height > chain.get_preliminary_height() + REPEATED_HEIGHT_COUNT
-                        && !chain.get_windows().is_near_top_height(height)
-                });
-            if is_postponed && retry.get_attempt_count() > 0 {
-                continue;
-            }
-            let Some(attempt) = context.poll_retry(retry, RetryKind::Vote, &mut outbox.timers) else {
-                continue;
-            };
-            if attempt > 0 {
-                (self.uses_standby, self.hedge_count) = (true, self.hedge_count + 1);
-            }
-            let (attempt, redundancy) =
-                (attempt.saturating_add(u32::from(*is_widened)), config.topology.redundancy);
-            let roles = context.get_roles(if attempt == 0 {
-                chain.get_statement_view(&statement)
-            } else {
-                chain.get_view()
-            });
-            let candidates = &roles.shards[config.shard].combiners;
-            // A saved certificate needs only a third of the shards, which is redundancy enough.
-            let is_single = attempt == 0 && matches!(statement, Statement::Store { .. });
-            let mut combiners = context.select(candidates, 0, if is_single { 1 } else { redundancy });
-            if attempt > 0 {
-                combiners.extend(context.select_for_attempt(
-                    candidates,
-                    (2 * attempt as usize - 1) * redundancy,
-                    2 * redundancy,
-                    attempt,
-                ));
-            }
+        self.votes.retain(|statement, vote| is_useful(statement, vote.transmission.is_started(), chain));
+        for (&statement, OwnVote { signature, transmission }) in &mut self.votes {
+            let (view, previous_attempt) = (chain.get_statement_view(&statement), transmission.get_attempt());
+            let combiners =
+                transmission.poll((Route::Combiner, view), is_repeated(&statement, chain), context, outbox);
+            let attempt = transmission.get_attempt();
             let build_vote =
                 |is_direct| Message::Vote { statement, signature: *signature, attempt, is_direct };
             outbox.send(combiners, build_vote(false));
-            if attempt >= DIRECT_ATTEMPT {
+            self.hedge_count += u64::from(attempt > previous_attempt);
+            if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT {
                 outbox.send(context.select_fallback_peers(COLLECTOR_COUNT), build_vote(true));
             }
         }

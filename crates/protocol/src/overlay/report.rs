@@ -20,9 +20,7 @@ pub fn build_metadata(
     let skip_signers = tree.get_skip_proof(view - 1).map(|proof| &proof.aggregate.signers);
     let proof = tree.get_skip_proof(view - 1).or(tree.get_prepare_proof(view - 1));
     // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
-    let fallback = || skip_signers.unwrap_or(&parent.metadata.report).clone();
-    let mut report = activity.find_prompt(config.validator_count).unwrap_or_else(fallback);
-
+    let mut report = activity.find_prompt(skip_signers.unwrap_or(&parent.metadata.report), chain, context);
     let (mut evidence, mut proven) = (Vec::new(), parent.metadata.get_active());
     for _ in 1..MAX_EVIDENCE_COUNT {
         let count_additions = |votes: &Certificate| {

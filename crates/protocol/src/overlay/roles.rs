@@ -1,7 +1,7 @@
-//! The roles of one term, drawn from the active validators.
+//! The roles of a view, drawn from the active validators.
 //!
-//! A connection across regions takes two round trips to open. So roles last for a term of many views,
-//! connections for the next term are opened ahead, and an inactive validator displaces no other role.
+//! A connection across regions takes two round trips to open, and a new holder must decode keys. So each role lasts
+//! for a term of many views, roles change one at a time, and an inactive validator displaces no other role.
 
 use std::{
     cell::RefCell,
@@ -12,12 +12,16 @@ use std::{
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
 use super::relays::{REPAIRER_COUNT, Relays, mix_bits};
-use crate::topology::Topology;
 
+use crate::topology::{Subset, Topology};
+
+/// Connections to this many candidates beyond the holders are opened ahead, and those are probed. With a third of
+/// the validators silent, all of them are on one route in 700.
+pub const STANDBY_COUNT: usize = 5;
 pub const MERGER_COUNT: usize = 24;
-const STANDBY_AGGREGATOR_COUNT: usize = 2;
-/// A merger is connected to this many of each other region: its counterpart, and the next ones.
-const COUNTERPART_COUNT: usize = 3;
+/// With more mergers, one that fails never leaves all shares at another.
+const SMALL_MERGER_COUNT: usize = 3;
+const STANDBY_AGGREGATOR_COUNT: usize = STANDBY_COUNT - 1;
 /// From this many validators on, no process merges more than a quarter of a certificate's shares.
 pub const LARGE_SET_SIZE: usize = 100;
 
@@ -35,7 +39,7 @@ pub struct ShardRoles {
 
 pub struct Roles {
     topology: Arc<Topology>,
-    term: u64,
+    step: u64,
     orders: Arc<Orders>,
     pub active: Bitmap,
     pub regions: Vec<RegionRoles>,
@@ -95,7 +99,7 @@ fn shuffle(members: &[ValidatorIndex], term: u64) -> Vec<ValidatorIndex> {
     members
 }
 
-/// The order in which the members of each region, shard and cell fill its roles. It depends only on the term, so a
+/// The order in which the members of each region, shard and cell fill its roles. It depends only on the step, so a
 /// change of the active set need not sort all validators again.
 struct Orders {
     regions: Vec<Vec<ValidatorIndex>>,
@@ -107,12 +111,36 @@ fn count_regional_roles(topology: &Topology) -> usize {
     topology.redundancy + STANDBY_AGGREGATOR_COUNT + REPAIRER_COUNT + MERGER_COUNT
 }
 
+/// The term of the shard, cell or group with `index`. A term has one step for each regional role, and those of
+/// different subsets end in different steps.
+fn get_term(step: u64, index: usize, topology: &Topology) -> u64 {
+    let step_count = count_regional_roles(topology);
+    (step + (index % (step_count / 2)) as u64) / step_count as u64
+}
+
+/// Slides a window of `holder_count` along `ring` by `step`, and returns its content, followed by the rest. Each step
+/// changes one position of the window, and one of the rest.
+fn slide_window(ring: &[ValidatorIndex], holder_count: usize, step: u64) -> Vec<ValidatorIndex> {
+    if ring.len() <= holder_count {
+        return rotate(ring, step / holder_count as u64);
+    }
+    let mut order = rotate(ring, step);
+    for part in <[_; 2]>::from(order.split_at_mut(holder_count)) {
+        part.rotate_right((step % part.len() as u64) as usize);
+    }
+    order
+}
+
 impl Orders {
-    fn new(topology: &Topology, term: u64) -> Self {
+    fn new(topology: &Topology, step: u64) -> Self {
+        let regional_count = count_regional_roles(topology);
+        let rings = topology.regions.iter().map(|members| topology.spread_over_hosts(&shuffle(members, 0)));
+        let regions: Vec<_> = rings.map(|ring| slide_window(&ring, regional_count, step)).collect();
         // Each level avoids the holders of the levels above, which bounds what one validator does for a block.
-        let mut holders = Bitmap::new(topology.validator_count);
-        let mut draw_order = |members: &[ValidatorIndex], holder_count: usize| {
-            let mut order = shuffle(members, term);
+        let holders = regions.iter().flat_map(|order| order.iter().copied().take(regional_count));
+        let mut holders = Bitmap::from_indices(topology.validator_count, holders);
+        let mut draw_order = |(index, subset): (usize, &Subset), holder_count: usize| {
+            let mut order = shuffle(&subset.members, get_term(step, index, topology));
             let free_count = order.iter().filter(|&&member| !holders.contains(member)).count();
             order.sort_by_key(|&member| holders.contains(member));
             let (free, taken) = order.split_at(free_count);
@@ -122,24 +150,22 @@ impl Orders {
             order
         };
 
+        let shards = topology
+            .shards
+            .iter()
+            .enumerate()
+            .map(|shard| draw_order(shard, topology.get_combiner_count()))
+            .collect();
         Self {
-            regions: topology
-                .regions
-                .iter()
-                .map(|members| draw_order(members, count_regional_roles(topology)))
-                .collect(),
-            shards: topology
-                .shards
-                .iter()
-                .map(|shard| draw_order(&shard.members, topology.redundancy))
-                .collect(),
-            cells: topology.cells.iter().map(|cell| draw_order(&cell.members, 0)).collect(),
+            regions,
+            shards,
+            cells: topology.cells.iter().enumerate().map(|cell| draw_order(cell, 0)).collect(),
         }
     }
 }
 
 impl Roles {
-    fn new(topology: Arc<Topology>, (term, orders): (u64, Arc<Orders>), active: Bitmap) -> Self {
+    fn new(topology: Arc<Topology>, (step, orders): (u64, Arc<Orders>), active: Bitmap) -> Self {
         let is_active = |validator: &ValidatorIndex| active.contains(*validator);
         let aggregator_count = topology.redundancy + STANDBY_AGGREGATOR_COUNT;
         let min_merger_count = if topology.validator_count >= LARGE_SET_SIZE { 8 } else { 2 };
@@ -157,7 +183,8 @@ impl Roles {
         });
         let regions: Vec<_> = regions.collect();
         let shards = orders.shards.iter().map(|order| {
-            let mut combiners = extend_distinct(&assign(order, topology.redundancy, &active), [], 0);
+            let mut combiners =
+                extend_distinct(&assign(order, topology.get_combiner_count(), &active), [], 0);
             let mut standby =
                 Vec::from_iter(order.iter().copied().filter(|member| !combiners.contains(member)));
             standby.sort_by_key(|member| !is_active(member));
@@ -167,8 +194,9 @@ impl Roles {
         let shards = shards.collect();
         let repairers = regions.iter().map(|region| region.repairers.clone());
         let assign_in_cell = |cell: usize, count| assign(&orders.cells[cell], count, &active);
-        let relays = Relays::new(topology.clone(), (term, &active), repairers, assign_in_cell);
-        Self { topology, term, orders, active, regions, shards, relays }
+        let relays =
+            Relays::new(topology.clone(), (get_term(step, 0, &topology), &active), repairers, assign_in_cell);
+        Self { topology, step, orders, active, regions, shards, relays }
     }
 
     /// The position of `validator` among the mergers of its own region.
@@ -177,7 +205,7 @@ impl Roles {
     }
 
     pub fn iter_combiners(&self, shard: usize) -> impl Iterator<Item = ValidatorIndex> + '_ {
-        self.shards[shard].combiners.iter().copied().take(self.topology.redundancy)
+        self.shards[shard].combiners.iter().copied().take(self.topology.get_combiner_count())
     }
 
     pub fn iter_aggregators(&self, region: usize) -> impl Iterator<Item = ValidatorIndex> + '_ {
@@ -211,28 +239,25 @@ impl Roles {
     /// The validators that check the share of `owner`, in order: its group, then the rest of its shard.
     pub fn get_checkers(&self, owner: ValidatorIndex) -> Vec<ValidatorIndex> {
         let group_index = self.topology.get_group(owner);
-        let group = rotate(&self.topology.groups[group_index], self.term);
-        let group: Vec<_> = group.into_iter().filter(|&member| self.active.contains(member)).collect();
+        let group =
+            rotate(&self.topology.groups[group_index], get_term(self.step, group_index, &self.topology));
+        let mut group: Vec<_> = group.into_iter().filter(|&member| self.active.contains(member)).collect();
+        // The full certificate then reaches each owner on two paths.
+        group.sort_by_key(|&member| self.is_combiner(member) || self.is_aggregator(member));
         // Each group starts elsewhere, so that no validator checks the hedges of a whole shard.
         let shard = rotate(&self.shards[self.topology.get_shard(owner)].combiners, group_index as u64);
         let active = shard.iter().filter(|&&member| self.active.contains(member));
         extend_distinct(&group, active.chain(&shard).copied(), shard.len())
     }
 
-    /// The validators to which `validator` passes a certificate, the nearest first.
+    /// The validators that get each certificate from `validator` whether or not they sent it anything.
     pub fn get_downstream(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let mut recipients = Vec::new();
+        let (mut recipients, region) = (Vec::new(), self.topology.get_region(validator));
         if self.is_aggregator(validator) {
-            // The combiners of other regions get a copy too, which covers the loss of all their aggregators. The first
-            // aggregator leaves that to the others, because the merge waits for it.
-            let region = self.topology.get_region(validator);
-            let (local, remote): (Vec<_>, Vec<_>) =
-                self.iter_all_combiners().partition(|&combiner| self.topology.get_region(combiner) == region);
-            recipients.extend(local.into_iter().chain(self.iter_all_aggregators()).chain(
-                remote.into_iter().filter(|_| {
-                    self.topology.redundancy == 1 || self.get_aggregator_rank(validator) > Some(0)
-                }),
-            ));
+            recipients.extend(
+                self.iter_all_combiners().filter(|&combiner| self.topology.get_region(combiner) == region),
+            );
+            recipients.extend(self.iter_all_aggregators());
         }
         if self.is_combiner(validator) {
             recipients.extend(&self.topology.shards[self.topology.get_shard(validator)].members);
@@ -240,41 +265,17 @@ impl Roles {
         recipients
     }
 
-    /// The peers to which `validator` sends in its roles, other than as a proposer.
-    pub fn get_peers(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let topology = &self.topology;
-        let mut peers = topology.shards[topology.get_shard(validator)].members.clone();
-        if self.is_combiner(validator) || self.get_aggregator_rank(validator).is_some() {
-            peers.extend(self.regions.iter().flat_map(|region| &region.aggregators));
-        }
-        let list_counterparts = |holders: &[ValidatorIndex], rank: usize| {
-            holders.iter().copied().cycle().skip(rank).take(COUNTERPART_COUNT).collect::<Vec<_>>()
-        };
-        peers.extend(self.relays.list_peers(validator));
-        if self.get_checkers(validator)[0] == validator {
-            let group = topology.get_group(validator);
-            peers.extend(self.iter_mergers(validator).map(|mergers| mergers[group % mergers.len()]));
-        }
-        if let Some(rank) = self.get_merger_rank(validator) {
-            peers.extend(self.regions.iter().flat_map(|region| list_counterparts(&region.mergers, rank)));
-        }
-        peers.extend(self.iter_served_regions(validator).flat_map(|region| &region.aggregators));
-        peers
-    }
-
-    /// The mergers of each region to which `checker` sends its shares.
-    pub fn iter_mergers(&self, checker: ValidatorIndex) -> impl Iterator<Item = &[ValidatorIndex]> {
-        let own_region = self.topology.get_region(checker);
-        let regions = self.regions.iter().enumerate();
+    /// The regions to whose coordinators `merger` reports. A region with few mergers may be unable to split the merge
+    /// after losing one, so all mergers serve it.
+    pub fn list_served_regions(&self, merger: ValidatorIndex) -> Vec<usize> {
+        let mut regions = Vec::from_iter(0..self.regions.len());
+        let is_merger = self.regions.iter().any(|region| region.mergers.contains(&merger));
+        regions.retain(|&region| {
+            let mergers = &self.regions[region].mergers;
+            let is_served = mergers.contains(&merger) || mergers.len() <= SMALL_MERGER_COUNT;
+            is_merger && if self.topology.is_merge_global { region == 0 } else { is_served }
+        });
         regions
-            .filter(move |(index, _)| !self.topology.is_merge_global || *index == own_region)
-            .map(|(_, region)| &region.mergers[..])
-    }
-
-    /// The regions whose aggregators coordinate `merger`.
-    pub fn iter_served_regions(&self, merger: ValidatorIndex) -> impl Iterator<Item = &RegionRoles> {
-        let regions = self.regions.iter().filter(move |region| region.mergers.contains(&merger));
-        regions.map(|region| if self.topology.is_merge_global { &self.regions[0] } else { region })
     }
 }
 
@@ -309,20 +310,16 @@ impl RoleCache {
     pub fn get(&self, view: View) -> Arc<Roles> {
         let entry = self.active_sets.range(..=view).next_back().or(self.active_sets.first_key_value());
         let (_, active) = entry.expect("active_sets is never empty");
-        self.draw(view, active)
-    }
-
-    /// The roles of `view`, if `active` are the active validators.
-    pub fn draw(&self, view: View, active: &Bitmap) -> Arc<Roles> {
-        let term = view.0 / self.topology.get_term_views();
+        let step =
+            view.0 / (self.topology.get_term_views() / count_regional_roles(&self.topology) as u64).max(1);
         let mut computed = self.computed.borrow_mut();
-        if let Some(roles) = computed.iter().find(|roles| roles.term == term && roles.active == *active) {
+        if let Some(roles) = computed.iter().find(|roles| roles.step == step && roles.active == *active) {
             return roles.clone();
         }
-        let orders = computed.iter().find(|roles| roles.term == term).map(|roles| roles.orders.clone());
-        let orders = orders.unwrap_or_else(|| Arc::new(Orders::new(&self.topology, term)));
+        let orders = computed.iter().find(|roles| roles.step == step).map(|roles| roles.orders.clone());
+        let orders = orders.unwrap_or_else(|| Arc::new(Orders::new(&self.topology, step)));
         computed.truncate(Self::CAPACITY);
-        computed.push_front(Arc::new(Roles::new(self.topology.clone(), (term, orders), active.clone())));
+        computed.push_front(Arc::new(Roles::new(self.topology.clone(), (step, orders), active.clone())));
         computed[0].clone()
     }
 

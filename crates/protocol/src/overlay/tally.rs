@@ -1,173 +1,116 @@
-//! The votes on one statement, at a shard combiner and at an aggregator or collector.
+//! The aggregates on one statement, at an aggregator or a collector.
 //!
-//! Unverified input is kept per sender, so a forged vote or aggregate never displaces a real one.
+//! An aggregator sends the sum of its region to the other regions, and that of another region along a detour. It
+//! verifies whatever it sends, so an invalid aggregate is always the fault of its sender. Unverified input is kept
+//! for each sender, so a forged aggregate never displaces a real one.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use tiercert_consensus::Verified;
-use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, ValidatorIndex};
+use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, ValidatorIndex, View};
 
-use super::{context::Context, outbox::Outbox, roles::Roles};
-use crate::{config::Config, keys::Verifier, message::Message, timeouts::BATCH_DELAY_US};
+use super::{context::Context, outbox::Outbox, routes::Route, transmission::Transmission};
+use crate::{config::Config, keys::Verifier, message::Message};
+
+/// The interval between two sums of a region doubles this often, up to `batch_us`. The first shards of the last
+/// region often complete the quorum.
+const DOUBLING_COUNT: u32 = 3;
 
 pub fn build_single_aggregate(config: &Config, signer: ValidatorIndex, signature: Signature) -> Aggregate {
     Aggregate { signers: Bitmap::from_indices(config.validator_count, [signer]), signature }
 }
 
+/// What the chain says of a statement.
+pub struct StatementStatus {
+    pub statement: Statement,
+    /// The view whose roles carry its votes.
+    pub view: View,
+    /// Whether it names no block, or one that is valid or proven.
+    pub is_known: bool,
+    pub is_repeated: bool,
+}
+
+impl StatementStatus {
+    /// A faulty validator can invent any number of blocks, but a majority of `member_count` voters only a few.
+    pub fn is_worth_verifying(&self, vote_count: usize, member_count: usize) -> bool {
+        self.is_known || 2 * vote_count > member_count
+    }
+}
+
+/// The region of a part's signers, or `None` for the sender's own vote, and its sender.
+pub type PartKey = (Option<usize>, ValidatorIndex);
+
+/// The votes of one region on their way to others.
 #[derive(Default)]
-pub struct ShardTally {
-    unverified: BTreeMap<ValidatorIndex, Signature>,
+struct RegionSum {
     verified: Option<Aggregate>,
-    rejected: BTreeSet<ValidatorIndex>,
-    flush_at_us: Option<u64>,
-    flush_count: u32,
-    is_hedged: bool,
-    resend_after_us: u64,
+    is_changed: bool,
+    verify_at_us: u64,
+    sum_count: u32,
+    /// By destination.
+    transmissions: BTreeMap<usize, Transmission>,
 }
-
-impl ShardTally {
-    pub fn get_verified(&self) -> Option<&Aggregate> {
-        self.verified.as_ref()
-    }
-
-    pub fn get_flush_at_us(&self) -> Option<u64> {
-        self.flush_at_us
-    }
-
-    fn has_verified(&self, voter: ValidatorIndex) -> bool {
-        self.verified.as_ref().is_some_and(|verified| verified.signers.contains(voter))
-    }
-
-    pub fn insert(
-        &mut self,
-        voter: ValidatorIndex,
-        signature: Signature,
-        is_hedge: bool,
-        roles: &Roles,
-        context: &Context,
-    ) {
-        let now_us = context.now.monotonic_us;
-        self.is_hedged |= is_hedge;
-        if !self.has_verified(voter) {
-            self.unverified.insert(voter, signature);
-        } else if !is_hedge || now_us < self.resend_after_us {
-            return;
-        }
-        let is_complete = context.config.get_shard_members().iter().all(|member| {
-            self.has_verified(*member)
-                || self.unverified.contains_key(member)
-                || self.rejected.contains(member)
-                || !context.is_expected(*member, roles)
-        });
-        // Each flush costs a pairing check, so late votes are batched over growing intervals.
-        let delay_us = if is_complete && !self.unverified.is_empty() {
-            0
-        } else {
-            BATCH_DELAY_US << self.flush_count.min(2)
-        };
-        self.flush_at_us = Some(self.flush_at_us.unwrap_or(u64::MAX).min(now_us + delay_us));
-    }
-
-    /// Verifies the new votes, and sends the aggregate of all valid ones. Returns the number of invalid votes.
-    pub fn flush(
-        &mut self,
-        statement: Statement,
-        roles: &Roles,
-        verifier: &Verifier,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> usize {
-        (self.flush_at_us, self.flush_count) = (None, self.flush_count + 1);
-        let votes: Vec<_> = std::mem::take(&mut self.unverified).into_iter().collect();
-        let mut invalid_count = 0;
-        if !votes.is_empty() {
-            let parts: Vec<_> = votes
-                .iter()
-                .map(|&(voter, signature)| build_single_aggregate(&context.config, voter, signature))
-                .collect();
-            let aggregation = verifier.aggregate(&statement, &parts.iter().collect::<Vec<_>>());
-            invalid_count = aggregation.invalid_parts.len();
-            for voter in aggregation.invalid_parts.iter().map(|&part| votes[part].0) {
-                outbox.reject_vote(voter, statement, false);
-                self.rejected.insert(voter);
-            }
-            let Some(mut sum) = aggregation.aggregate else { return invalid_count };
-            if let Some(verified) = &self.verified {
-                sum.signers.union_with(&verified.signers);
-                let signature = verifier.add_signatures(&[sum.signature, verified.signature]);
-                sum.signature = signature.expect("verified signatures decode");
-            }
-            self.verified = Some(sum);
-        }
-        if let Some(aggregate) = self.verified.clone() {
-            self.resend_after_us = context.get_deadline_us(context.timeouts.hedge_us / 2);
-            let message =
-                Message::ShardVotes { votes: Certificate { statement, aggregate }, is_relayed: false };
-            outbox.send(context.select_aggregators(roles, self.is_hedged), message);
-        }
-        invalid_count
-    }
-}
-
-/// How a part of a [`QuorumTally`] arrived.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Source {
-    Combiner,
-    Voter,
-    /// A relay passes aggregates on unverified, so it is not blamed for them.
-    Relay,
-}
-
-/// The shard of a part's signers, its source and its sender.
-pub type PartKey = (usize, Source, ValidatorIndex);
 
 #[derive(Default)]
 pub struct QuorumTally {
     parts: BTreeMap<PartKey, Aggregate>,
     is_changed: bool,
+    /// By the region of the signers.
+    sums: BTreeMap<usize, RegionSum>,
 }
 
 impl QuorumTally {
-    /// Returns whether `part` is kept. It replaces a smaller part of the same sender, or that sender's own vote.
-    pub fn insert(&mut self, key: PartKey, part: &Aggregate) -> bool {
+    /// `part` replaces a smaller part of the same sender, or that sender's own vote.
+    pub fn insert(&mut self, key @ (origin, sender): PartKey, part: Aggregate, context: &Context) {
         let is_new = self.parts.get(&key).is_none_or(|held| {
-            held.signers.count() < part.signers.count() || (key.1 == Source::Voter && held != part)
+            held.signers.count() < part.signers.count() || (origin.is_none() && *held != part)
         });
-        if is_new {
-            self.parts.insert(key, part.clone());
-            self.is_changed = true;
+        if !is_new {
+            return;
         }
-        is_new
-    }
-
-    /// Whether any part claims a vote of `voter`, which is a member of `shard`.
-    pub fn has_vote(&self, shard: usize, voter: ValidatorIndex) -> bool {
-        let parts = self.parts.range((shard, Source::Combiner, ValidatorIndex(0))..);
-        parts.take_while(|(key, _)| key.0 == shard).any(|(_, part)| part.signers.contains(voter))
-    }
-
-    /// Chooses disjoint parts greedily, large before small, and returns them with their number of signers.
-    fn select_parts(&self, skips_suspected: bool, context: &Context) -> (Vec<PartKey>, usize) {
-        let parts = self
-            .parts
-            .iter()
-            .filter(|((_, _, sender), _)| !(skips_suspected && context.failures.is_suspected(*sender)));
-        let mut parts: Vec<_> = parts.collect();
-        parts.sort_by_cached_key(|((_, source, sender), part)| {
-            (Reverse(part.signers.count()), *source, *sender)
-        });
-        let mut signers = Bitmap::new(context.config.validator_count);
-        parts.retain(|(_, part)| {
-            let is_disjoint = part.signers.is_disjoint(&signers);
-            if is_disjoint {
-                signers.union_with(&part.signers);
+        self.parts.insert(key, part);
+        self.is_changed = true;
+        if let Some(origin) = origin.filter(|&origin| origin == context.config.topology.get_region(sender)) {
+            for destination in context.delays.iter_destinations(origin) {
+                let sum = self.sums.entry(origin).or_default();
+                sum.transmissions.entry(destination).or_default();
+                sum.is_changed = true;
             }
-            is_disjoint
-        });
-        (parts.into_iter().map(|(key, _)| *key).collect(), signers.count())
+        }
+    }
+
+    /// Chooses disjoint parts of `origin`, or of all regions, with at least `min_count` signers. It takes large ones
+    /// first, and those of suspected senders only if the others are too few.
+    fn select_parts(
+        &self,
+        origin: Option<usize>,
+        min_count: usize,
+        context: &Context,
+    ) -> Option<Vec<PartKey>> {
+        let mut parts: Vec<_> =
+            self.parts.iter().filter(|(key, _)| origin.is_none() || key.0 == origin).collect();
+        parts.sort_by_cached_key(|(key, part)| (Reverse(part.signers.count()), **key));
+        [false, true].into_iter().find_map(|uses_suspected| {
+            let (mut signers, mut keys) = (Bitmap::new(context.config.validator_count), Vec::new());
+            for &(&key, part) in &parts {
+                if (uses_suspected || !context.failures.is_suspected(key.1))
+                    && part.signers.is_disjoint(&signers)
+                {
+                    signers.union_with(&part.signers);
+                    keys.push(key);
+                }
+            }
+            (signers.count() >= min_count).then_some(keys)
+        })
+    }
+
+    fn remove_invalid(&mut self, keys: &[PartKey], invalid_parts: Vec<usize>, outbox: &mut Outbox) {
+        for key @ (origin, sender) in invalid_parts.into_iter().map(|part| keys[part]) {
+            self.parts.remove(&key);
+            self.is_changed = true;
+            self.sums.values_mut().for_each(|sum| sum.is_changed = true);
+            if origin.is_some() { outbox.blame_relay(sender) } else { outbox.blame_signer(sender) }
+        }
     }
 
     pub fn try_certify(
@@ -178,24 +121,76 @@ impl QuorumTally {
         outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
         let quorum = context.config.get_quorum(&statement);
-        while std::mem::take(&mut self.is_changed) {
-            let mut selections = [true, false].into_iter().map(|skips| self.select_parts(skips, context));
-            let (keys, _) = selections.find(|(_, signer_count)| *signer_count >= quorum)?;
-            let parts: Vec<_> = keys.iter().map(|key| &self.parts[key]).collect();
-            let (certificate, invalid_parts) = verifier.certify(statement, &parts);
-            for key @ (_, source, sender) in invalid_parts.into_iter().map(|part| keys[part]) {
-                self.parts.remove(&key);
-                self.is_changed = true;
-                match source {
-                    Source::Combiner => outbox.blame_relay(sender),
-                    Source::Voter => outbox.blame_signer(sender),
-                    Source::Relay => outbox.suspect(sender),
-                }
-            }
-            if certificate.is_some() {
-                return certificate;
+        let keys =
+            std::mem::take(&mut self.is_changed).then(|| self.select_parts(None, quorum, context))??;
+        let (certificate, invalid_parts) =
+            verifier.certify(statement, &keys.iter().map(|key| &self.parts[key]).collect::<Vec<_>>());
+        self.remove_invalid(&keys, invalid_parts, outbox);
+        certificate
+    }
+
+    /// Adds up the parts of `origin` again, if they have more signers than its sum.
+    fn update_sum(
+        &mut self,
+        origin: usize,
+        status: &StatementStatus,
+        verifier: &Verifier,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<()> {
+        let sum = self
+            .sums
+            .get_mut(&origin)
+            .filter(|sum| sum.is_changed && outbox.timers.poll(sum.verify_at_us))?;
+        let sent_count = sum.verified.as_ref().map_or(0, |sum| sum.signers.count());
+        sum.is_changed = false;
+        let keys = self.select_parts(Some(origin), sent_count + 1, context)?;
+        let (sum, parts) =
+            (self.sums.get_mut(&origin)?, keys.iter().map(|key| &self.parts[key]).collect::<Vec<_>>());
+        let vote_count = parts.iter().map(|part| part.signers.count()).sum();
+        if !status.is_worth_verifying(vote_count, context.config.topology.regions[origin].len()) {
+            sum.is_changed = true;
+            return None;
+        }
+        let is_urgent = !matches!(status.statement, Statement::Store { .. });
+        let shift = if is_urgent { DOUBLING_COUNT.saturating_sub(sum.sum_count) } else { 0 };
+        (sum.verify_at_us, sum.sum_count) =
+            (context.get_deadline_us(context.timeouts.batch_us >> shift), sum.sum_count + 1);
+        let aggregation = verifier.aggregate(&status.statement, &parts);
+        if let Some(aggregate) = aggregation.aggregate.filter(|sum| sum.signers.count() > sent_count) {
+            sum.verified = Some(aggregate);
+            sum.transmissions.values_mut().for_each(Transmission::mark_changed);
+        }
+        self.remove_invalid(&keys, aggregation.invalid_parts, outbox);
+        Some(())
+    }
+
+    pub fn send_sums(
+        &mut self,
+        status: &StatementStatus,
+        verifier: &Verifier,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        for origin in 0..context.config.topology.region_count {
+            self.update_sum(origin, status, verifier, context, outbox);
+            let Some(RegionSum { verified: Some(aggregate), transmissions, .. }) = self.sums.get_mut(&origin)
+            else {
+                continue;
+            };
+            let aggregators = transmissions.iter_mut().flat_map(|(&region, transmission)| {
+                transmission.poll(
+                    (Route::Aggregators { region }, status.view),
+                    status.is_repeated,
+                    context,
+                    outbox,
+                )
+            });
+            let aggregators: Vec<_> = aggregators.collect();
+            if !aggregators.is_empty() {
+                let votes = Certificate { statement: status.statement, aggregate: aggregate.clone() };
+                return outbox.send(aggregators, Message::Votes(votes));
             }
         }
-        None
     }
 }

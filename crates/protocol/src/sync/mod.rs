@@ -28,11 +28,6 @@ impl Fetcher {
         self.pending.source = Some(peer);
     }
 
-    /// Asks `peer` now for what the current view lacks.
-    pub fn pull_view_from(&mut self, peer: ValidatorIndex) {
-        self.pending.pull_view_from(peer);
-    }
-
     /// Whether the stored block at `height` is worth verifying.
     pub fn needs_stored_block(&self, height: Height, chain: &Chain) -> bool {
         chain.damage.get_heights().contains(&height) || self.history.needs_block(height, chain)
@@ -73,7 +68,6 @@ impl Fetcher {
         self.history.take_next_block(chain, log)
     }
 
-    /// Returns whether a certificate or a proposal is overdue.
     pub fn poll(
         &mut self,
         status: ViewStatus,
@@ -81,7 +75,7 @@ impl Fetcher {
         log: &Log,
         context: &Context,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) {
         self.history.poll(self.pending.source, chain, context, outbox);
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
             self.repair.poll(chain, context, outbox);

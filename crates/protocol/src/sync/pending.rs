@@ -6,14 +6,8 @@ use tiercert_types::{Hash, Height, Statement, ValidatorIndex, View};
 use crate::{
     chain::Chain,
     message::{MAX_ANSWER_BLOCKS, Message, Progress},
-    overlay::{
-        backoff::{Backoff, RetryKind},
-        context::Context,
-        outbox::Outbox,
-    },
+    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
 };
-
-const REPEATED_PULL_PEER_COUNT: u32 = 3;
 
 /// Paces the requests for one goal. The attempts start anew when the goal changes.
 #[derive(Default)]
@@ -35,7 +29,7 @@ impl<T: PartialEq> Pull<T> {
             *self = Self { goal, retry: Backoff::starting_at(context.get_deadline_us(first_delay_us)) };
         }
         self.goal.as_ref()?;
-        context.poll_retry(&mut self.retry, RetryKind::Pull, &mut outbox.timers)
+        self.retry.poll(context.timeouts.pull_us, &mut outbox.timers)
     }
 }
 
@@ -81,23 +75,18 @@ pub struct PendingFetcher {
 }
 
 impl PendingFetcher {
-    pub fn pull_view_from(&mut self, peer: ValidatorIndex) {
-        (self.source, self.view.retry) = (Some(peer), Backoff::default());
-    }
-
     fn select_peer(&self, attempt: u32, context: &Context) -> ValidatorIndex {
         let source = self.source.filter(|&source| attempt == 0 && !context.failures.is_avoided(source));
         source.unwrap_or_else(|| context.select_pull_peer(attempt))
     }
 
-    /// Returns whether a certificate or a proposal is overdue.
     pub fn pull_certificates(
         &mut self,
         status: ViewStatus,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) {
         let (view, timeouts, windows) = (chain.get_view(), context.timeouts, chain.get_windows());
         let first_delay_us = match status.has_proposal {
             true => timeouts.hedge_us,
@@ -129,14 +118,9 @@ impl PendingFetcher {
             let has_proposal = status.has_proposal;
             let progress =
                 Progress { view, has_proposal, missing_proof, preliminary_height, full_height, saved_height };
-            // With a third of the peers silent, single requests would often fail several times in a row.
-            let peer_count = if attempt == 0 { 1 } else { REPEATED_PULL_PEER_COUNT };
-            let peers: Vec<_> = (0..peer_count)
-                .map(|offset| self.select_peer(attempt.saturating_add(offset), context))
-                .collect();
-            outbox.send(peers, Message::Progress(progress));
+            outbox.send([self.select_peer(attempt, context)], Message::Progress(progress));
+            outbox.report_overdue();
         }
-        certificate_attempt.is_some() || view_attempt.is_some()
     }
 
     /// Requests the highest final block that is not held, or else a block that the current view needs.

@@ -8,11 +8,7 @@ use super::history::get_batch_length;
 use crate::{
     chain::Chain,
     message::Message,
-    overlay::{
-        backoff::{Backoff, RetryKind},
-        context::Context,
-        outbox::Outbox,
-    },
+    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
 };
 
 #[derive(Default)]
@@ -36,7 +32,7 @@ impl Repair {
             self.retry = Backoff::default();
         }
         let Some(&highest) = damaged.last() else { return };
-        let Some(attempt) = context.poll_retry(&mut self.retry, RetryKind::Pull, &mut outbox.timers) else {
+        let Some(attempt) = self.retry.poll(context.timeouts.pull_us, &mut outbox.timers) else {
             return;
         };
         // After a failure the next lower heights get their turn, in case no peer has these.

@@ -6,104 +6,123 @@ use tiercert_consensus::BlockId;
 use tiercert_crypto::{CheckMethod, CheckedShare, Share};
 use tiercert_types::ValidatorIndex;
 
+use super::session::BlockStatus;
 use crate::{
     job::Task,
     message::{Message, ShareRoute},
-    overlay::{context::Context, outbox::Outbox, roles::Roles},
+    overlay::{
+        context::Context,
+        outbox::Outbox,
+        routes::{Route, iter_merger_routes},
+        transmission::Transmission,
+    },
     time::Timers,
-    timeouts::BATCH_DELAY_US,
 };
 
-/// The attempt that selects the mergers, or `None` if this validator merges the share itself.
-type Route = Option<u32>;
+/// The valid shares of one group.
+#[derive(Default)]
+struct Mirror {
+    shares: BTreeMap<ValidatorIndex, CheckedShare>,
+    transmissions: BTreeMap<Route, Transmission>,
+}
 
 pub struct Checker {
     block_id: BlockId,
     method: CheckMethod,
     unchecked: BTreeMap<ValidatorIndex, Share>,
-    checked: BTreeMap<ValidatorIndex, CheckedShare>,
-    /// The owners whose share has been through a check, or is in one.
-    seen: BTreeSet<ValidatorIndex>,
-    /// Where each share goes once it is checked.
-    routes: BTreeMap<ValidatorIndex, Route>,
+    /// The owners whose share is valid or in a check, and those whose last share was invalid.
+    accepted: BTreeSet<ValidatorIndex>,
+    rejected: BTreeSet<ValidatorIndex>,
+    /// The owners whose share this validator also merges itself.
+    direct_owners: BTreeSet<ValidatorIndex>,
+    mirrors: BTreeMap<usize, Mirror>,
     check_at_us: Option<u64>,
 }
 
 impl Checker {
     pub fn new(block_id: BlockId, method: CheckMethod) -> Self {
-        let (unchecked, checked, seen, routes) = Default::default();
-        Self { block_id, method, unchecked, checked, seen, routes, check_at_us: None }
+        let (unchecked, accepted, rejected, direct_owners, mirrors) = Default::default();
+        Self { block_id, method, unchecked, accepted, rejected, direct_owners, mirrors, check_at_us: None }
     }
 
-    pub fn handle_share(
-        &mut self,
-        owner: ValidatorIndex,
-        share: Share,
-        route: Route,
-        context: &Context,
-        _outbox: &mut Outbox,
-    ) {
-        let is_member = context.config.is_shard_member(owner);
-        if route.is_some() && !is_member {
-            return;
+    pub fn handle_share(&mut self, owner: ValidatorIndex, share: Share, is_direct: bool, context: &Context) {
+        if is_direct {
+            self.direct_owners.insert(owner);
         }
-        self.routes.insert(owner, route);
-        if !self.checked.contains_key(&owner) {
+        if (is_direct || context.config.is_shard_member(owner)) && !self.accepted.contains(&owner) {
             self.unchecked.insert(owner, share);
-            self.check_at_us.get_or_insert(context.get_deadline_us(2 * BATCH_DELAY_US));
+            self.check_at_us.get_or_insert(context.get_deadline_us(2 * context.timeouts.batch_us));
         }
     }
 
-    pub fn take_task(&mut self, roles: &Roles, context: &Context, timers: &mut Timers) -> Option<Task> {
-        let config = &context.config;
-        let (check_at_us, &first_owner) = self.check_at_us.zip(self.unchecked.keys().next())?;
-        let is_group_complete =
-            config.topology.groups[config.topology.get_group(first_owner)].iter().all(|member| {
-                self.unchecked.contains_key(member)
-                    || self.seen.contains(member)
-                    || !context.is_expected(*member, roles)
-            });
+    /// No share is checked for a block that its owner may have invented.
+    pub fn take_task(
+        &mut self,
+        status: BlockStatus<'_>,
+        context: &Context,
+        timers: &mut Timers,
+    ) -> Option<Task> {
+        let (check_at_us, &first_owner) =
+            self.check_at_us.filter(|_| status.is_known).zip(self.unchecked.keys().next())?;
+        let (topology, roles) = (&context.config.topology, context.get_roles(status.view));
+        let is_group_complete = topology.groups[topology.get_group(first_owner)].iter().all(|member| {
+            self.unchecked.contains_key(member)
+                || self.accepted.contains(member)
+                || self.rejected.contains(member)
+                || !context.is_expected(*member, &roles)
+        });
         if self.method != CheckMethod::Individual && !is_group_complete && !timers.poll(check_at_us) {
             return None;
         }
         self.check_at_us = None;
-        self.seen.extend(self.unchecked.keys());
+        self.accepted.extend(self.unchecked.keys());
         Some(Task::Check {
             shares: std::mem::take(&mut self.unchecked).into_iter().collect(),
             method: self.method,
         })
     }
 
-    pub fn handle_checked(&mut self, shares: Vec<(ValidatorIndex, Option<CheckedShare>)>) {
-        self.checked.extend(shares.into_iter().filter_map(|(owner, share)| Some((owner, share?))));
+    pub fn handle_checked(&mut self, shares: Vec<(ValidatorIndex, Option<CheckedShare>)>, context: &Context) {
+        for (owner, share) in shares {
+            if let Some(share) = share {
+                let mirror = self.mirrors.entry(context.config.topology.get_group(owner)).or_default();
+                mirror.shares.insert(owner, share);
+                mirror.transmissions.values_mut().for_each(Transmission::mark_changed);
+            } else {
+                self.accepted.remove(&owner);
+                self.rejected.insert(owner);
+            }
+        }
     }
 
-    /// Sends the checked shares along their routes, and returns those that this validator merges itself.
-    pub fn mirror(
-        &mut self,
-        roles: &Roles,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> Vec<(ValidatorIndex, CheckedShare)> {
-        let mut batches = BTreeMap::<Option<(usize, u32)>, Vec<_>>::new();
-        for (owner, route) in self.routes.extract_if(.., |owner, _| self.checked.contains_key(owner)) {
-            let key = route.map(|attempt| (context.config.topology.get_group(owner), attempt));
-            batches.entry(key).or_default().push((owner, self.checked[&owner].clone()));
+    /// Returns the valid shares that this validator merges itself, each once.
+    pub fn take_direct_shares(&mut self) -> Vec<(ValidatorIndex, CheckedShare)> {
+        let shares = self.mirrors.values().flat_map(|mirror| &mirror.shares);
+        shares
+            .filter(|(owner, _)| self.direct_owners.remove(owner))
+            .map(|(&owner, share)| (owner, share.clone()))
+            .collect()
+    }
+
+    pub fn mirror_shares(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) {
+        for (&group, Mirror { shares, transmissions }) in &mut self.mirrors {
+            let is_member = context.config.is_shard_member(context.config.topology.groups[group][0]);
+            let mergers = iter_merger_routes(group, context).filter(|_| is_member).flat_map(|route| {
+                transmissions.entry(route).or_default().poll(
+                    (route, status.view),
+                    status.allows_retry,
+                    context,
+                    outbox,
+                )
+            });
+            let mergers: Vec<_> = mergers.collect();
+            if !mergers.is_empty() {
+                let shares = shares.clone().into_iter().collect();
+                outbox.send(
+                    mergers,
+                    Message::CheckedShares { block_id: self.block_id, shares, route: ShareRoute::Regular },
+                );
+            }
         }
-        let held = batches.remove(&None).unwrap_or_default();
-        for (key, shares) in batches {
-            let (group, attempt) = key.unwrap_or_default();
-            // A hedge goes to two mergers, because each attempt costs a whole hedge interval.
-            let (start, count) = (group + attempt as usize, if attempt == 0 { 1 } else { 2 });
-            let route = if attempt == 0 { ShareRoute::Regular } else { ShareRoute::Hedged };
-            let mergers = roles
-                .iter_mergers(context.config.index)
-                .flat_map(|mergers| context.select_for_attempt(mergers, start, count, attempt));
-            outbox.send(
-                mergers.collect::<Vec<_>>(),
-                Message::CheckedShares { block_id: self.block_id, shares, route },
-            );
-        }
-        held
     }
 }

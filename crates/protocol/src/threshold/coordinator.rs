@@ -1,8 +1,8 @@
 //! Fixes a set of exactly t contributors for one block, and adds the mergers' partial sums.
 //!
 //! If the result does not verify, the next attempt has the mergers verify their inputs. If that one fails
-//! too, a merger is faulty, and the partial sums are audited against the share keys. Faulty and silent mergers
-//! are used only for shares that nobody else holds.
+//! too, a merger is faulty, and the partial sums are audited against the share keys. Failed mergers, and
+//! validators without that role, are used only for shares that no reliable merger holds.
 
 use std::collections::BTreeMap;
 
@@ -15,14 +15,13 @@ use crate::{
     keys::Verifier,
     message::{FullProof, MergeRequest, Message},
     overlay::{
+        backoff::Backoff,
         context::Context,
+        failures::Failure,
         outbox::Outbox,
         roles::{LARGE_SET_SIZE, Roles},
     },
 };
-
-/// This many attempts follow each other without a pause.
-const IMMEDIATE_ATTEMPTS: u32 = 4;
 
 struct Attempt {
     /// Follows the wall clock, so that a late answer to an earlier start of this validator matches no attempt.
@@ -30,7 +29,8 @@ struct Attempt {
     contributors: Bitmap,
     parts: BTreeMap<ValidatorIndex, (Bitmap, Option<Signature>)>,
     is_rechecked: bool,
-    is_refused: bool,
+    is_reliable: bool,
+    refusing_merger: Option<ValidatorIndex>,
     started_at_us: u64,
     is_local: bool,
     timeout_at_us: u64,
@@ -45,19 +45,11 @@ pub struct Coordinator {
     failure_counts: BTreeMap<ValidatorIndex, u32>,
     attempt: Option<Attempt>,
     attempt_count: u32,
-    start_at_us: Option<u64>,
+    /// Paces the attempts with unreliable mergers.
+    backoff: Option<Backoff>,
     needs_recheck: bool,
     audit: Option<Task>,
     is_auditing: bool,
-}
-
-/// The position of this validator among the aggregators of its region that run.
-fn get_rank(roles: &Roles, context: &Context) -> Option<usize> {
-    let config = &context.config;
-    let aggregators = roles.regions[config.region].aggregators.iter();
-    aggregators
-        .filter(|&&peer| peer == config.index || !context.failures.is_avoided(peer))
-        .position(|&peer| peer == config.index)
 }
 
 impl Coordinator {
@@ -79,13 +71,12 @@ impl Coordinator {
         if let Some((_, stored @ None)) = attempt.parts.get_mut(&merger) {
             *stored = sum;
             if sum.is_none() {
-                attempt.is_refused = true;
-                *self.failure_counts.entry(merger).or_default() += 1;
+                attempt.refusing_merger = Some(merger);
             }
         }
         // The sums that have arrived show how long a merge takes at present.
         let sum_count = attempt.parts.values().filter(|(_, sum)| sum.is_some()).count();
-        if attempt.is_local && 3 * sum_count >= 2 * attempt.parts.len() {
+        if attempt.is_local && 2 * sum_count >= attempt.parts.len() {
             let elapsed_us = context.now.monotonic_us - attempt.started_at_us;
             let deadline_us = context.get_deadline_us(context.timeouts.local_us.max(3 * elapsed_us));
             attempt.timeout_at_us = attempt.timeout_at_us.min(deadline_us);
@@ -96,12 +87,7 @@ impl Coordinator {
         self.audit.take()
     }
 
-    pub fn handle_audited(
-        &mut self,
-        faulty_mergers: Vec<ValidatorIndex>,
-        _context: &Context,
-        outbox: &mut Outbox,
-    ) {
+    pub fn handle_audited(&mut self, faulty_mergers: Vec<ValidatorIndex>, outbox: &mut Outbox) {
         self.is_auditing = false;
         for merger in faulty_mergers {
             outbox.blame_relay(merger);
@@ -112,7 +98,7 @@ impl Coordinator {
     /// Assigns t shares to the mergers in turn, exhausting the more reliable mergers first.
     fn assign_parts(
         &self,
-        skips_suspected: bool,
+        is_reliable: bool,
         roles: &Roles,
         context: &Context,
     ) -> Option<(Bitmap, BTreeMap<ValidatorIndex, Bitmap>)> {
@@ -123,14 +109,14 @@ impl Coordinator {
         let mut tiers = BTreeMap::<_, Vec<_>>::new();
         let mut available = Bitmap::new(validator_count);
         for (&merger, owners) in &self.held_shares {
-            let is_suspected = context.failures.is_suspected(merger);
-            if !(skips_suspected && is_suspected) {
-                let is_designated = roles.regions[config.region].mergers.contains(&merger);
-                let failure_count = self.failure_counts.get(&merger).copied().unwrap_or(0);
-                tiers
-                    .entry((failure_count, is_suspected, context.failures.is_late(merger), !is_designated))
-                    .or_default()
-                    .push((merger, owners.iter(), 0));
+            let tier = (
+                self.failure_counts.get(&merger).copied().unwrap_or(0),
+                context.failures.get_failure(merger),
+                !(config.topology.is_merge_global && roles.get_merger_rank(merger).is_some()
+                    || roles.regions[config.region].mergers.contains(&merger)),
+            );
+            if !is_reliable || tier == (0, None, false) {
+                tiers.entry(tier).or_default().push((merger, owners.iter(), 0));
                 available.union_with(owners);
             }
         }
@@ -157,40 +143,37 @@ impl Coordinator {
         (count == threshold).then_some((contributors, parts))
     }
 
+    /// An attempt with reliable mergers starts at once, and replaces one with others. Those wait a moment, since the
+    /// shares of reliable mergers may yet arrive.
     fn try_start(
         &mut self,
-        preliminary: &Verified<Certificate>,
-        roles: &Roles,
+        (preliminary, status): (&Verified<Certificate>, BlockStatus<'_>),
         context: &Context,
         outbox: &mut Outbox,
     ) {
         if self.is_auditing
-            || !self.is_changed
-            || self.start_at_us.is_some_and(|start_at_us| !outbox.timers.poll(start_at_us))
+            || self.held_shares.is_empty()
+            || self.attempt.as_ref().is_some_and(|attempt| attempt.is_reliable)
         {
             return;
         }
-        let reliable = self.assign_parts(true, roles, context);
-        let is_reliable = reliable.is_some();
-        let Some((contributors, parts)) = reliable.or_else(|| self.assign_parts(false, roles, context))
-        else {
-            self.is_changed = false;
-            return;
-        };
-        // Standby coordinators leave the first one time to finish. Shares of reliable mergers may yet arrive.
-        let (config, timeouts) = (context.config.clone(), context.timeouts);
-        let rank = get_rank(roles, context).unwrap_or(0) as u64;
-        let delay_us = rank * timeouts.pull_us + if is_reliable { 0 } else { timeouts.delay_us / 4 };
-        if delay_us > 0 && self.start_at_us.is_none() {
-            self.start_at_us = Some(outbox.timers.start(delay_us));
-            return;
+        let (config, timeouts, roles) = (&context.config, &context.timeouts, context.get_roles(status.view));
+        let is_changed = std::mem::take(&mut self.is_changed);
+        let mut assignment = is_changed.then(|| self.assign_parts(true, &roles, context)).flatten();
+        let is_reliable = assignment.is_some();
+        if !is_reliable && self.attempt.is_none() {
+            if is_changed && self.backoff.is_none() && self.assign_parts(false, &roles, context).is_some() {
+                self.backoff = Some(Backoff::starting_at(context.get_deadline_us(timeouts.local_us)));
+            }
+            if self
+                .backoff
+                .as_mut()
+                .is_some_and(|backoff| backoff.poll(timeouts.local_us, &mut outbox.timers).is_some())
+            {
+                assignment = self.assign_parts(false, &roles, context);
+            }
         }
-        // The coordinators before this one have had their time, so the next blocks need not wait for them.
-        if self.attempt_count == 0 && rank > 0 {
-            let earlier =
-                roles.regions[config.region].aggregators.iter().take_while(|&&peer| peer != config.index);
-            earlier.for_each(|&peer| outbox.report_late(peer));
-        }
+        let Some((contributors, parts)) = assignment else { return };
         self.attempt_count += 1;
         let id = (context.now.wall_us as u32).wrapping_add(self.attempt_count);
         for (&merger, part) in &parts {
@@ -205,7 +188,8 @@ impl Coordinator {
             contributors,
             parts: parts.into_iter().map(|(merger, part)| (merger, (part, None))).collect(),
             is_rechecked: self.needs_recheck,
-            is_refused: false,
+            is_reliable,
+            refusing_merger: None,
             started_at_us: context.now.monotonic_us,
             is_local,
             timeout_at_us: outbox
@@ -218,19 +202,29 @@ impl Coordinator {
     pub fn poll(
         &mut self,
         status: BlockStatus<'_>,
-        roles: &Roles,
         verifier: &Verifier,
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
         let preliminary = status.preliminary?;
-        let Some(attempt) = self.attempt.take() else {
-            let is_first = self.attempt_count == 0 && get_rank(roles, context) == Some(0);
-            if status.allows_retry || is_first {
-                self.try_start(preliminary, roles, context, outbox);
-            }
-            return None;
-        };
+        if let Some(proof) = self.finish_attempt((preliminary, status), verifier, context, outbox) {
+            return Some(proof);
+        }
+        if status.allows_retry || self.attempt_count == 0 {
+            self.try_start((preliminary, status), context, outbox);
+        }
+        None
+    }
+
+    /// Ends the present attempt if it is complete, refused or overdue.
+    fn finish_attempt(
+        &mut self,
+        (preliminary, status): (&Verified<Certificate>, BlockStatus<'_>),
+        verifier: &Verifier,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Verified<FullProof>> {
+        let attempt = self.attempt.take()?;
         let sums: Option<Vec<_>> = attempt.parts.values().map(|(_, sum)| *sum).collect();
         if let Some(sums) = sums {
             let contributors = attempt.contributors;
@@ -238,6 +232,11 @@ impl Coordinator {
                 .add_signatures(&sums)
                 .map(|signature| FullCertificate { contributors: contributors.clone(), signature });
             if let Some(proof) = full.and_then(|full| verifier.verify_full(preliminary, full)) {
+                for &merger in
+                    attempt.parts.keys().filter(|&&merger| context.failures.contains(merger, Failure::Late))
+                {
+                    outbox.report_recovery(merger, Failure::Late);
+                }
                 return Some(proof);
             }
             if attempt.is_rechecked {
@@ -247,18 +246,20 @@ impl Coordinator {
                     (Some(Task::Audit { contributors, sums: sums.collect() }), true);
             }
             self.needs_recheck = true;
-        } else if !attempt.is_refused {
-            if !status.allows_retry || !outbox.timers.poll(attempt.timeout_at_us) {
+        } else {
+            let is_overdue = status.allows_retry && outbox.timers.poll(attempt.timeout_at_us);
+            let overdue = attempt.parts.iter().filter(|(_, (_, sum))| is_overdue && sum.is_none());
+            let failed: Vec<_> = overdue.map(|(&merger, _)| merger).chain(attempt.refusing_merger).collect();
+            if failed.is_empty() {
                 self.attempt = Some(attempt);
                 return None;
             }
-            for (&merger, _) in attempt.parts.iter().filter(|(_, (_, sum))| sum.is_none()) {
+            for merger in failed {
                 *self.failure_counts.entry(merger).or_default() += 1;
-                outbox.report_late(merger);
+                outbox.report_failure(merger, Failure::Late);
             }
         }
-        let pause_us = if self.attempt_count < IMMEDIATE_ATTEMPTS { 0 } else { context.timeouts.delay_us };
-        (self.start_at_us, self.is_changed) = (Some(outbox.timers.start(pause_us)), true);
+        self.is_changed = true;
         None
     }
 }

@@ -8,19 +8,18 @@ use tiercert_consensus::BlockId;
 use tiercert_crypto::CheckedShare;
 use tiercert_types::{Bitmap, Signature, ValidatorIndex};
 
+use super::session::BlockStatus;
 use crate::{
     job::Task,
     message::{MergeRequest, Message, ShareRoute},
     overlay::{
-        backoff::{Backoff, RetryKind},
         context::{COLLECTOR_COUNT, Context},
         outbox::Outbox,
-        roles::Roles,
+        routes::Route,
+        transmission::Transmission,
     },
 };
 
-/// With more mergers, one that fails never leaves all shares at another.
-const SMALL_MERGER_COUNT: usize = 3;
 /// From this repetition on, the report also goes to fallback coordinators.
 const FALLBACK_ATTEMPT: u32 = 4;
 
@@ -38,31 +37,22 @@ pub struct Merger {
     block_id: BlockId,
     /// For each owner, at most one entry per sender, so that a forged share never displaces the real one.
     shares: BTreeMap<ValidatorIndex, Vec<MirroredShare>>,
-    /// The owners whose share was passed on, each before and after a failure.
-    relayed: BTreeSet<(ValidatorIndex, bool)>,
+    /// The owners whose share was passed on.
+    relayed: BTreeSet<ValidatorIndex>,
     is_changed: bool,
     /// The validators to which this merger has reported. No other may request a merge.
     coordinators: BTreeSet<ValidatorIndex>,
     /// The latest request of each coordinator, in order of arrival.
     requests: VecDeque<(ValidatorIndex, MergeRequest)>,
 
-    reported_at_us: u64,
-    report_retry: Option<Backoff>,
+    /// The report to each region that this merger serves.
+    reports: Vec<(Route, Transmission)>,
 }
 
 impl Merger {
     pub fn new(block_id: BlockId) -> Self {
         let (shares, relayed, coordinators, requests) = Default::default();
-        Self {
-            block_id,
-            shares,
-            relayed,
-            reported_at_us: 0,
-            is_changed: false,
-            coordinators,
-            requests,
-            report_retry: None,
-        }
+        Self { block_id, shares, relayed, is_changed: false, coordinators, requests, reports: Vec::new() }
     }
 
     fn get_usable(&self, owner: ValidatorIndex) -> Option<&MirroredShare> {
@@ -86,52 +76,39 @@ impl Merger {
         &mut self,
         (sender, route): (ValidatorIndex, ShareRoute),
         shares: Vec<(ValidatorIndex, CheckedShare)>,
-        roles: &Roles,
+
         context: &Context,
         outbox: &mut Outbox,
     ) {
         let (is_trusted, is_relayed) = (!context.failures.is_suspected(sender), route == ShareRoute::Relayed);
-        if is_relayed && roles.get_merger_rank(sender).is_none() {
+        if is_relayed && context.get_current_roles().get_merger_rank(sender).is_none() {
             return;
         }
-        if is_trusted {
-            self.relay_shares((sender, route), &shares, roles, context, outbox);
+        if is_trusted && !is_relayed {
+            self.relay_shares(sender, &shares, context, outbox);
         }
         for (owner, share) in shares {
             self.insert(owner, MirroredShare { sender, is_relayed, share, is_verified: false, is_trusted });
         }
     }
 
-    /// Passes shares on along a detour. After a failure it also passes on those of its own region, because their
-    /// checker has no open connection to the mergers that are left.
+    /// Passes the shares of `checker` on along a detour. They also take the direct link, so this is not repeated.
     fn relay_shares(
         &mut self,
-        (sender, route): (ValidatorIndex, ShareRoute),
+        checker: ValidatorIndex,
         shares: &[(ValidatorIndex, CheckedShare)],
-        roles: &Roles,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let config = context.config.clone();
-        let Some(((first_owner, _), rank)) = shares.first().zip(roles.get_merger_rank(config.index)) else {
+        let (config, roles) = (&context.config, context.get_current_roles());
+        let origin = config.topology.get_region(checker);
+        let Some(rank) = roles.get_merger_rank(config.index).filter(|_| origin != config.region) else {
             return;
         };
-        let origin = config.topology.get_region(*first_owner);
-        let is_rerouted = route == ShareRoute::Hedged || context.failures.has_mass_failure();
-        let is_destination = |region: &usize| match origin == config.region {
-            true => *region != origin && is_rerouted,
-            false => context.delays.find_transit(origin, *region) == Some(config.region),
-        };
-        let regions = (0..roles.regions.len()).filter(is_destination);
+        let regions = context.delays.iter_destinations(origin);
         let mergers: Vec<_> =
             regions.flat_map(|region| context.select(&roles.regions[region].mergers, rank, 1)).collect();
-        if config.topology.get_region(sender) != origin
-            || config.topology.is_merge_global
-            || mergers.is_empty()
-        {
-            return;
-        }
-        let new = shares.iter().filter(|(owner, _)| self.relayed.insert((*owner, is_rerouted)));
+        let new = shares.iter().filter(|(owner, _)| !mergers.is_empty() && self.relayed.insert(*owner));
         let shares: Vec<_> = new.cloned().collect();
         if !shares.is_empty() {
             outbox.send(
@@ -158,13 +135,7 @@ impl Merger {
         }
     }
 
-    pub fn handle_request(
-        &mut self,
-        coordinator: ValidatorIndex,
-        request: MergeRequest,
-        _context: &Context,
-        _outbox: &mut Outbox,
-    ) {
+    pub fn handle_request(&mut self, coordinator: ValidatorIndex, request: MergeRequest) {
         if self.coordinators.contains(&coordinator) {
             self.requests.retain(|(other, _)| *other != coordinator);
             self.requests.push_back((coordinator, request));
@@ -200,7 +171,7 @@ impl Merger {
     pub fn handle_rechecked(
         &mut self,
         results: Vec<(ValidatorIndex, CheckedShare, bool)>,
-        _context: &Context,
+
         outbox: &mut Outbox,
     ) {
         for (owner, share, is_valid) in results {
@@ -249,49 +220,38 @@ impl Merger {
         let owners = self.shares.keys().copied().filter(|&owner| self.get_usable(owner).is_some());
         let owners = Bitmap::from_indices(context.config.validator_count, owners);
         self.coordinators.extend(&coordinators);
-        self.reported_at_us = context.now.monotonic_us;
+
         outbox.send(coordinators, Message::HeldShares { block_id: self.block_id, owners });
     }
 
-    /// Tells the coordinators what is held after each change, and ever more coordinators on a timer.
-    pub fn report(&mut self, allows_retry: bool, roles: &Roles, context: &Context, outbox: &mut Outbox) {
-        if self.shares.is_empty() {
-            return;
+    /// Tells the coordinators what is held, after each change.
+    pub fn report_shares(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.is_changed) {
+            if self.reports.is_empty() {
+                let mut regions = context.get_roles(status.view).list_served_regions(context.config.index);
+                regions.extend(regions.is_empty().then_some(context.config.region));
+                self.reports.extend(
+                    regions
+                        .into_iter()
+                        .map(|region| (Route::Coordinator { region }, Transmission::default())),
+                );
+            }
+            self.reports.iter_mut().for_each(|(_, transmission)| transmission.mark_changed());
         }
-        if allows_retry {
-            let first_retry = Backoff::repeating_at(
-                self.reported_at_us,
-                context.get_deadline_us(context.timeouts.hedge_us),
-            );
-            let retry = self.report_retry.get_or_insert(first_retry);
-            self.is_changed |= context.poll_retry(retry, RetryKind::Report, &mut outbox.timers).is_some();
-        }
-        if !std::mem::take(&mut self.is_changed) {
-            return;
-        }
-        let attempt = self.report_retry.map_or(0, |retry| retry.get_attempt_count() - 1);
-        let (config, health) = (&context.config, &context.failures);
-        let regions = roles.iter_served_regions(config.index);
-        let mut coordinators: Vec<_> = regions
-            .flat_map(|region| {
-                context.select_with_avoided(&region.aggregators, 0, config.topology.redundancy)
-            })
-            .collect();
-        // A small region that has lost a merger may be unable to split the merge, so all mergers offer theirs.
-        for region in roles.regions.iter().filter(|region| region.mergers.len() <= SMALL_MERGER_COUNT) {
-            if attempt > 0
-                || health.has_mass_failure()
-                || region.mergers.iter().any(|&merger| health.is_avoided(merger))
-            {
-                coordinators.extend(&region.aggregators);
+        let mut coordinators = Vec::new();
+        for (route, transmission) in &mut self.reports {
+            coordinators.extend(transmission.poll(
+                (*route, status.view),
+                status.allows_retry,
+                context,
+                outbox,
+            ));
+            if !coordinators.is_empty() && transmission.get_attempt() >= FALLBACK_ATTEMPT {
+                coordinators.extend(context.select_fallback_peers(COLLECTOR_COUNT));
             }
         }
-        if attempt > 0 || coordinators.iter().all(|&peer| health.is_unreachable(peer)) {
-            coordinators.extend(&roles.regions[config.region].aggregators);
+        if !coordinators.is_empty() {
+            self.send_report(coordinators, context, outbox);
         }
-        if attempt >= FALLBACK_ATTEMPT {
-            coordinators.extend(context.select_fallback_peers(COLLECTOR_COUNT));
-        }
-        self.send_report(coordinators, context, outbox);
     }
 }

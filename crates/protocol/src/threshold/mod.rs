@@ -8,7 +8,10 @@ mod session;
 mod sharded;
 mod workload;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tiercert_consensus::{BlockId, SharePermit, Verified};
 use tiercert_crypto::{CheckMethod, Share};
@@ -29,20 +32,17 @@ use crate::{
     job::{Job, JobResult},
     keys::{Signer, Verifier},
     message::{FullProof, Message, VerifiedMessage},
-    overlay::{
-        backoff::{Backoff, RetryKind},
-        context::Context,
-        outbox::Outbox,
-    },
+    overlay::{context::Context, outbox::Outbox, transmission::Transmission},
 };
 
-/// Shares are repeated for this many heights above the full one, since each repetition is checked again.
-const REPEATED_SHARE_HEIGHT_COUNT: u64 = 3;
-/// Work is repeated for at most this many heights above the full one.
-const REPEATED_HEIGHT_COUNT: u64 = 10;
+/// Work is repeated for this many heights above the full one, since each repeated share is checked again.
+const REPEATED_HEIGHT_COUNT: u64 = 3;
+/// The most unknown blocks of one height for which a sender's messages are kept.
+const MAX_UNKNOWN_BLOCK_COUNT: usize = 2;
 
 struct OpenSession {
-    opener: ValidatorIndex,
+    /// Those that contributed while the block was unknown.
+    early_senders: BTreeSet<ValidatorIndex>,
     session: Box<dyn Session>,
     workload: Workload,
 }
@@ -51,8 +51,7 @@ struct OwnShare {
     permit: SharePermit,
     /// Present once it has been sent.
     share: Option<Share>,
-    sent_at_us: u64,
-    retry: Option<Backoff>,
+    transmission: Transmission,
 }
 
 #[derive(Default)]
@@ -75,15 +74,15 @@ pub struct Threshold {
     counters: Counters,
 }
 
-/// While certificates are slow, work is repeated only for the oldest height.
-fn get_status<'a>(id: BlockId, chain: &'a Chain, context: &Context) -> BlockStatus<'a> {
-    let (preliminary, depth) =
-        (chain.get_certificate(&id.to_statement()), id.height.distance_from(chain.get_full_height()));
-    let max_depth = if context.timeouts.is_stretched() { 1 } else { REPEATED_HEIGHT_COUNT };
+fn get_status(id: BlockId, chain: &Chain) -> BlockStatus<'_> {
+    let (statement, depth) = (id.to_statement(), id.height.distance_from(chain.get_full_height()));
+    let preliminary = chain.get_certificate(&statement);
     BlockStatus {
         preliminary,
+        view: chain.get_statement_view(&statement),
+        is_known: chain.is_known(&statement),
         is_oldest: depth == 1,
-        allows_retry: preliminary.is_some() && depth <= max_depth,
+        allows_retry: preliminary.is_some() && depth <= REPEATED_HEIGHT_COUNT,
     }
 }
 
@@ -113,18 +112,11 @@ impl Threshold {
         self.own_shares.entry(permit.get_block()).or_insert(OwnShare {
             permit,
             share: None,
-            sent_at_us: 0,
-            retry: None,
+            transmission: Transmission::default(),
         });
     }
 
-    pub fn handle_resend_request(
-        &self,
-        sender: ValidatorIndex,
-        statement: Statement,
-        _context: &Context,
-        outbox: &mut Outbox,
-    ) {
+    pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
         if let Some(block_id) = BlockId::from_statement(&statement)
             && let Some(share) = self.own_shares.get(&block_id).and_then(|own| own.share.clone())
         {
@@ -142,22 +134,17 @@ impl Threshold {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        // Each sender opens at most two sessions per height for blocks that are not known to be final.
-        let can_open = || {
-            let opened = self
-                .sessions
-                .iter()
-                .filter(|(other, open)| other.height == id.height && open.opener == sender);
-            chain.get_final_hash(id.height).is_some() || opened.count() < 2
-        };
-        if chain.needs_shares(id) && (self.sessions.contains_key(&id) || can_open()) {
+        let is_known = chain.is_known(&id.to_statement());
+        let joined = self.sessions.iter().filter(|(other, open)| {
+            **other != id && other.height == id.height && open.early_senders.contains(&sender)
+        });
+        if chain.needs_shares(id) && (is_known || joined.count() < MAX_UNKNOWN_BLOCK_COUNT) {
             let open = self.sessions.entry(id).or_insert_with(|| OpenSession {
-                opener: sender,
-                session: self
-                    .strategy
-                    .open_session(id, context.get_roles(chain.get_statement_view(&id.to_statement()))),
+                early_senders: BTreeSet::new(),
+                session: self.strategy.open_session(id),
                 workload: Workload::new(self.config.validator_count),
             });
+            open.early_senders.extend((!is_known).then_some(sender));
             open.session.handle_message(sender, message, context, outbox);
         }
     }
@@ -186,40 +173,18 @@ impl Threshold {
         }
     }
 
-    pub fn get_waiters(&self, id: BlockId) -> Vec<ValidatorIndex> {
-        self.sessions.get(&id).map(|open| open.session.get_waiters()).unwrap_or_default()
+    /// For how long this validator's share for the block `id` has waited for nothing but other shares.
+    pub fn get_elapsed_us(&self, id: BlockId, context: &Context) -> Option<u64> {
+        self.own_shares.get(&id)?.transmission.get_elapsed_us(context)
     }
 
     fn send_own_shares(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         self.own_shares.retain(|&id, _| chain.needs_own_commit(id));
-        for (&id, OwnShare { permit, share, sent_at_us, retry }) in &mut self.own_shares {
-            if share.is_none() {
-                let share = share.insert(self.signer.sign_share(*permit));
-                *sent_at_us = context.now.monotonic_us;
-                let roles = context.get_roles(chain.get_statement_view(&id.to_statement()));
-                self.strategy.send_share(id, share, 0, &roles, context, outbox);
-            }
-            if let Some(share) = share.as_ref().filter(|_| {
-                self.strategy.repeats_shares()
-                    && id.height <= chain.get_full_height() + REPEATED_SHARE_HEIGHT_COUNT
-                    && get_status(id, chain, context).allows_retry
-            }) {
-                let retry = retry.get_or_insert(Backoff::repeating_at(
-                    *sent_at_us,
-                    context.get_deadline_us(context.timeouts.hedge_us),
-                ));
-                if let Some(attempt) = context.poll_retry(retry, RetryKind::Share, &mut outbox.timers) {
-                    self.strategy.send_share(
-                        id,
-                        share,
-                        attempt,
-                        &context.get_current_roles(),
-                        context,
-                        outbox,
-                    );
-                    self.counters.hedge_count += 1;
-                }
-            }
+        for (&id, OwnShare { permit, share, transmission }) in &mut self.own_shares {
+            let (share, previous_attempt) =
+                (share.get_or_insert_with(|| self.signer.sign_share(*permit)), transmission.get_attempt());
+            self.strategy.send_share((id, share), transmission, get_status(id, chain), context, outbox);
+            self.counters.hedge_count += u64::from(transmission.get_attempt() > previous_attempt);
         }
     }
 
@@ -233,15 +198,13 @@ impl Threshold {
         self.sessions.retain(|&id, _| chain.needs_shares(id));
         self.send_own_shares(chain, context, outbox);
         for (&id, open) in &mut self.sessions {
-            if let Some(proof) =
-                open.session.poll(get_status(id, chain, context), &self.verifier, context, outbox)
-            {
+            if let Some(proof) = open.session.poll(get_status(id, chain), &self.verifier, context, outbox) {
                 return Some(proof);
             }
         }
         if !self.is_worker_busy {
             self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
-                let task = open.session.take_task(get_status(block_id, chain, context), context, outbox)?;
+                let task = open.session.take_task(get_status(block_id, chain), context, outbox)?;
                 let fraction =
                     open.workload.record_task(self.config.index, &task) as f64 / self.config.threshold as f64;
                 self.counters.max_share_fraction = self.counters.max_share_fraction.max(fraction.min(1.0));

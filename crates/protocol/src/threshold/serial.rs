@@ -1,6 +1,6 @@
 //! The `serial` baseline: one fixed combiner checks and merges all shares, one height at a time.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
@@ -11,32 +11,31 @@ use crate::{
     job::{Outcome, Task},
     keys::Verifier,
     message::{FullProof, Message, VerifiedMessage},
-    overlay::{context::Context, outbox::Outbox, roles::Roles},
+    overlay::{context::Context, outbox::Outbox, routes::Route, transmission::Transmission},
 };
 
 pub struct Serial;
 
 impl Strategy for Serial {
-    fn open_session(&self, _: BlockId, _: Arc<Roles>) -> Box<dyn Session> {
+    fn open_session(&self, _: BlockId) -> Box<dyn Session> {
         Box::<SerialSession>::default()
     }
 
-    fn repeats_shares(&self) -> bool {
-        false
-    }
-
-    /// The combiner is the active validator with the lowest index.
     fn send_share(
         &self,
-        block_id: BlockId,
-        share: &Share,
-        attempt: u32,
-        roles: &Roles,
-        _context: &Context,
+        (block_id, share): (BlockId, &Share),
+        transmission: &mut Transmission,
+        status: BlockStatus<'_>,
+        context: &Context,
         outbox: &mut Outbox,
     ) {
-        let message = Message::Share { block_id, share: share.clone(), attempt, is_direct: false };
-        outbox.send(roles.active.iter_validators().take(1), message);
+        if !transmission.is_started() {
+            let combiner = transmission.poll((Route::Serial, status.view), false, context, outbox);
+            outbox.send(
+                combiner,
+                Message::Share { block_id, share: share.clone(), attempt: 0, is_direct: false },
+            );
+        }
     }
 }
 
@@ -61,12 +60,7 @@ impl Session for SerialSession {
         }
     }
 
-    fn take_task(
-        &mut self,
-        status: BlockStatus<'_>,
-        context: &Context,
-        _outbox: &mut Outbox,
-    ) -> Option<Task> {
+    fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, _: &mut Outbox) -> Option<Task> {
         let (validator_count, threshold) = (context.config.validator_count, context.config.threshold);
         let is_ready = status.is_oldest && status.preliminary.is_some() && self.shares.len() >= threshold;
         (is_ready && std::mem::take(&mut self.is_changed)).then(|| Task::CombineSerially {
@@ -90,9 +84,5 @@ impl Session for SerialSession {
         _: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
         verifier.verify_full(status.preliminary?, self.certificate.take()?)
-    }
-
-    fn get_waiters(&self) -> Vec<ValidatorIndex> {
-        Vec::new()
     }
 }

@@ -1,16 +1,14 @@
 //! What the combining strategies have in common.
 
-use std::sync::Arc;
-
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
-use tiercert_types::{Certificate, ValidatorIndex};
+use tiercert_types::{Certificate, ValidatorIndex, View};
 
 use crate::{
     job::{Outcome, Task},
     keys::Verifier,
     message::{FullProof, VerifiedMessage},
-    overlay::{context::Context, outbox::Outbox, roles::Roles},
+    overlay::{context::Context, outbox::Outbox, transmission::Transmission},
 };
 
 /// The state of a block that lacks its full certificate.
@@ -18,6 +16,10 @@ use crate::{
 pub struct BlockStatus<'a> {
     /// P3: no merge starts without this certificate.
     pub preliminary: Option<&'a Verified<Certificate>>,
+    /// The view whose roles carry its shares.
+    pub view: View,
+    /// Whether the block is valid or proven.
+    pub is_known: bool,
     /// Whether every lower height is full.
     pub is_oldest: bool,
     /// Whether work may be repeated. Before the preliminary certificate exists, it is the votes that are late.
@@ -25,17 +27,14 @@ pub struct BlockStatus<'a> {
 }
 
 pub trait Strategy: Send {
-    fn open_session(&self, block_id: BlockId, roles: Arc<Roles>) -> Box<dyn Session>;
+    fn open_session(&self, block_id: BlockId) -> Box<dyn Session>;
 
-    fn repeats_shares(&self) -> bool;
-
-    /// Sends this validator's own `share`.
+    /// Sends this validator's own `share` whenever `transmission` is due.
     fn send_share(
         &self,
-        block_id: BlockId,
-        share: &Share,
-        attempt: u32,
-        roles: &Roles,
+        share: (BlockId, &Share),
+        transmission: &mut Transmission,
+        status: BlockStatus<'_>,
         context: &Context,
         outbox: &mut Outbox,
     );
@@ -64,7 +63,4 @@ pub trait Session: Send {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>>;
-
-    /// The peers that hedged to this validator, and get the certificate from it.
-    fn get_waiters(&self) -> Vec<ValidatorIndex>;
 }

@@ -8,8 +8,6 @@
 //! two wide-area hops of agreeing on one signer set. A merger passes shares on to a region that its own lies on the
 //! shortest path to.
 
-use std::{collections::BTreeSet, sync::Arc};
-
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckMethod, Share};
 use tiercert_types::ValidatorIndex;
@@ -25,9 +23,7 @@ use crate::{
     keys::Verifier,
     message::{FullProof, Message, VerifiedMessage},
     overlay::{
-        context::Context,
-        outbox::Outbox,
-        roles::{MERGER_COUNT, Roles},
+        context::Context, outbox::Outbox, roles::MERGER_COUNT, routes::Route, transmission::Transmission,
     },
 };
 
@@ -38,48 +34,43 @@ const DIRECT_ATTEMPT: u32 = 6;
 pub struct Sharded(pub CheckMethod);
 
 impl Strategy for Sharded {
-    fn open_session(&self, block_id: BlockId, roles: Arc<Roles>) -> Box<dyn Session> {
+    fn open_session(&self, block_id: BlockId) -> Box<dyn Session> {
         Box::new(ShardedSession {
-            roles,
             checker: Checker::new(block_id, self.0),
             merger: Merger::new(block_id),
             coordinator: Coordinator::default(),
-            waiters: BTreeSet::new(),
+            overdue_at_us: u64::MAX,
         })
-    }
-
-    fn repeats_shares(&self) -> bool {
-        true
     }
 
     fn send_share(
         &self,
-        block_id: BlockId,
-        share: &Share,
-        attempt: u32,
-        roles: &Roles,
+        (block_id, share): (BlockId, &Share),
+        transmission: &mut Transmission,
+        status: BlockStatus<'_>,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (index, validator_count) = (context.config.index, context.config.validator_count);
+        let (config, previous_attempt) = (&context.config, transmission.get_attempt());
+        let checkers = transmission.poll((Route::Checker, status.view), status.allows_retry, context, outbox);
+        let attempt = transmission.get_attempt();
         let build_message = |is_direct| Message::Share { block_id, share: share.clone(), attempt, is_direct };
-        outbox.send(
-            context.select_for_attempt(&roles.get_checkers(index), attempt as usize, 1, attempt),
-            build_message(false),
-        );
-        if attempt >= DIRECT_ATTEMPT {
-            let mergers = context.select_fallback_peers(MERGER_COUNT.min(validator_count));
-            outbox.send([mergers[index.as_usize() % mergers.len()]], build_message(true));
+        if !checkers.is_empty() {
+            outbox.send(checkers, build_message(false));
+        }
+        if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT {
+            let mergers = context.select_fallback_peers(MERGER_COUNT.min(config.validator_count));
+            outbox.send([mergers[config.index.as_usize() % mergers.len()]], build_message(true));
         }
     }
 }
 
 struct ShardedSession {
-    roles: Arc<Roles>,
     checker: Checker,
     merger: Merger,
     coordinator: Coordinator,
-    waiters: BTreeSet<ValidatorIndex>,
+    /// From this time on, shares are taken from any validator.
+    overdue_at_us: u64,
 }
 
 impl Session for ShardedSession {
@@ -91,25 +82,16 @@ impl Session for ShardedSession {
         outbox: &mut Outbox,
     ) {
         match message {
-            Message::Share { share, attempt, is_direct, .. } => {
-                if attempt > 0 {
-                    self.roles = context.get_current_roles();
-                    self.waiters.insert(sender);
-                }
-                self.checker.handle_share(sender, share, (!is_direct).then_some(attempt), context, outbox);
+            Message::Share { share, is_direct, .. }
+                if !is_direct || self.overdue_at_us <= context.now.monotonic_us =>
+            {
+                self.checker.handle_share(sender, share, is_direct, context)
             }
             Message::CheckedShares { shares, route, .. } => {
-                self.merger.handle_shares((sender, route), shares, &self.roles, context, outbox)
+                self.merger.handle_shares((sender, route), shares, context, outbox)
             }
-            Message::HeldShares { owners, .. } => {
-                if !self.roles.is_aggregator(context.config.index) {
-                    self.waiters.insert(sender);
-                }
-                self.coordinator.handle_held_shares(sender, owners);
-            }
-            Message::MergeRequest { request, .. } => {
-                self.merger.handle_request(sender, request, context, outbox)
-            }
+            Message::HeldShares { owners, .. } => self.coordinator.handle_held_shares(sender, owners),
+            Message::MergeRequest { request, .. } => self.merger.handle_request(sender, request),
             Message::PartialSum { attempt, sum, .. } => {
                 self.coordinator.handle_sum(sender, attempt, sum, context)
             }
@@ -118,23 +100,21 @@ impl Session for ShardedSession {
     }
 
     /// Merges come first, since they complete a certificate.
-    fn take_task(&mut self, _: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task> {
+    fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task> {
         self.merger
             .take_task(context, outbox)
             .or_else(|| self.coordinator.take_task())
-            .or_else(|| self.checker.take_task(&self.roles, context, &mut outbox.timers))
+            .or_else(|| self.checker.take_task(status, context, &mut outbox.timers))
     }
 
     fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox) {
         match outcome {
-            Outcome::Checked(shares) => self.checker.handle_checked(shares),
-            Outcome::Rechecked(results) => self.merger.handle_rechecked(results, context, outbox),
+            Outcome::Checked(shares) => self.checker.handle_checked(shares, context),
+            Outcome::Rechecked(results) => self.merger.handle_rechecked(results, outbox),
             Outcome::Merged { coordinator, attempt, sum } => {
                 self.merger.handle_merged(coordinator, attempt, sum, context, outbox)
             }
-            Outcome::Audited { faulty_mergers } => {
-                self.coordinator.handle_audited(faulty_mergers, context, outbox)
-            }
+            Outcome::Audited { faulty_mergers } => self.coordinator.handle_audited(faulty_mergers, outbox),
             Outcome::CombinedSerially { .. } => {}
         }
     }
@@ -146,13 +126,12 @@ impl Session for ShardedSession {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
-        let own_checks = self.checker.mirror(&self.roles, context, outbox);
-        self.merger.insert_checked(context.config.index, own_checks);
-        self.merger.report(status.allows_retry, &self.roles, context, outbox);
-        self.coordinator.poll(status, &self.roles, verifier, context, outbox)
-    }
-
-    fn get_waiters(&self) -> Vec<ValidatorIndex> {
-        self.waiters.iter().copied().collect()
+        if status.allows_retry {
+            self.overdue_at_us = self.overdue_at_us.min(context.get_deadline_us(context.timeouts.hedge_us));
+        }
+        self.checker.mirror_shares(status, context, outbox);
+        self.merger.insert_checked(context.config.index, self.checker.take_direct_shares());
+        self.merger.report_shares(status, context, outbox);
+        self.coordinator.poll(status, verifier, context, outbox)
     }
 }

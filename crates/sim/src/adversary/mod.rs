@@ -73,8 +73,8 @@ pub struct Tactics {
     pub forges_relayed_shares: bool,
     /// Answers probes with false delays between the regions.
     pub falsifies_delays: bool,
-    /// Reminds every validator of its vote every 50 ms, from each Byzantine validator.
-    pub sends_reminders: bool,
+    /// Probes every validator every 50 ms, from each Byzantine validator.
+    pub sends_probes: bool,
     /// Is the first to send each certificate, and omits the next correct proposers from it.
     pub omits_voters: bool,
     /// Asks every merger for a partial sum, without that role, and as soon as it holds shares.
@@ -290,8 +290,7 @@ impl Adversary {
                     }
                 }
             }
-            Message::Vote { statement, .. }
-            | Message::ShardVotes { votes: Certificate { statement, .. }, .. }
+            Message::Vote { statement, .. } | Message::Votes(Certificate { statement, .. })
                 if self.tactics.omits_voters =>
             {
                 self.omit_next_proposers(*statement, checker)
@@ -346,11 +345,11 @@ impl Adversary {
         {
             self.fill_pools(checker.now_us);
         }
-        if self.tactics.sends_reminders {
+        if self.tactics.sends_probes {
             self.byzantine
                 .clone()
                 .into_iter()
-                .for_each(|sender| self.broadcast(sender, Message::VoteReminder));
+                .for_each(|sender| self.broadcast(sender, Message::Probe { sent_at_us: 0 }));
         }
         for _ in 0..self.tactics.flood_count {
             let sender = self.draw_sender();

@@ -68,14 +68,13 @@ pub fn generate_message(
     let hop = [Hop::Direct, Hop::Shard, Hop::Region][rng.random_range(0..3)];
     match rng.random_range(0..20) {
         0 | 1 => Message::Vote { statement, signature, attempt, is_direct: rng.random() },
-        2 | 3 => Message::ShardVotes { votes, is_relayed: rng.random() },
+        2 | 3 => Message::Votes(votes),
         4 => Message::Certificate(votes),
         5 => Message::Share { block_id, share, attempt, is_direct: rng.random() },
         6 => {
             let shares =
                 signers.iter_validators().filter_map(|owner| Some((owner, scheme.decode_unchecked(&share)?)));
-            let route =
-                [ShareRoute::Regular, ShareRoute::Hedged, ShareRoute::Relayed][rng.random_range(0..3)];
+            let route = [ShareRoute::Regular, ShareRoute::Relayed][rng.random_range(0..2)];
             Message::CheckedShares { block_id, shares: shares.collect(), route }
         }
         7 => Message::HeldShares { block_id, owners: signers },
@@ -109,7 +108,7 @@ pub fn generate_message(
         13 => Message::FinalRequest { from_height: Height(height.saturating_sub(3)), block_count: attempt },
         14 => Message::ResendRequest { statement, is_share: rng.random() },
         15 => super::surveys::draw_survey_message(rng),
-        16 => Message::VoteReminder,
+        16 => Message::Probe { sent_at_us: 0 },
         17 => Message::Probe { sent_at_us: view },
         18 => Message::ProbeReply { sent_at_us: view, delays_us: vec![attempt; rng.random_range(0..4)] },
         _ => Message::RecoveryRequest { nonce: view },

@@ -81,7 +81,7 @@ impl Campaign {
             misroutes_stripes: self.rng.random_bool(0.1),
             forges_relayed_shares: self.rng.random_bool(0.1),
             falsifies_delays: self.rng.random_bool(0.3),
-            sends_reminders: self.rng.random_bool(0.05),
+            sends_probes: self.rng.random_bool(0.05),
             omits_voters: self.rng.random_bool(0.15),
             requests_merges: self.rng.random_bool(0.1),
             falsifies_recovery: self.rng.random(),

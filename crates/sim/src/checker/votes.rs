@@ -14,7 +14,7 @@ const MAX_SLOT_LEAD_MS: u64 = 100;
 
 fn list_aggregates(message: &Message) -> Vec<(Statement, &Aggregate)> {
     match message {
-        Message::Certificate(votes) | Message::ShardVotes { votes, .. } | Message::Activity(votes) => {
+        Message::Certificate(votes) | Message::Votes(votes) | Message::Activity(votes) => {
             vec![(votes.statement, &votes.aggregate)]
         }
         Message::MergeRequest { preliminary, .. } => vec![(preliminary.statement, &preliminary.aggregate)],
@@ -97,9 +97,7 @@ impl Checker {
     ) {
         let is_correct = !self.byzantine.contains(sender);
         for (statement, aggregate @ Aggregate { signers, signature }) in list_aggregates(message) {
-            if !matches!(message, Message::ShardVotes { is_relayed: true, .. }) {
-                self.check_verified(sender, statement, aggregate);
-            }
+            self.check_verified(sender, statement, aggregate);
             // A combiner's own vote may first leave it inside an aggregate.
             let has_new_vote = is_correct && signers.contains(sender) && !self.has_voted(sender, &statement);
             let is_new_certificate = matches!(statement, Statement::Commit { .. })

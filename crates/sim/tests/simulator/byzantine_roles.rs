@@ -79,13 +79,13 @@ fn false_roles_get_no_vote_and_cost_only_the_view_of_their_proposer() {
 }
 
 #[test]
-fn forged_stripes_and_shares_false_delays_and_reminders_cost_no_proposal() {
+fn forged_stripes_and_shares_false_delays_and_probes_cost_no_proposal() {
     let none = Tactics::default();
     for (name, tactics) in [
         ("forged stripes", Tactics { forges_stripes: true, ..none }),
         ("forged relayed shares", Tactics { forges_relayed_shares: true, ..none }),
         ("false delays", Tactics { falsifies_delays: true, ..none }),
-        ("reminders", Tactics { sends_reminders: true, ..none }),
+        ("probes", Tactics { sends_probes: true, ..none }),
     ] {
         println!("{name}");
         run_trials(SEED_COUNT, |trial| {
@@ -100,9 +100,9 @@ fn forged_stripes_and_shares_false_delays_and_reminders_cost_no_proposal() {
 }
 
 #[test]
-fn reminders_do_not_multiply_the_votes() {
+fn probes_do_not_multiply_the_votes() {
     run_trials(SEED_COUNT, |trial| {
-        let tactics = Tactics { sends_reminders: true, ..Tactics::default() };
+        let tactics = Tactics { sends_probes: true, ..Tactics::default() };
         let (mut simulation, _) = start_attack(trial, FAULT_BOUND, tactics)?;
         let votes = record_messages(&mut simulation, |sender, message| match message {
             Message::Vote { statement, .. } => Some((sender, *statement)),

@@ -231,7 +231,7 @@ fn pending_blocks_are_pulled_when_no_peer_has_the_history() -> TestResult {
     let height = simulation.get_height(0, Level::Preliminary) + 3;
     simulation.network.filter = Some(Box::new(move |message| match message {
         Message::Vote { statement: Statement::Commit { height: voted, .. }, .. } => *voted != height,
-        Message::ShardVotes { votes, .. } => {
+        Message::Votes(votes) => {
             !matches!(votes.statement, Statement::Commit { height: voted, .. } if voted == height)
         }
         _ => true,

@@ -61,11 +61,7 @@ fn forged_votes_never_displace_real_ones() -> TestResult {
             let forgery =
                 Certificate { statement, aggregate: Aggregate { signers: Bitmap::full(4), signature } };
             (0..3).for_each(|process| {
-                simulation.inject_message(
-                    ValidatorIndex(3),
-                    process,
-                    Message::ShardVotes { votes: forgery.clone(), is_relayed: false },
-                )
+                simulation.inject_message(ValidatorIndex(3), process, Message::Votes(forgery.clone()))
             });
         }
     }

@@ -160,7 +160,7 @@ fn checking_and_merging_are_split_at_every_size() -> TestResult {
         let mut simulation = start_cluster(Config::new(validator_count))?;
         let threshold = get_threshold(validator_count);
         let work = record_messages(&mut simulation, |sender, message| match message {
-            Message::CheckedShares { block_id, shares, route: ShareRoute::Regular | ShareRoute::Hedged } => {
+            Message::CheckedShares { block_id, shares, route: ShareRoute::Regular } => {
                 Some((Some((block_id.height, sender)), shares.len()))
             }
             Message::MergeRequest { request, .. } => Some((None, request.part.count())),

@@ -206,9 +206,7 @@ fn damaged_block_is_repaired_from_peers_before_the_next_store_vote() -> TestResu
     let store_votes = record_messages(&mut simulation, move |sender, message| {
         let statement = match message {
             Message::Vote { statement, .. } if sender == 0 => statement,
-            Message::ShardVotes { votes, .. } if votes.aggregate.signers.contains(to_index(0)) => {
-                &votes.statement
-            }
+            Message::Votes(votes) if votes.aggregate.signers.contains(to_index(0)) => &votes.statement,
             _ => return None,
         };
         matches!(statement, Statement::Store { height: voted } if *voted > height).then_some(())

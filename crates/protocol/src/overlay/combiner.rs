@@ -1,0 +1,121 @@
+//! Verifies and adds the votes of a shard on one statement, and sends the sum to the aggregators of its region.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiercert_types::{Aggregate, Certificate, Signature, Statement, ValidatorIndex};
+
+use super::{
+    context::Context,
+    outbox::Outbox,
+    routes::Route,
+    tally::{StatementStatus, build_single_aggregate},
+    transmission::Transmission,
+};
+use crate::{keys::Verifier, message::Message};
+
+#[derive(Default)]
+pub struct Combiner {
+    unverified: BTreeMap<ValidatorIndex, Signature>,
+    verified: Option<Aggregate>,
+    rejected: BTreeSet<ValidatorIndex>,
+    verify_at_us: Option<u64>,
+    batch_count: u32,
+    transmission: Transmission,
+}
+
+impl Combiner {
+    pub fn get_verified(&self) -> Option<&Aggregate> {
+        self.verified.as_ref()
+    }
+
+    fn has_verified(&self, voter: ValidatorIndex) -> bool {
+        self.verified.as_ref().is_some_and(|verified| verified.signers.contains(voter))
+    }
+
+    pub fn insert(
+        &mut self,
+        voter: ValidatorIndex,
+        signature: Signature,
+        is_repeated: bool,
+        context: &Context,
+    ) {
+        if self.has_verified(voter) {
+            return;
+        }
+        if is_repeated && self.verified.is_none() {
+            self.transmission.skip_first_attempt();
+        }
+        self.unverified.insert(voter, signature);
+        let roles = context.get_current_roles();
+        let is_complete = context.config.get_shard_members().iter().all(|member| {
+            self.has_verified(*member)
+                || self.unverified.contains_key(member)
+                || self.rejected.contains(member)
+                || !context.is_expected(*member, &roles)
+        });
+        // Each batch costs a pairing check, so late votes are batched over growing intervals.
+        let delay_us = if is_complete { 0 } else { context.timeouts.batch_us << self.batch_count.min(2) };
+        self.verify_at_us =
+            Some(self.verify_at_us.unwrap_or(u64::MAX).min(context.get_deadline_us(delay_us)));
+    }
+
+    /// Returns the number of invalid votes.
+    fn verify_batch(
+        &mut self,
+        statement: Statement,
+        verifier: &Verifier,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> usize {
+        self.batch_count += 1;
+        let votes: Vec<_> = std::mem::take(&mut self.unverified).into_iter().collect();
+        let parts: Vec<_> = votes
+            .iter()
+            .map(|&(voter, signature)| build_single_aggregate(&context.config, voter, signature))
+            .collect();
+        let aggregation = verifier.aggregate(&statement, &parts.iter().collect::<Vec<_>>());
+        for voter in aggregation.invalid_parts.iter().map(|&part| votes[part].0) {
+            outbox.reject_vote(voter, statement, false);
+            self.rejected.insert(voter);
+        }
+        if let Some(mut sum) = aggregation.aggregate {
+            if let Some(verified) = &self.verified {
+                sum.signers.union_with(&verified.signers);
+                let signature = verifier.add_signatures(&[sum.signature, verified.signature]);
+                sum.signature = signature.expect("verified signatures decode");
+            }
+            self.verified = Some(sum);
+            self.transmission.mark_changed();
+        }
+        aggregation.invalid_parts.len()
+    }
+
+    /// Returns the number of invalid votes that it found.
+    pub fn poll(
+        &mut self,
+        status: &StatementStatus,
+        verifier: &Verifier,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let (statement, mut invalid_count) = (status.statement, 0);
+        let vote_count = self.unverified.len() + self.verified.as_ref().map_or(0, |sum| sum.signers.count());
+        if status.is_worth_verifying(vote_count, context.config.get_shard_members().len())
+            && self.verify_at_us.take_if(|verify_at_us| outbox.timers.poll(*verify_at_us)).is_some()
+        {
+            invalid_count = self.verify_batch(statement, verifier, context, outbox);
+        }
+        if let Some(aggregate) = &self.verified {
+            let route = Route::Aggregators { region: context.config.region };
+            let aggregators =
+                self.transmission.poll((route, status.view), status.is_repeated, context, outbox);
+            if !aggregators.is_empty() {
+                outbox.send(
+                    aggregators,
+                    Message::Votes(Certificate { statement, aggregate: aggregate.clone() }),
+                );
+            }
+        }
+        invalid_count
+    }
+}

@@ -1,0 +1,119 @@
+//! Opens connections to the candidates of this validator's hops, and decides when to probe them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tiercert_types::{ValidatorIndex, View};
+
+use super::{
+    context::Context,
+    outbox::Outbox,
+    prober::Prober,
+    roles::{Roles, STANDBY_COUNT},
+    routes::list_own_routes,
+};
+use crate::{chain::Chain, schedule::CONNECT_AHEAD_VIEWS};
+
+/// The delays between regions are measured in every view at first, and then in one of this many.
+const DELAY_PROBE_VIEWS: u64 = 8;
+
+/// The probes after one timeout. They go to the holders, and then to the standby candidates unless all holders answer.
+#[derive(Default)]
+struct Round {
+    probed: BTreeSet<ValidatorIndex>,
+    widen_at_us: Option<u64>,
+    end_us: u64,
+}
+
+#[derive(Default)]
+pub struct Connections {
+    pub prober: Prober,
+    /// The view and the revision of the failure state for which `peers` was computed.
+    computed_for: (View, u64),
+    peers: BTreeSet<ValidatorIndex>,
+    round: Round,
+}
+
+/// The peers that this validator sends to, each hop with `standby_count` further candidates.
+fn list_recipients(standby_count: usize, roles: &Roles, context: &Context) -> Vec<ValidatorIndex> {
+    let routes = list_own_routes(roles, context).into_iter();
+    routes.flat_map(|route| route.list_peers(standby_count, roles, context)).collect()
+}
+
+impl Connections {
+    /// Probes the delays that this validator needs: as a merger to its counterparts, and otherwise to aggregators.
+    fn probe_delays(&mut self, view: View, is_proposer: bool, context: &Context, outbox: &mut Outbox) {
+        let (roles, config) = (context.get_current_roles(), &context.config);
+        let is_due = is_proposer || (view.0 + u64::from(config.index.0)).is_multiple_of(DELAY_PROBE_VIEWS);
+        for (index, region) in roles.regions.iter().enumerate() {
+            let peers = match roles.get_merger_rank(config.index) {
+                _ if index == config.region || (!is_due && context.delays.is_measured(index)) => continue,
+                _ if is_proposer || roles.get_aggregator_rank(config.index).is_some() => {
+                    context.select(&region.aggregators, 0, 2)
+                }
+                Some(rank) => context.select(&region.mergers, rank, 1),
+                None => return,
+            };
+            self.prober.send_probes(peers, context, outbox);
+        }
+    }
+
+    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        let (view, is_proposer) = (chain.get_view(), || chain.is_turn_near(context.config.index));
+        let previous = std::mem::replace(&mut self.computed_for, (view, context.failures.get_revision()));
+        let (round, timeouts) = (&mut self.round, &context.timeouts);
+        let is_open = context.now.monotonic_us < round.end_us;
+        let standby_count = if outbox.take_overdue() && !is_open {
+            let widen_at_us = Some(outbox.timers.start(timeouts.local_us));
+            *round = Round {
+                probed: BTreeSet::new(),
+                widen_at_us,
+                end_us: context.get_deadline_us(timeouts.hedge_us),
+            };
+            Some(0)
+        } else {
+            // A failure may have left a role to this validator, with hops of its own.
+            let is_changed = is_open && previous.1 != self.computed_for.1;
+            let is_due = round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some();
+            (is_changed || (is_due && self.prober.is_waiting(context))).then_some(STANDBY_COUNT)
+        };
+        if let Some(standby_count) = standby_count {
+            let mut peers = list_recipients(standby_count, &context.get_current_roles(), context);
+            peers.retain(|&peer| round.probed.insert(peer));
+            self.prober.send_probes(peers, context, outbox);
+        }
+        self.prober.poll(outbox);
+        if previous.0 != view {
+            self.probe_delays(view, is_proposer(), context, outbox);
+        }
+        if previous != self.computed_for {
+            self.update_peers(chain, is_proposer(), context, outbox);
+        }
+    }
+
+    fn update_peers(&mut self, chain: &Chain, is_proposer: bool, context: &Context, outbox: &mut Outbox) {
+        let (view, config) = (chain.get_view(), &context.config);
+
+        // Late votes and shares still follow the roles of the last views.
+        let mut role_sets = [view.saturating_sub(2), view, view + CONNECT_AHEAD_VIEWS]
+            .map(|view| context.get_roles(view))
+            .to_vec();
+        role_sets.dedup_by(|first, second| Arc::ptr_eq(first, second));
+        let mut peers = BTreeSet::from_iter(context.config.get_shard_members().iter().copied());
+        for roles in role_sets {
+            peers.extend(list_recipients(STANDBY_COUNT, &roles, context));
+            peers.extend(roles.relays.list_peers(config.index));
+            peers.extend(roles.iter_all_aggregators().filter(|_| is_proposer));
+        }
+        for turn in view
+            .iter_through(view + (CONNECT_AHEAD_VIEWS - 1))
+            .filter(|&turn| chain.get_proposer(turn) == config.index)
+        {
+            peers.extend(context.get_roles(turn).relays.list_proposer_peers(config.region, turn));
+        }
+        peers.remove(&context.config.index);
+        if peers != self.peers {
+            outbox.set_persistent_peers(peers.iter().copied().collect());
+            self.peers = peers;
+        }
+    }
+}
