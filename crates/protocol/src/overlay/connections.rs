@@ -11,10 +11,12 @@ use super::{
     roles::{Roles, STANDBY_COUNT},
     routes::list_own_routes,
 };
-use crate::{chain::Chain, schedule::CONNECT_AHEAD_VIEWS};
+use crate::{chain::Chain, schedule::CONNECT_AHEAD_VIEWS, timeouts::FAILURE_US};
 
 /// The delays between regions are measured in every view at first, and then in one of this many.
 const DELAY_PROBE_VIEWS: u64 = 8;
+/// A probe round lasts this many times as long as its view has been overdue, so that a slow view causes few rounds.
+const ROUND_GROWTH: u64 = 4;
 
 /// The probes after one timeout. They go to the holders, and then to the standby candidates unless all holders answer.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct Connections {
     computed_for: (View, u64),
     peers: BTreeSet<ValidatorIndex>,
     round: Round,
+    /// The start of the first round of the current view.
+    overdue_since_us: Option<u64>,
 }
 
 /// The peers that this validator sends to, each hop with `standby_count` further candidates.
@@ -61,13 +65,18 @@ impl Connections {
         let (view, is_proposer) = (chain.get_view(), || chain.is_turn_near(context.config.index));
         let previous = std::mem::replace(&mut self.computed_for, (view, context.failures.get_revision()));
         let (round, timeouts) = (&mut self.round, &context.timeouts);
-        let is_open = context.now.monotonic_us < round.end_us;
+        let now_us = context.now.monotonic_us;
+        if previous.0 != view {
+            (self.overdue_since_us, round.end_us) = (None, round.end_us.min(now_us + timeouts.hedge_us));
+        }
+        let is_open = now_us < round.end_us;
         let standby_count = if outbox.take_overdue() && !is_open {
             let widen_at_us = Some(outbox.timers.start(timeouts.local_us));
+            let overdue_us = now_us - *self.overdue_since_us.get_or_insert(now_us);
             *round = Round {
                 probed: BTreeSet::new(),
                 widen_at_us,
-                end_us: context.get_deadline_us(timeouts.hedge_us),
+                end_us: now_us + (ROUND_GROWTH * overdue_us).min(FAILURE_US).max(timeouts.hedge_us),
             };
             Some(0)
         } else {
