@@ -6,8 +6,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rand::{Rng, RngExt};
 use tiercert_crypto::{Aggregation, CheckMethod, CheckedShare, Claim, Hint, Scheme, Share};
-use tiercert_types::{Aggregate, Bitmap, Hash, Signature, Statement, TransportSignature, ValidatorIndex};
+use tiercert_types::{
+    Aggregate, Bitmap, ByteArray, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
+};
 
 use crate::Counters;
 
@@ -30,6 +33,15 @@ const BATCHED_SHARE_US: u64 = 220;
 const SERIAL_SHARE_US: u64 = 4600;
 const MERGE_SHARE_US: u64 = 90;
 
+const INVENTED_HASH_PREFIX: &[u8] = b"invented";
+
+/// Returns a hash that belongs to no block, and that [`MeteredScheme`] recognizes.
+pub fn invent_block_hash(rng: &mut impl Rng) -> Hash {
+    let mut hash: Hash = ByteArray(rng.random());
+    hash.0[..INVENTED_HASH_PREFIX.len()].copy_from_slice(INVENTED_HASH_PREFIX);
+    hash
+}
+
 pub fn get_send_us(byte_count: usize) -> u64 {
     35 + byte_count as u64 / 1000
 }
@@ -48,6 +60,20 @@ pub struct MeteredScheme {
 impl MeteredScheme {
     fn record_checks(&self, signature_checks: u64, cpu_us: u64) {
         *self.meter.lock() += Counters { signature_checks, ..Counters::from_cpu_us(cpu_us) };
+    }
+
+    fn record_waste(&self, statement: &Statement, checked_count: usize, invalid_count: usize) {
+        let is_invented = matches!(statement, Statement::Prepare { block_hash, .. } | Statement::Commit { block_hash, .. }
+            if block_hash.0.starts_with(INVENTED_HASH_PREFIX));
+        let mut meter = self.meter.lock();
+        meter.failed_checks += invalid_count as u64;
+        meter.invented_checks += if is_invented { checked_count as u64 } else { 0 };
+    }
+
+    /// Returns `is_valid`.
+    fn record_verdict(&self, is_valid: bool) -> bool {
+        self.meter.lock().failed_checks += u64::from(!is_valid);
+        is_valid
     }
 
     fn record_share_checks(&self, share_count: usize, share_us: u64, pairing_count: u64) {
@@ -79,17 +105,21 @@ impl Scheme for MeteredScheme {
 
     fn verify_digest(&self, signer: ValidatorIndex, digest: &Hash, signature: &TransportSignature) -> bool {
         self.record_checks(1, VERIFY_DIGEST_US);
-        self.scheme.verify_digest(signer, digest, signature)
+        self.record_verdict(self.scheme.verify_digest(signer, digest, signature))
     }
 
     fn verify(&self, claims: &[Claim<'_>]) -> bool {
         self.record_checks(claims.len() as u64, claims.len() as u64 * PAIRING_US);
-        self.scheme.verify(claims)
+        let is_valid = self.scheme.verify(claims);
+        if let Some(Claim::Aggregate(statement, _) | Claim::Group(statement, _)) = claims.first() {
+            self.record_waste(statement, 1, usize::from(!is_valid));
+        }
+        is_valid
     }
 
     fn verify_with_hint(&self, claim: Claim<'_>, hint: Option<&Hint>) -> bool {
         self.record_checks(1, if hint.is_some() { HINTED_PAIRING_US } else { PAIRING_US });
-        self.scheme.verify_with_hint(claim, hint)
+        self.record_verdict(self.scheme.verify_with_hint(claim, hint))
     }
 
     fn compute_hint(&self, claim: Claim<'_>) -> Option<Hint> {
@@ -101,6 +131,7 @@ impl Scheme for MeteredScheme {
         let aggregation = self.scheme.aggregate(statement, parts);
         let pairing_count = count_pairings(parts.len(), aggregation.invalid_parts.len());
         self.record_checks(pairing_count, pairing_count * PAIRING_US + parts.len() as u64 * ADD_POINT_US);
+        self.record_waste(statement, parts.len(), aggregation.invalid_parts.len());
         aggregation
     }
 
@@ -128,10 +159,11 @@ impl Scheme for MeteredScheme {
         method: CheckMethod,
     ) -> Vec<Option<CheckedShare>> {
         let checked = self.scheme.check_shares(statement, shares, method);
+        let invalid_count = checked.iter().filter(|share| share.is_none()).count();
+        self.record_waste(statement, shares.len(), invalid_count);
         if method == CheckMethod::Individual {
             self.record_share_checks(shares.len(), SERIAL_SHARE_US, 0);
         } else {
-            let invalid_count = checked.iter().filter(|share| share.is_none()).count();
             self.record_share_checks(
                 shares.len(),
                 BATCHED_SHARE_US,
@@ -145,6 +177,8 @@ impl Scheme for MeteredScheme {
         let validity = self.scheme.recheck_shares(statement, shares);
         let invalid_count = validity.iter().filter(|&&is_valid| !is_valid).count();
         self.record_share_checks(shares.len(), BATCHED_SHARE_US, count_pairings(shares.len(), invalid_count));
+        // One message carries the shares of a whole group.
+        self.record_waste(statement, shares.len(), invalid_count.min(1));
         validity
     }
 
@@ -167,7 +201,7 @@ impl Scheme for MeteredScheme {
         sum: &Signature,
     ) -> bool {
         self.record_share_checks(part.count(), BATCHED_SHARE_US, 1);
-        self.scheme.verify_partial_sum(statement, contributors, part, sum)
+        self.record_verdict(self.scheme.verify_partial_sum(statement, contributors, part, sum))
     }
 
     fn decode_unchecked(&self, share: &Share) -> Option<CheckedShare> {

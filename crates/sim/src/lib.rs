@@ -14,6 +14,7 @@ mod control;
 mod correct_views;
 mod costs;
 mod disk;
+mod flooding;
 mod heap;
 mod inclusion;
 mod metadata;
@@ -24,7 +25,7 @@ mod property;
 mod simulation;
 mod usage;
 
-pub use adversary::{ProposalTactic, Tactics, mutation::mutate_bytes};
+pub use adversary::{ProposalTactic, Tactics, floods::Flood, mutation::mutate_bytes};
 pub use config::{Config, HostConfig};
 pub use disk::DiskFault;
 pub use heap::HeapUsage;

@@ -24,6 +24,10 @@ pub enum Property {
     Roles,
     /// A validator's heap is bounded.
     Memory,
+    /// The checks and the answers that faulty validators cause are bounded.
+    Work,
+    /// A flood does not delay the full certificates.
+    Latency,
     /// An accepted transaction is in one of the next blocks.
     Inclusion,
     /// The three heights of a `ready` validator are current.

@@ -13,6 +13,10 @@ pub struct Counters {
     /// Verifications of an aggregate, a threshold signature or a transport signature.
     pub signature_checks: u64,
     pub share_checks: u64,
+    /// The signatures and shares that were found invalid.
+    pub failed_checks: u64,
+    /// Those that were checked for a block that the adversary invented.
+    pub invented_checks: u64,
     pub merged_shares: u64,
     pub syncs: u64,
     /// The CPU time on a host without slowdown.
@@ -46,6 +50,8 @@ impl AddAssign for Counters {
         self.handshakes += other.handshakes;
         self.signature_checks += other.signature_checks;
         self.share_checks += other.share_checks;
+        self.failed_checks += other.failed_checks;
+        self.invented_checks += other.invented_checks;
         self.merged_shares += other.merged_shares;
         self.syncs += other.syncs;
         self.cpu_us += other.cpu_us;

@@ -3,6 +3,7 @@
 //! The adversary reads all traffic, holds the Byzantine keys, and reaches every validator at any time.
 
 mod censorship;
+pub mod floods;
 mod forgery;
 pub mod mutation;
 mod proposals;
@@ -107,6 +108,7 @@ pub struct Adversary {
     /// When [`Adversary::attack`] is due.
     pub attack_at_us: u64,
     tactics: Tactics,
+    flood: Option<floods::ActiveFlood>,
     byzantine: Vec<ValidatorIndex>,
     keys: Rc<Keys>,
     rng: ChaCha8Rng,
@@ -130,6 +132,7 @@ impl Adversary {
             injections: Vec::new(),
             attack_at_us: u64::MAX,
             tactics: Tactics::default(),
+            flood: None,
             byzantine: config.byzantine.clone(),
             latest: (View(1), BlockId { height: Height(1), block_hash: keys.genesis.chain_id }),
             latest_proposer: ValidatorIndex(0),
@@ -201,6 +204,7 @@ impl Adversary {
             self.misroute_stripes(sender, message);
         }
         if !self.byzantine.contains(&sender) {
+            self.flood.iter_mut().for_each(|flood| flood.observe_message(sender, message));
             self.observe_correct_message(sender, message, checker);
             return Interception::Deliver;
         }
@@ -336,6 +340,7 @@ impl Adversary {
     /// Sends what the tactics send periodically.
     pub fn attack(&mut self, checker: &Checker) {
         self.attack_at_us = checker.now_us + ATTACK_INTERVAL_US;
+        self.continue_flood(checker.now_us);
         self.claim_views(checker.highest_view);
         if self.tactics.holds_group_secret && self.rng.random_bool(0.2) {
             self.forge_full_certificate(checker);

@@ -21,9 +21,10 @@ enum Fault {
     DamageBlock,
     SlowProcess,
     ClockJump,
+    Flood,
 }
 
-const FAULTS: [Fault; 10] = [
+const FAULTS: [Fault; 11] = [
     Fault::Partition,
     Fault::DropTraffic,
     Fault::Degrade,
@@ -34,6 +35,7 @@ const FAULTS: [Fault; 10] = [
     Fault::DamageBlock,
     Fault::SlowProcess,
     Fault::ClockJump,
+    Fault::Flood,
 ];
 
 impl Campaign {
@@ -206,6 +208,10 @@ impl Campaign {
                 };
                 self.defer(duration_us, |simulation| simulation.network.conditions = Conditions::default());
             }
+            Fault::Flood => {
+                let flood = self.draw_flood();
+                self.simulation.start_flood(flood, duration_us.min(10 * SECOND));
+            }
             Fault::Crash => self.crash(group, duration_us),
             Fault::CrashAll => self.crash(all, duration_us / 4),
             Fault::Pause => {
@@ -216,6 +222,15 @@ impl Campaign {
             Fault::DamageBlock => {
                 if common_height > Height::ZERO && simulation.is_correct(process) {
                     simulation.damage_block(process, Height(rng.random_range(1..=common_height.0)));
+                }
+            }
+            Fault::SlowProcess if let Some(index) = simulation.get_host_index(process) => {
+                let host = &mut simulation.hosts[index];
+                match rng.random_range(0..4) {
+                    0 => host.cpu_slowdown = pick(rng, &[1.0, 5.0, 30.0]),
+                    1 => host.disk_slowdown = pick(rng, &[1.0, 50.0, 500.0]),
+                    2 => host.cpu_stalled_until_us = now_us + duration_us,
+                    _ => host.disk_stalled_until_us = now_us + duration_us,
                 }
             }
             Fault::SlowProcess => {

@@ -19,7 +19,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Parameters, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound};
 
-use crate::{Config, MILLISECOND, ProcessId, Property, Simulation, Violation};
+use crate::{Config, Flood, HostConfig, MILLISECOND, ProcessId, Property, Simulation, Violation};
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
@@ -32,6 +32,9 @@ pub struct Options {
     /// Ignore the violations of all other properties.
     #[arg(long, value_name = "PROPERTY")]
     pub only: Option<Property>,
+    /// Use no other kind of flood.
+    #[arg(long)]
+    pub flood: Option<Flood>,
     /// Print every fault and message.
     #[arg(long)]
     pub verbose: bool,
@@ -114,8 +117,11 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
         byzantine,
         uses_bls: options.bls,
 
-        hosts: None,
-        models_connections: false,
+        hosts: rng.random_bool(0.15).then(|| HostConfig {
+            host_count: rng.random_range(1..=4),
+            cores_per_host: validator_count.div_ceil(4),
+        }),
+        models_connections: rng.random_bool(0.3),
         reports_reachability: rng.random(),
         batch_delay_us: pick(rng, &[0, 2 * MILLISECOND, 5 * MILLISECOND]),
         checks_rules: !options.promises_only,
@@ -218,6 +224,9 @@ impl Campaign {
             if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.5 }) {
                 self.require_inclusion()?;
             }
+            if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.3 }) {
+                self.require_flood_tolerance()?;
+            }
             if self.rng.random_bool(0.15) {
                 self.require_refusal()?;
             }
@@ -229,6 +238,12 @@ impl Campaign {
             }
         }
         self.simulation.finish()
+    }
+
+    fn draw_flood(&mut self) -> Flood {
+        let flood = self.options.flood.unwrap_or(pick(&mut self.rng, &Flood::ALL));
+        self.log(format_args!("the flood is {flood:?}"));
+        flood
     }
 
     fn list_processes(&self, matches: impl Fn(&Simulation, ProcessId) -> bool) -> Vec<ProcessId> {

@@ -35,6 +35,9 @@ impl Campaign {
         for process in &mut self.simulation.processes {
             (process.max_sync_us, process.max_job_us) = (4 * MILLISECOND, 4 * MILLISECOND);
         }
+        for host in &mut self.simulation.hosts {
+            (host.cpu_slowdown, host.disk_slowdown) = (1.0, 1.0);
+        }
         self.log(format_args!("the faults end"));
         if self.rng.random_bool(0.6) {
             self.silence_byzantine_validators();
@@ -203,6 +206,16 @@ impl Campaign {
             simulation.processes.len().min(20) as u64 * simulation.config.block_interval_ms * MILLISECOND;
         simulation.run_for(3 * SECOND + cycle_us)?;
         simulation.require_inclusion(&correct[..correct.len().min(8)])
+    }
+
+    /// The Byzantine validators perform their roles, and flood the others.
+    pub(super) fn require_flood_tolerance(&mut self) -> Result<(), Violation> {
+        if self.simulation.config.byzantine.is_empty() || self.simulation.config.block_interval_ms > 500 {
+            return Ok(());
+        }
+        self.start_all(Tactics::default())?;
+        let flood = self.draw_flood();
+        self.simulation.require_flood_tolerance(flood)
     }
 
     /// P5: splits the validators so that no t of them reach each other, and heals the split.

@@ -8,6 +8,7 @@ mod readiness;
 mod recovery;
 mod relaying;
 mod votes;
+mod work;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +27,7 @@ pub use self::readiness::ReadyState;
 use self::{
     memory::MemoryBudget,
     recovery::{Restoration, Start},
+    work::CausedWork,
 };
 use crate::{Config, ProcessId, Property, Violation, config::Keys};
 
@@ -57,6 +59,7 @@ pub struct Checker {
     only_property: Option<Property>,
     byzantine: Bitmap,
     forgers: Bitmap,
+    caused_work: BTreeMap<ProcessId, CausedWork>,
     restorations: BTreeMap<ValidatorIndex, Restoration>,
     starts: BTreeMap<ValidatorIndex, Start>,
     /// When the votes that were sent last completed a quorum of prepare or skip votes.
@@ -100,6 +103,7 @@ impl Checker {
             only_property: config.only_property,
             byzantine: Bitmap::from_indices(validator_count, config.byzantine.iter().copied()),
             forgers: Bitmap::new(validator_count),
+            caused_work: BTreeMap::new(),
             restorations: BTreeMap::new(),
             starts: BTreeMap::new(),
             last_quorum_us: 0,

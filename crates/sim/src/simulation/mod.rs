@@ -272,6 +272,9 @@ impl Simulation {
     fn count_work(&mut self, process: ProcessId, work: Counters) {
         self.usage.total += work;
         self.usage.by_process[process] += work;
+        if work.failed_checks + work.invented_checks > 0 && self.is_correct(process) {
+            self.checker.check_wasted_checks(process, work);
+        }
     }
 
     pub(crate) fn schedule_wake(&mut self, time_us: u64, process: ProcessId) {
@@ -339,6 +342,11 @@ impl Simulation {
                 let work = self
                     .charge_work(process, Counters::from_cpu_us(costs::get_receive_us(packet.bytes.len())));
                 self.usage.add_to_kind(packet.get_kind(), work);
+                if self.config.byzantine.contains(&sender) && self.is_correct(process) {
+                    let start_us = self.usage.by_process[process].cpu_us;
+                    self.execute_outputs(process);
+                    self.checker.check_answer(process, self.usage.by_process[process].cpu_us - start_us);
+                }
             }
             Event::JobFinished(job) => {
                 let input = instance.run_job(job);

@@ -1,0 +1,60 @@
+//! Requires that a flood does not delay the full certificates.
+
+use std::collections::BTreeMap;
+
+use tiercert_types::Level;
+
+use crate::{Delivery, Flood, MILLISECOND, Property, SECOND, Simulation, Traffic, Violation};
+
+/// The time in which the validators adapt to the start or the end of a flood.
+const SETTLING_US: u64 = 2 * SECOND;
+const MEASURED_US: u64 = 5 * SECOND;
+const MAX_ADDED_DELAY_US: u64 = 25 * MILLISECOND;
+
+impl Simulation {
+    /// Replaces any earlier flood. It is independent of the [`Tactics`](crate::Tactics).
+    pub fn start_flood(&mut self, flood: Flood, duration_us: u64) {
+        self.adversary.start_flood(flood, self.now_us.saturating_add(duration_us));
+    }
+
+    /// Returns the shortest time from a preliminary to a full certificate, as the mean over the correct validators.
+    /// Longer ones depend on the proposer and the roles.
+    fn measure_merge_delay_us(&mut self) -> Result<u64, Violation> {
+        self.run_for(SETTLING_US)?;
+        let first_index = self.deliveries.len();
+        self.run_for(MEASURED_US)?;
+        let (mut preliminary_times_us, mut delays_us) = (BTreeMap::new(), BTreeMap::new());
+        for &Delivery { time_us, process, level, height } in &self.deliveries[first_index..] {
+            if level == Level::Preliminary {
+                preliminary_times_us.insert((process, height), time_us);
+            } else if level == Level::Full
+                && let Some(start_us) = preliminary_times_us.get(&(process, height))
+            {
+                let delay_us = delays_us.entry(process).or_insert(MEASURED_US);
+                *delay_us = (time_us - start_us).min(*delay_us);
+            }
+        }
+        Ok(delays_us.values().sum::<u64>().checked_div(delays_us.len() as u64).unwrap_or(MEASURED_US))
+    }
+
+    /// Compares the time of a merge during `flood` with that before and after it.
+    pub fn require_flood_tolerance(&mut self, flood: Flood) -> Result<(), Violation> {
+        // A false report matters only if its sender then ignores the request. Silence alone may cost time too.
+        if flood == Flood::FalseReports {
+            let (correct, byzantine): (Vec<_>, Vec<_>) =
+                (0..self.processes.len()).partition(|&process| self.is_correct(process));
+            self.drop_traffic(&byzantine, &correct, &[Traffic::Merging], 3 * (SETTLING_US + MEASURED_US));
+        }
+        let before_us = self.measure_merge_delay_us()?;
+        self.start_flood(flood, SETTLING_US + MEASURED_US);
+        let during_us = self.measure_merge_delay_us()?;
+        let after_us = self.measure_merge_delay_us()?;
+        if during_us > before_us.max(after_us) + MAX_ADDED_DELAY_US {
+            let detail = format!(
+                "a merge takes {during_us} us during {flood:?}, {before_us} us before and {after_us} us after"
+            );
+            self.checker.report(Property::Latency, detail);
+        }
+        self.run_for(0)
+    }
+}

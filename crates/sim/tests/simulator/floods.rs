@@ -1,0 +1,102 @@
+//! What f validators can cause together: checks, answers and delay.
+
+use tiercert_protocol::Message;
+use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Violation};
+use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Statement, View};
+
+use crate::support::*;
+
+/// Every third validator is Byzantine, from 1 on.
+fn list_byzantine(validator_count: usize) -> Vec<usize> {
+    (1..validator_count).step_by(3).collect()
+}
+
+fn require_tolerance(flood: Flood) -> TestResult {
+    start_cluster(build_config(31, &list_byzantine(31)))?.require_flood_tolerance(flood)
+}
+
+#[test]
+fn shares_for_invented_blocks_cause_few_checks() -> TestResult {
+    require_tolerance(Flood::InventedShares)
+}
+
+#[test]
+fn votes_for_invented_blocks_cause_few_checks() -> TestResult {
+    let one_shard = Config { regions: vec![0; 31], ..build_config(31, &list_byzantine(31)) };
+    start_cluster(one_shard)?.require_flood_tolerance(Flood::InventedVotes)
+}
+
+#[test]
+fn forged_aggregates_cause_few_checks() -> TestResult {
+    require_tolerance(Flood::ForgedAggregates)
+}
+
+#[test]
+fn false_reports_of_held_shares_do_not_delay_merges() -> TestResult {
+    start_cluster(build_config(31, &[0]))?.require_flood_tolerance(Flood::FalseReports)?;
+    require_tolerance(Flood::FalseReports)
+}
+
+/// Each Byzantine validator sends `message` to process 0 ten times a second. Returns the work of that process.
+fn flood_first_process(
+    simulation: &mut Simulation,
+    message: &Message,
+    seconds: u64,
+) -> Result<Counters, Violation> {
+    simulation.take_usage();
+    for _ in 0..10 * seconds {
+        for sender in simulation.config.byzantine.clone() {
+            simulation.inject_message(sender, 0, message.clone());
+        }
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    Ok(simulation.take_usage().by_process[0])
+}
+
+#[test]
+fn invalid_input_of_333_validators_causes_at_most_250_checks_a_second() -> TestResult {
+    let mut simulation = Simulation::new(build_config(1000, &list_byzantine(1000)));
+    (1..1000).for_each(|process| simulation.pause(process));
+    let aggregate = Aggregate { signers: Bitmap::full(1000), signature: Default::default() };
+    let forgery =
+        Message::Certificate(Certificate { statement: Statement::Skip { view: View(1) }, aggregate });
+    let burst = flood_first_process(&mut simulation, &forgery, 1)?;
+    let steady = flood_first_process(&mut simulation, &forgery, 20)?;
+    assert!(burst.signature_checks <= 4 * 333, "{burst:?}");
+    assert!((333..=20 * 250).contains(&steady.signature_checks), "{steady:?}");
+    Ok(())
+}
+
+/// Returns a cluster of 31 validators that has stored about 1 MB.
+fn start_cluster_with_history() -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(build_config(31, &list_byzantine(31)))?;
+    for _ in 0..16 {
+        let transaction = simulation.create_transaction(60_000, 60_000);
+        assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
+        simulation.run_for(SECOND / 2)?;
+    }
+    Ok(simulation)
+}
+
+#[test]
+fn answers_to_all_peers_stay_below_30_mb_a_second_and_reach_a_correct_one() -> TestResult {
+    let mut simulation = start_cluster_with_history()?;
+    let request = Message::FinalRequest { from_height: Height(1), block_count: 64 };
+    flood_first_process(&mut simulation, &request, 2)?;
+    let steady = flood_first_process(&mut simulation, &request, 2)?;
+    assert!((20_000_000..60_000_000).contains(&steady.bytes), "{steady:?}");
+
+    for _ in 0..3 {
+        flood_first_process(&mut simulation, &request, 1)?;
+        // The correct peer's request is the last, so it gets only what the others have left.
+        for sender in simulation.config.byzantine.repeat(5) {
+            simulation.inject_message(sender, 0, request.clone());
+        }
+        simulation.run_for(0)?;
+        let heights = record_messages(&mut simulation, |_, message| get_final_height(message));
+        simulation.deliver_message(to_index(2), 0, request.clone());
+        simulation.run_for(0)?;
+        assert!(heights.borrow().len() >= 16, "the answer has the heights {heights:?}");
+    }
+    Ok(())
+}

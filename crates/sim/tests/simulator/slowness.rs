@@ -1,0 +1,123 @@
+//! Slowness makes no work: on a slow host or disk, a block takes longer and costs about the same.
+
+use tiercert_sim::{Config, Counters, Host, SECOND, Simulation, Usage, Violation};
+use tiercert_types::Level;
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: usize = 100;
+/// Blocks use about half of these cores and of this disk, as with 1,000 validators on a machine of 32 cores.
+const CORE_COUNT: usize = 4;
+const DISK_SLOWDOWN: f64 = 10.0;
+const MEASURED_BLOCK_COUNT: usize = 20;
+const MAX_WORK_RATIO: f64 = 1.3;
+const MAX_NORMAL_LATENCY_MS: u64 = 600;
+
+fn set_slowdown(simulation: &mut Simulation, (cpu_factor, disk_factor): (f64, f64)) {
+    let host = &mut simulation.hosts[0];
+    (host.cpu_slowdown, host.disk_slowdown) = (cpu_factor, disk_factor * DISK_SLOWDOWN);
+}
+
+fn measure_blocks(simulation: &mut Simulation, timeout_us: u64) -> Result<Usage, Violation> {
+    simulation.take_usage();
+    let block_count = simulation.get_chain().len() + MEASURED_BLOCK_COUNT;
+    simulation.wait_until("the measured blocks are full", timeout_us, |simulation| {
+        simulation.get_height(0, Level::Full).0 >= block_count as u64
+    })?;
+    Ok(simulation.take_usage())
+}
+
+/// Returns a cluster in which all have just saved their first block.
+fn start_on_host(slowdown: (f64, f64), timeout_us: u64) -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(Config::new(VALIDATOR_COUNT).with_hosts(1, CORE_COUNT));
+    set_slowdown(&mut simulation, slowdown);
+    simulation.wait_for_new_block(&list_others(&simulation, &[]), Level::Saved, timeout_us)?;
+    Ok(simulation)
+}
+
+/// Compares `usage` with that on a host that is ten times faster than needed.
+fn assert_healthy_work(usage: &Usage) {
+    static HEALTHY: std::sync::LazyLock<Usage> = std::sync::LazyLock::new(|| {
+        let mut simulation = start_on_host((0.1, 0.1), 10 * SECOND).unwrap();
+        simulation.run_for(5 * SECOND).unwrap();
+        measure_blocks(&mut simulation, 11 * SECOND).unwrap()
+    });
+    let list_counts = |total: Counters| {
+        [
+            total.messages,
+            total.bytes,
+            total.signature_checks,
+            total.share_checks + total.merged_shares,
+            total.syncs,
+            total.cpu_us,
+        ]
+    };
+    let mut counts = list_counts(usage.total).into_iter().zip(list_counts(HEALTHY.total));
+    let is_bounded = counts.all(|(count, healthy_count)| {
+        usage.compute_mean(count) <= MAX_WORK_RATIO * HEALTHY.compute_mean(healthy_count)
+    });
+    // A healthy block needs almost no handshake, so their ratio would be noise.
+    let added_handshakes =
+        usage.compute_mean(usage.total.handshakes) - HEALTHY.compute_mean(HEALTHY.total.handshakes);
+    assert!(is_bounded && added_handshakes <= 0.5, "slow:\n{usage}\nhealthy:\n{}", *HEALTHY);
+}
+
+fn assert_normal_within_10_s(simulation: &mut Simulation) -> TestResult {
+    simulation.run_for(10 * SECOND)?;
+    let rounds = measure_rounds(simulation, &list_others(simulation, &[]), 5 * SECOND)?;
+    assert!(rounds.missed_slot_count == 0 && rounds.max_latency_ms <= MAX_NORMAL_LATENCY_MS, "{rounds:?}");
+    simulation.finish()
+}
+
+/// The cluster starts with `slowdown`, runs without it, and gets it again.
+fn assert_slowdown_makes_no_work(slowdown: (f64, f64)) -> TestResult {
+    let timeout_us = slowdown.0.max(slowdown.1) as u64 * 10 * SECOND;
+    let mut simulation = start_on_host(slowdown, timeout_us)?;
+    for _ in 0..2 {
+        set_slowdown(&mut simulation, slowdown);
+        assert_healthy_work(&measure_blocks(&mut simulation, timeout_us)?);
+        set_slowdown(&mut simulation, (1.0, 1.0));
+        assert_normal_within_10_s(&mut simulation)?;
+    }
+    Ok(())
+}
+
+fn assert_stall_makes_no_work(stall_until: fn(&mut Host, u64)) -> TestResult {
+    let mut simulation = start_on_host((1.0, 1.0), 10 * SECOND)?;
+    // The stalls begin in different phases of a round.
+    for offset_us in [SECOND / 20, SECOND / 4] {
+        simulation.run_for(5 * SECOND - simulation.get_time_us() % SECOND + offset_us)?;
+        let until_us = simulation.get_time_us() + 5 * SECOND;
+        stall_until(&mut simulation.hosts[0], until_us);
+        simulation.take_usage();
+        simulation.run_for(5 * SECOND)?;
+        assert_normal_within_10_s(&mut simulation)?;
+        assert_healthy_work(&simulation.take_usage());
+    }
+    Ok(())
+}
+
+#[test]
+fn host_that_is_2_times_slower_makes_no_work() -> TestResult {
+    assert_slowdown_makes_no_work((2.0, 1.0))
+}
+
+#[test]
+fn host_that_is_4_times_slower_makes_no_work() -> TestResult {
+    assert_slowdown_makes_no_work((4.0, 1.0))
+}
+
+#[test]
+fn disk_that_is_2_times_slower_makes_no_work() -> TestResult {
+    assert_slowdown_makes_no_work((1.0, 2.0))
+}
+
+#[test]
+fn host_that_stalls_for_5_s_makes_no_work() -> TestResult {
+    assert_stall_makes_no_work(|host, until_us| host.cpu_stalled_until_us = until_us)
+}
+
+#[test]
+fn disk_that_stalls_for_5_s_makes_no_work() -> TestResult {
+    assert_stall_makes_no_work(|host, until_us| host.disk_stalled_until_us = until_us)
+}
