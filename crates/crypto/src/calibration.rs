@@ -1,6 +1,6 @@
 //! Measures the serial cost of a share, with the functions that the `individual` and `serial` modes run.
 
-use std::{hint::black_box, time::Duration};
+use std::{hint::black_box, thread, time::Duration};
 
 use blstrs::Scalar;
 use ff::Field;
@@ -17,7 +17,11 @@ use crate::{
 
 /// The fraction of `share_cost_ms` that the serial cost must reach.
 const REQUIRED_COST_FRACTION: f64 = 0.9;
-const SAMPLE_COUNT: usize = 300;
+/// The number of shares whose points are sampled, unless that exceeds `MAX_SAMPLE_COUNT`.
+const SAMPLED_SHARE_COUNT: usize = 300;
+const MAX_SAMPLE_COUNT: usize = 1500;
+/// The first sample on a core fills its caches.
+const SAMPLES_PER_CORE: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
@@ -41,29 +45,62 @@ pub fn get_thread_cpu_time() -> Duration {
 }
 
 /// Returns the thread CPU time, in milliseconds, of the decoding, the subgroup check, the pairing check and the
-/// scalar multiplication of `share_width` points. It takes about 0.3 s.
+/// scalar multiplication of `share_width` points. It takes 0.3 s for each point, and at most 1.5 s.
 ///
 /// The points of a share have no work in common, so a sample is one point, which is short enough to often run
 /// undisturbed. The fastest sample counts: load on the machine only adds time, and would lead to a narrower share.
+/// The samples rotate over the cores, because a busy sibling thread slows a core by 40% for seconds at a time.
 pub fn measure_share_cost(share_width: usize) -> f64 {
     let mut generator = rand::rng();
     let secret = SecretScalar::generate(&mut generator);
     let keys = [decode_trusted_key(&secret.get_public_key()).expect("a generated key decodes")];
     let message = hash_message(Domain::Group, b"tiercert/v1/calibration");
     let (share, coefficients) = ([secret.sign_point(&message)], [Scalar::random(&mut generator)]);
-    let measure_point = |_| {
+    let measure_point = || {
         let start = get_thread_cpu_time();
         let points = [decode_each_point(black_box(&share))[0].expect("a signed point decodes")];
         assert!(verify_each_point(&points, &message, &keys), "a signed point verifies");
         black_box(multiply_each_point(&points, &coefficients));
         (get_thread_cpu_time() - start).as_secs_f64() * 1e3
     };
-    share_width as f64 * (0..SAMPLE_COUNT).map(measure_point).fold(f64::INFINITY, f64::min)
+    let visit_count = (SAMPLED_SHARE_COUNT * share_width).min(MAX_SAMPLE_COUNT) / SAMPLES_PER_CORE;
+    let find_fastest_ms = || {
+        let samples = rotate_over_cores().take(visit_count).flat_map(|()| [(); SAMPLES_PER_CORE]);
+        samples.map(|()| measure_point()).fold(f64::INFINITY, f64::min)
+    };
+    // A separate thread leaves the caller's affinity as it is.
+    share_width as f64
+        * thread::scope(|scope| scope.spawn(find_fastest_ms).join().expect("a sample does not panic"))
+}
+
+/// Each step moves the calling thread to the next core that it may use.
+#[cfg(target_os = "linux")]
+fn rotate_over_cores() -> impl Iterator<Item = ()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    let allowed = sched_getaffinity(None).unwrap_or_default();
+    let mut cores = (0..CpuSet::MAX_CPU).filter(move |&core| allowed.is_set(core)).cycle();
+    std::iter::repeat_with(move || {
+        let mut selected = CpuSet::new();
+        cores.next().into_iter().for_each(|core| selected.set(core));
+        // If the move is refused, the samples come from the present core.
+        let _ = sched_setaffinity(None, &selected);
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+fn rotate_over_cores() -> impl Iterator<Item = ()> {
+    std::iter::repeat(())
 }
 
 /// Returns the smallest width whose serial cost is at least 90% of `share_cost_ms`, up to `MAX_SHARE_WIDTH`.
 pub fn calibrate(share_cost_ms: f64) -> Calibration {
-    select_width(share_cost_ms, measure_share_cost(1))
+    let estimated_width = estimate_share_width(share_cost_ms);
+    select_width(share_cost_ms, measure_share_cost(estimated_width) / estimated_width as f64)
+}
+
+/// Returns the width for `share_cost_ms` without a measurement: a point costs about 1 ms.
+pub fn estimate_share_width(share_cost_ms: f64) -> usize {
+    (share_cost_ms as usize).clamp(1, MAX_SHARE_WIDTH)
 }
 
 /// As [`calibrate`], for a share of width 1 that costs `point_cost_ms`.

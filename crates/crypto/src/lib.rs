@@ -26,7 +26,9 @@ mod verifier;
 mod vote_keys;
 
 pub use bls_scheme::{BlsScheme, SearchMethod};
-pub use calibration::{Calibration, calibrate, get_thread_cpu_time, measure_share_cost, select_width};
+pub use calibration::{
+    Calibration, calibrate, estimate_share_width, get_thread_cpu_time, measure_share_cost, select_width,
+};
 pub use dealer::{Dealing, MAX_SHARE_WIDTH, deal, deal_from_seed};
 pub use erasure::run_and_erase_stack;
 pub use error::{Error, VerifyError};

@@ -22,7 +22,7 @@ pub use files::{RUN_FILES, RunSet, read_run, write_run};
 pub use format::get_mode_name;
 pub use network::describe_network;
 pub use results::Failure;
-pub use verdict::{Answer, Criteria, Verdict};
+pub use verdict::{Answer, Criteria, MIN_ROUND_COUNT, Verdict};
 
 /// Writes `report.html`, `report.json`, `report.csv`, `runs.csv` and the finality curves into `directory`.
 pub fn write_report(directory: &Path, run_set: &RunSet, criteria: Criteria) -> anyhow::Result<Verdict> {

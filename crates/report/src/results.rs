@@ -19,7 +19,7 @@ pub struct Summary {
     /// `None` there too, and if no host waited for the cluster, as with `--start-at`.
     pub startup: Option<Startup>,
     pub share_width: usize,
-    /// The measured serial cost of one share at `share_width`.
+    /// The measured serial cost of one share at `share_width`: the mean over the validators of that on their host.
     pub serial_share_cost_ms: f64,
     /// The network-only bound on preliminary finality, for the worst proposer and observer regions.
     pub floor_ms: f64,

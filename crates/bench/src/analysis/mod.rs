@@ -37,10 +37,7 @@ pub fn summarize(recording: &Recording) -> Summary {
         build: recording.get_header().build.clone(),
         startup: summarize_startup(recording),
         share_width: genesis.share_width,
-        serial_share_cost_ms: hosts
-            .iter()
-            .map(|host| host.serial_share_cost_ms)
-            .fold(f64::INFINITY, f64::min),
+        serial_share_cost_ms: resources::compute_mean_share_cost_ms(&hosts),
         floor_ms: scenario.compute_floor_ms(),
         rounds: RoundCounts {
             scheduled: scenario.get_round_count(),

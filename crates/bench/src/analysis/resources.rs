@@ -207,3 +207,9 @@ pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {
     };
     (0..recording.plan.get_host_count()).filter_map(describe_host).collect()
 }
+
+/// Every validator checks shares in turn, so each host counts by its number of validators.
+pub(super) fn compute_mean_share_cost_ms(hosts: &[HostSummary]) -> f64 {
+    let total_ms = hosts.iter().map(|host| host.serial_share_cost_ms * host.validator_count as f64).sum();
+    divide_or_zero(total_ms, hosts.iter().map(|host| host.validator_count as f64).sum())
+}

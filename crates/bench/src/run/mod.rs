@@ -19,6 +19,7 @@ mod subscriber;
 pub(crate) mod system;
 mod timeline;
 mod validators;
+mod warnings;
 
 use std::{
     fs,
@@ -139,8 +140,10 @@ impl PreparedRun {
         let join_time_us =
             late_us.filter(|&late_us| late_us > 0).map(|late_us| late_us - convert_to_us(scenario.warmup_s));
         directory.check_capacity(&plan, host)?;
-        let layout =
-            directory.open_layout(&plan, &endpoints.spec, stored_secret, host, join_time_us.is_some())?;
+        let layout = directory.open_layout(&plan, &endpoints.spec, host, join_time_us.is_some())?;
+        if start_time_ms.is_some() && !directory.is_prepared() {
+            directory.mark_prepared(stored_secret)?;
+        }
         let cluster = Cluster::new(&session.options.executable, layout);
         let mut validators = Validators::new(plan.clone(), cluster, network_meter);
         let active_faults =
@@ -167,7 +170,7 @@ impl PreparedRun {
             host,
             first_slot: (elapsed_us.max(0) as u64).div_ceil(genesis.block_interval_ms * 1000),
             has_joined_late: self.join_time_us.is_some(),
-            serial_share_cost_ms: genesis.share_width as f64 * session.measure_point_cost_ms(),
+            serial_share_cost_ms: genesis.share_width as f64 * session.measure_point_cost_ms(&plan.scenario),
             genesis,
             hardware: system::read_hardware(),
             data_directories,

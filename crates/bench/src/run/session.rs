@@ -12,10 +12,11 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
+use tiercert_crypto::{estimate_share_width, measure_share_cost, select_width};
 use tiercert_report::results::Build;
 use tiercert_types::Hash;
 
-use super::emulation;
+use super::{emulation, system::read_hardware, warnings::list_warnings};
 use crate::{
     coordination::{Channel, Clock, Coordinator, Distribution, join_hosts},
     error::InputError,
@@ -69,8 +70,10 @@ impl Session {
         let build = describe_build(&options.executable, options.commit.clone())?;
         let coordinator = Coordinator::create_standalone();
         let mut session = Self { options, build, coordinator, shared: None, point_cost_ms: None };
-        for scenario in scenarios {
-            Plan::new(scenario.clone(), session.list_hosts())?;
+        let plans = scenarios.iter().map(|scenario| Plan::new(scenario.clone(), session.list_hosts()));
+        let plans = plans.collect::<Result<Vec<_>, _>>()?;
+        for warning in list_warnings(&plans, session.get_host(), read_hardware().core_count) {
+            tracing::warn!("{warning}");
         }
         let SessionOptions { distribution, is_interrupted, .. } = &session.options;
         if let Some(distribution) = distribution.as_ref().filter(|own| own.start_time_ms.is_none()) {
@@ -139,14 +142,15 @@ impl Session {
     }
 
     /// Returns the serial cost of a share of width 1. Only the first call measures it.
-    pub(crate) fn measure_point_cost_ms(&mut self) -> f64 {
-        *self.point_cost_ms.get_or_insert_with(|| tiercert_crypto::measure_share_cost(1))
+    pub(crate) fn measure_point_cost_ms(&mut self, scenario: &Scenario) -> f64 {
+        let width =
+            scenario.combine.share_width.unwrap_or(estimate_share_width(scenario.combine.share_cost_ms));
+        *self.point_cost_ms.get_or_insert_with(|| measure_share_cost(width) / width as f64)
     }
 
     /// Returns the width that `scenario` sets, or else the least that has its share cost on this host.
     pub(crate) fn select_share_width(&mut self, scenario: &Scenario) -> usize {
-        let calibration =
-            tiercert_crypto::select_width(scenario.combine.share_cost_ms, self.measure_point_cost_ms());
+        let calibration = select_width(scenario.combine.share_cost_ms, self.measure_point_cost_ms(scenario));
         scenario.combine.share_width.unwrap_or(calibration.share_width)
     }
 }

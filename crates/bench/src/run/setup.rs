@@ -3,16 +3,18 @@
 use std::{
     cell::Cell,
     fs::{self, File},
+    io,
     net::SocketAddr,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resources, prepare};
 use tiercert_types::Hash;
 
-use super::disk_faults::empty_directory;
+use super::{concurrency::map_concurrently, disk_faults::empty_directory};
 use crate::{coordination::Distribution, error::InputError, plan::Plan};
 
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
@@ -154,7 +156,6 @@ impl ClusterDirectory {
         &self,
         plan: &Plan,
         spec: &ClusterSpec,
-        secret: Option<Hash>,
         host: usize,
         has_run_before: bool,
     ) -> anyhow::Result<Layout> {
@@ -176,6 +177,14 @@ impl ClusterDirectory {
             for local in layout.validators.values().filter(|_| has_run_before) {
                 empty_directory(&local.data_dir)?;
             }
+            anyhow::Ok(layout)
+        };
+        write_layout().with_context(|| format!("cannot prepare {}", self.path.display()))
+    }
+
+    /// Makes the files and `secret` durable, so that this host can resume the run after a power loss.
+    pub fn mark_prepared(&self, secret: Option<Hash>) -> anyhow::Result<()> {
+        let write_files = || {
             if let Some(secret) = secret {
                 let file = File::options()
                     .write(true)
@@ -187,10 +196,19 @@ impl ClusterDirectory {
             let directory = File::open(&self.path)?;
             rustix::fs::syncfs(&directory)?;
             File::create(self.path.join(PREPARED_FILE))?;
-            directory.sync_all()?;
-            anyhow::Ok(layout)
+            directory.sync_all()
         };
-        write_layout().with_context(|| format!("cannot prepare {}", self.path.display()))
+        write_files().with_context(|| format!("cannot sync {}", self.path.display()))
+    }
+
+    /// Deletes the validators' directories concurrently, since each deletion mostly waits for the disk.
+    fn delete_files(&self) -> io::Result<()> {
+        let list_entries =
+            |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+        let directories = Vec::from_iter(list_entries(self.path.clone()).flat_map(list_entries));
+        // The last call reports whatever these leave behind.
+        map_concurrently(&directories, Duration::ZERO, |path| fs::remove_dir_all(path));
+        fs::remove_dir_all(&self.path)
     }
 }
 
@@ -201,7 +219,7 @@ impl Drop for ClusterDirectory {
         }
         if self.is_kept {
             tracing::info!("the validators' data and logs are kept in {}", self.path.display());
-        } else if let Some(error) = fs::remove_dir_all(&self.path).err().filter(|_| self.path.exists()) {
+        } else if let Some(error) = self.delete_files().err().filter(|_| self.path.exists()) {
             tracing::warn!("cannot delete {}: {error}", self.path.display());
         }
     }

@@ -104,7 +104,8 @@ fn every_shipped_scenario_is_valid_at_any_size() {
     let entries = ["", "failures", "faults", "ordinary", "scale"]
         .into_iter()
         .flat_map(|name| root.join(name).read_dir().unwrap());
-    let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
+    let paths: Vec<_> =
+        entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_some()).collect();
     assert!(paths.len() > 20);
     for (path, count) in paths.iter().flat_map(|path| [(path, 10), (path, 2000)]) {
         let scenario = Scenario::read(path, &[format!("validators={count}")]).unwrap();
