@@ -2,7 +2,7 @@
 
 #![forbid(unsafe_code)]
 
-#[path = "../tests/support/mod.rs"]
+#[path = "../tests/report/support.rs"]
 mod support;
 
 use std::time::Instant;

@@ -1,5 +1,5 @@
 // Opens the pages that .ci/report has written under TIERCERT_PAGES in the browser at CHROMIUM, and saves a
-// screenshot beside each.
+// screenshot and a PDF beside each.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -12,9 +12,11 @@ const SCREENS = [
   { width: 1280, colorScheme: "light" },
   { width: 360, colorScheme: "dark" },
 ];
+/** The width of A4 paper between margins of 1 cm. */
+const PAPER = { width: 718, colorScheme: "light" };
 const SWEEP_SECTIONS = ["finality", "time", "stages", "transactions", "cost", "quorum", "method"];
 const PAGES = {
-  "synthetic/report.html": [...SWEEP_SECTIONS, "bad-shares", "timeouts", "setups"],
+  "synthetic/report.html": [...SWEEP_SECTIONS, "backlog", "bad-shares", "timeouts", "setups"],
   "synthetic/run0/report.html": ["finality", "timeouts", "method"],
   "real/report.html": SWEEP_SECTIONS,
   "real/runs/batch-0008-seed1/report.html": ["finality", "stages", "transactions", "cost", "method"],
@@ -54,6 +56,14 @@ function listUnreadableLabels() {
   });
 }
 
+/** Runs in the page. Returns the table cells that are hidden, or that lie outside their table's frame. */
+function listInvisibleCells() {
+  const isVisible = (cell) =>
+    cell.checkVisibility() &&
+    cell.getBoundingClientRect().right <= cell.closest(".table").getBoundingClientRect().right + 1;
+  return [...document.querySelectorAll("td")].filter((cell) => !isVisible(cell)).map((cell) => cell.dataset.label);
+}
+
 for (const [name, sections] of Object.entries(PAGES)) {
   for (const screen of SCREENS) {
     test(`${name} is complete and legible at ${screen.width} px`, async () => {
@@ -65,11 +75,141 @@ for (const [name, sections] of Object.entries(PAGES)) {
       }
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), screen.width);
       assert.deepEqual(await page.evaluate(listUnreadableLabels), []);
+      assert.deepEqual(await page.evaluate(listInvisibleCells), []);
       assert.doesNotMatch(await page.innerHTML("body"), /NaN|\binf\b/);
       assert.equal(await page.locator("script").count(), 0);
     });
   }
+
+  test(`${name} prints every table, also the collapsed ones`, async () => {
+    const page = await openPage(name, PAPER);
+    assert.ok((await page.locator("td").count()) > 0);
+    await page.emulateMedia({ media: "print" });
+    assert.deepEqual(await page.evaluate(listInvisibleCells), []);
+    const countPages = async (path) =>
+      (await page.pdf({ path, format: "A4" })).toString("latin1").match(/\/Type \/Page\b/g).length;
+    const pageCount = await countPages(getPath(`${name}.pdf`));
+    await page.$$eval("details", (all) => all.forEach((details) => (details.open = true)));
+    assert.equal(await countPages(), pageCount);
+  });
 }
+
+/** Returns the rows of the first table that `selector` matches, each with its `name` and its cells by column. */
+function readTable(page, selector) {
+  const readRows = (table) =>
+    [...table.tBodies[0].rows].map((row) =>
+      Object.fromEntries([...row.cells].reverse().map((cell) => [cell.dataset.label ?? "name", cell.textContent])),
+    );
+  return page.locator(`${selector} table`).first().evaluate(readRows);
+}
+
+/** Returns every match of `pattern` in the texts that `selector` matches, and fails if there is none. */
+async function findMatches(page, selector, pattern) {
+  const texts = await page.locator(selector).allTextContents();
+  const matches = [...texts.join("\n").matchAll(pattern)];
+  assert.ok(matches.length > 0, `${selector} has no match of ${pattern}`);
+  return matches.map((match) => match.slice(1));
+}
+
+/** Returns a count, or a time in milliseconds. A timeout is `null`, as in report.json. */
+function parseFigure(text) {
+  return text.includes("timeout") ? null : parseFloat(text.replaceAll(",", "")) * (/ s\b/.test(text) ? 1000 : 1);
+}
+
+/** The page keeps three significant digits. */
+function assertRounded(text, expected) {
+  const actual = parseFigure(text);
+  assert.ok(actual === expected || Math.abs(actual - expected) <= 0.005 * expected, `${text} is not ${expected}`);
+}
+
+const findRow = (rows, mode, size) => rows.find((row) => row.name === mode && row.Validators === size);
+
+for (const directory of ["synthetic", "real"]) {
+  test(`each latency of the ${directory} report is the same wherever it appears`, async () => {
+    const page = await openPage(`${directory}/report.html`);
+    const { points } = JSON.parse(readFileSync(getPath(`${directory}/report.json`))).setups[0];
+    const [columns, ...records] = readFileSync(getPath(`${directory}/report.csv`), "utf8")
+      .split("\n")
+      .map((line) => line.split(","));
+    for (const [level, tableNumber, chartNumber] of [["preliminary", 2, 1], ["full", 1, 2], ["saved", 3, 3]]) {
+      const rows = await readTable(page, `#finality details:nth-of-type(${tableNumber})`);
+      assert.equal(rows.length, points.length);
+      for (const [index, row] of rows.entries()) {
+        for (const [column, key] of [["p50", "p50"], ["p99", "p99"], ["Slowest", "max"]]) {
+          assertRounded(row[column], points[index].latency_ms[level][key]);
+          assertRounded(row[column], parseFigure(records[index][columns.indexOf(`${level}_${key}_ms`)]));
+        }
+        assert.equal(parseFigure(row.Rounds), points[index].rounds);
+        assert.equal(row.p99.endsWith("†"), points[index].rounds < 300);
+      }
+      const markers = `#finality figure:nth-of-type(${chartNumber}) circle title`;
+      for (const [mode, size, value] of await findMatches(page, markers, /(\w+) p99 at (\S+): (\S+)/g)) {
+        assertRounded(findRow(rows, mode, size).p99, parseFigure(value));
+      }
+    }
+
+    const [finality, payments] = [await readTable(page, "#finality"), await readTable(page, "#transactions")];
+    const reason = /In (\w+) mode with (\S+) validators, the p99 time to finality is (.+?), (?:within|above)/g;
+    for (const [mode, size, value] of await findMatches(page, "#verdict li", reason)) {
+      assert.equal(parseFigure(value), parseFigure(findRow(finality, mode, size).p99));
+      const pattern = new RegExp(`of (\\S+) rounds in ${mode} mode`, "g");
+      assert.deepEqual(await findMatches(page, "#confidence", pattern), [[findRow(finality, mode, size).Rounds]]);
+    }
+    const tile = /Finality p99 at (\S+), (\w+)\n(.+)\n(.+) with (\S+)/g;
+    for (const [size, mode, value, halfValue, halfSize] of await findMatches(page, ".tile > *", tile)) {
+      assert.deepEqual([value, halfValue], [size, halfSize].map((own) => findRow(finality, mode, own).p99));
+    }
+    for (const [size, mode, value] of await findMatches(page, ".tile > *", /Payment p99 at (\S+), (\w+)\n(.+)/g)) {
+      assert.equal(value, findRow(payments, mode, size).p99);
+    }
+    for (const [index, column] of ["p50", "p99"].entries()) {
+      const markers = `#transactions figure:nth-of-type(${index + 1}) circle title`;
+      for (const [mode, size, value] of await findMatches(page, markers, /(\w+) at (\S+): (\S+)/g)) {
+        assertRounded(findRow(payments, mode, size)[column], parseFigure(value));
+      }
+    }
+    for (const row of await readTable(page, "#method details")) {
+      assert.equal(row["Full p50"], findRow(finality, row.name, row.Validators).p50);
+    }
+    const saved = (await readTable(page, "#stages")).at(-1);
+    for (const [label, value] of await findMatches(page, "#stages .bars > span", /(.+)\n(.+)/g)) {
+      assert.equal(value, saved[label].split(" / ")[0]);
+    }
+  });
+
+  test(`the ${directory} report's conclusions on costs and regions agree with their other mentions`, async () => {
+    const page = await openPage(`${directory}/report.html`);
+    const costs = await readTable(page, "#cost");
+    const names = ["cluster's CPU", "cluster's bandwidth", "Mean validator's CPU", "Mean validator's memory"];
+    assert.deepEqual(
+      (await findMatches(page, "#cost .conclusion", /(\S+×)/g)).flat(),
+      names.map((name) => costs.find((row) => row.name.includes(name)).Change),
+    );
+    assert.equal(await page.textContent("#facts a"), await page.textContent("#quorum .conclusion"));
+  });
+}
+
+test("the conclusion on each failure agrees with its table", async () => {
+  const page = await openPage("synthetic/report.html");
+  const readConclusion = async (section, pattern) => (await findMatches(page, `${section} .conclusion`, pattern))[0];
+  assert.deepEqual(
+    await readConclusion("#backlog", /up to (.+) for finality, against (.+) with/g),
+    (await readTable(page, "#backlog")).map((row) => row["Longest wait seen"]),
+  );
+  const [rate, senders, ...ratios] = await readConclusion("#bad-shares", /(\S+) bad shares from (\w+).* (\S+×).* (\S+×)/g);
+  const costs = (await readTable(page, "#bad-shares")).filter((row) => row["Bad shares"] === rate && row.Senders === senders);
+  assert.deepEqual(
+    ratios,
+    ["failure", "cure"].map((role) => costs.find((row) => row.name.startsWith(role))["Against a clean run"]),
+  );
+  const [p99, timeouts] = await readConclusion("#timeouts", /p99 of (.+) for runs in which (.+) rounds/g);
+  const [rows, finality] = [await readTable(page, "#timeouts"), await readTable(page, "#finality")];
+  assert.ok(rows.some((row) => row["Failure: p99 without timeouts"] === p99 && row.Timeouts === timeouts));
+  for (const row of rows.filter((row) => row.Setup === "1")) {
+    const other = findRow(finality, row.name, row.Validators);
+    assert.equal(row.Timeouts, `${other.Timeouts} of ${other.Rounds}`);
+  }
+});
 
 for (const directory of ["synthetic", "real"]) {
   test(`the ${directory} report opens with the answer of report.json`, async () => {

@@ -6,13 +6,13 @@ use serde_json::Value;
 use tiercert_types::development::CombineMode;
 
 use crate::{
-    group::{Group, Point, describe_machines, get_scenario_key},
+    group::{Group, Point, get_setup_key},
     results::Summary,
 };
 
 const FAULT_KINDS: [&str; 2] = ["forge_shares", "stale_shares"];
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Source {
     /// No share is bad.
     None,
@@ -70,18 +70,20 @@ pub fn find_comparisons<'a>(groups: &'a [Group<'a>]) -> Vec<Comparison<'a>> {
     for group in groups {
         let run = group.get_first_run();
         let other_faults = Vec::from_iter(partition_faults(run).1.into_iter().map(Value::to_string));
-        let key = (get_scenario_key(run, &["/name", "/faults"]), other_faults, describe_machines(run));
+        let key = (get_setup_key(run, &["/name", "/faults"]), other_faults);
         for sample in group.points.iter().filter_map(classify_point) {
-            candidates
-                .entry((sample.point.validators, group.count_hosts(), key.clone()))
-                .or_default()
-                .push(sample);
+            candidates.entry((sample.point.validators, key.clone())).or_default().push(sample);
         }
     }
     let comparisons = candidates.into_values().filter_map(|mut samples| {
-        samples.sort_by(|left, right| {
-            left.point.mode.cmp(&right.point.mode).then(left.rate.total_cmp(&right.rate))
+        // Of two clean runs, the one from a scenario on bad shares has the same length as the other samples.
+        samples.sort_by_key(|own| {
+            (own.point.mode, own.rate.to_bits(), own.source, partition_faults(own.point.runs[0]).0.is_empty())
         });
+        samples.dedup_by_key(|own| (own.point.mode, own.rate, own.source));
+        let tested_modes =
+            Vec::from_iter(samples.iter().filter(|own| own.rate > 0.0).map(|own| own.point.mode));
+        samples.retain(|own| tested_modes.contains(&own.point.mode));
         samples.iter().any(|sample| sample.rate != samples[0].rate).then_some(Comparison(samples))
     });
     comparisons.collect()

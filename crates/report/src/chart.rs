@@ -37,6 +37,8 @@ pub struct Series {
     pub points: Vec<(f64, f64)>,
     /// Vertical bars, each `(x, [low, high])`.
     pub ranges: Vec<(f64, [f64; 2])>,
+    /// The x of each point that rests on few samples. It gets a hollow marker, and no line reaches it.
+    pub uncertain_xs: Vec<f64>,
 }
 
 impl Series {
@@ -46,7 +48,14 @@ impl Series {
         stroke: Stroke,
         points: impl IntoIterator<Item = (f64, f64)>,
     ) -> Self {
-        Self { label: label.into(), color, stroke, points: points.into_iter().collect(), ranges: Vec::new() }
+        Self {
+            label: label.into(),
+            color,
+            stroke,
+            points: points.into_iter().collect(),
+            ranges: Vec::new(),
+            uncertain_xs: Vec::new(),
+        }
     }
 
     pub fn iter_values(&self) -> impl Iterator<Item = f64> {
@@ -153,7 +162,11 @@ impl Frame<'_> {
     fn render_series(&self, series: &Series, timeout_y: f64) -> Markup {
         let locate_y = |y: f64| if y.is_finite() { self.locate_y(y) } else { timeout_y };
         let (mut line, mut crosses, mut last_cross_x) = (String::new(), String::new(), f64::NEG_INFINITY);
-        for segment in series.points.split(|point| !point.1.is_finite()).filter(|segment| !segment.is_empty())
+        let is_uncertain = |x: f64| series.uncertain_xs.contains(&x);
+        for segment in series
+            .points
+            .split(|&(x, y)| !y.is_finite() || is_uncertain(x))
+            .filter(|segment| !segment.is_empty())
         {
             let vertices = segment.iter().map(|&(x, y)| format!("{} {}", self.locate_x(x), self.locate_y(y)));
             line += &format!("M{}h0.1", Vec::from_iter(vertices).join("L"));
@@ -174,8 +187,9 @@ impl Frame<'_> {
             (series.render_path(&line))
             path d=(String::from_iter(bars)) fill="none" stroke=(series.color) {}
             path.timeouts d=(crosses) fill="none" stroke=(series.color) stroke-width="1.7" {}
-            @for &(x, y) in series.points.iter().filter(|point| has_markers && point.1.is_finite()) {
-                circle cx=(self.locate_x(x)) cy=(self.locate_y(y)) r="2.8" fill=(series.color) {
+            @for &(x, y) in series.points.iter().filter(|&&(x, y)| y.is_finite() && (has_markers || is_uncertain(x))) {
+                circle cx=(self.locate_x(x)) cy=(self.locate_y(y)) r="2.6" stroke=(series.color)
+                    fill=(if is_uncertain(x) { "none" } else { series.color }) {
                     title { (series.label) " at " (format_number(x)) ": " (format_number(y)) }
                 }
             }

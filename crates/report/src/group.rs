@@ -9,6 +9,7 @@ use serde_json::Value;
 use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
+    confidence::MIN_ROUND_COUNT,
     format::{format_machine_count, format_number, format_range, replace_control_characters},
     network::{describe_network, get_network_key, get_network_kind},
     results::{NetworkKind, PerLevel, Percentiles, Summary},
@@ -108,19 +109,22 @@ impl<'a> Point<'a> {
         self.runs.iter().map(|run| get_count(run)).sum()
     }
 
+    /// Whether its p99 is too uncertain to count.
+    pub fn has_few_rounds(&self) -> bool {
+        self.round_count < MIN_ROUND_COUNT
+    }
+
+    /// Returns a transaction percentile of the slowest repeat.
+    pub fn find_transaction_ms(&self, select: fn(&Percentiles) -> Option<f64>) -> f64 {
+        self.find_maximum(|run| convert_latency(select(&run.transactions.latency_ms)))
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.runs.iter().any(|run| run.resources.host_saturated)
     }
 
     pub fn is_emulator_bottleneck(&self) -> bool {
         self.runs.iter().filter_map(|run| run.get_emulator()).any(|emulator| emulator.is_bottleneck)
-    }
-
-    /// Returns the longest time that a round took to become full after its deadline, or 0.
-    pub fn find_longest_lag_ms(&self) -> f64 {
-        self.find_maximum(|run| {
-            run.round_rows.iter().filter_map(|round| round.late_full_ms).fold(0.0, f64::max)
-        })
     }
 }
 
@@ -138,29 +142,22 @@ pub fn describe_machines(run: &Summary) -> String {
     Vec::from_iter(kinds).join("; ")
 }
 
-/// Returns a text that is equal for runs with equal scenarios and share widths, apart from `ignored_keys`.
-pub fn get_scenario_key(run: &Summary, ignored_keys: &[&str]) -> String {
+/// Returns a text that is equal for runs with equal builds, hosts, networks, share widths and scenarios, apart
+/// from the scenario's `ignored_keys`.
+pub fn get_setup_key(run: &Summary, ignored_keys: &[&str]) -> String {
     let mut scenario = run.scenario.clone();
     for key in VARIABLE_KEYS.iter().chain(ignored_keys) {
         let (parent, name) = key.rsplit_once('/').expect("a JSON pointer starts with a slash");
         scenario.pointer_mut(parent).and_then(Value::as_object_mut).map(|table| table.remove(name));
     }
-    format!("{} {scenario}", run.share_width)
+    let hosts = (count_hosts(run), describe_machines(run), get_network_key(run));
+    format!("{} {scenario} {hosts:?} {}", run.share_width, serde_json::json!(run.build))
 }
 
 pub fn group_runs(runs: &[Summary]) -> Vec<Group<'_>> {
-    let keys: Vec<_> = runs
-        .iter()
-        .map(|run| (get_scenario_key(run, &[]), describe_machines(run), get_network_key(run)))
-        .collect();
     let mut groups: BTreeMap<_, BTreeMap<_, Vec<_>>> = BTreeMap::new();
-    for (run, key) in runs.iter().zip(&keys) {
-        // A run with too few validators to occupy all hosts of a larger cluster belongs to that cluster's curve.
-        let like_counts =
-            runs.iter().zip(&keys).filter(|(_, other)| *other == key).map(|(run, _)| count_hosts(run));
-        let own_count = count_hosts(run);
-        let larger_count = like_counts.filter(|&count| own_count > 1 && count > run.validators).max();
-        let group = groups.entry((key, larger_count.unwrap_or(own_count))).or_default();
+    for run in runs {
+        let group = groups.entry(get_setup_key(run, &[])).or_default();
         group.entry((run.mode, run.validators)).or_default().push(run);
     }
     let numbered = groups.into_values().zip(1..);
@@ -203,7 +200,14 @@ impl<'a> Group<'a> {
     }
 
     pub fn count_hosts(&self) -> usize {
-        self.iter_runs().map(count_hosts).max().unwrap_or(0)
+        count_hosts(self.get_first_run())
+    }
+
+    pub fn describe_build(&self) -> String {
+        let build = self.get_first_run().build.as_ref();
+        build.map_or("an unrecorded build of tiercert 0.2.0 or earlier".into(), |build| {
+            replace_control_characters(&build.to_string())
+        })
     }
 
     /// Returns what is known about the network beyond its delays.

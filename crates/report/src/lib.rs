@@ -7,6 +7,7 @@
 
 mod bad_shares;
 mod chart;
+mod confidence;
 mod export;
 mod files;
 mod format;
@@ -18,11 +19,12 @@ mod verdict;
 
 use std::path::Path;
 
+pub use confidence::MIN_ROUND_COUNT;
 pub use files::{RUN_FILES, RunSet, read_run, write_run};
 pub use format::get_mode_name;
 pub use network::describe_network;
 pub use results::Failure;
-pub use verdict::{Answer, Criteria, MIN_ROUND_COUNT, Verdict};
+pub use verdict::{Answer, Criteria, Verdict};
 
 /// Writes `report.html`, `report.json`, `report.csv`, `runs.csv` and the finality curves into `directory`.
 pub fn write_report(directory: &Path, run_set: &RunSet, criteria: Criteria) -> anyhow::Result<Verdict> {

@@ -11,13 +11,12 @@ use tiercert_types::development::CombineMode;
 
 use crate::{
     Failure,
+    confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Group, Point, compute_median},
 };
 
 pub const REQUIRED_MODES: [CombineMode; 2] = [CombineMode::Batch, CombineMode::Individual];
-/// With fewer rounds, even a run without a slow round does not bound their rate below 1% at 95% confidence.
-pub const MIN_ROUND_COUNT: usize = 300;
 /// The calibration accepts 90% of `combine.share_cost_ms`. This leaves room for the noise of a later measurement.
 const MIN_SHARE_COST_FRACTION: f64 = 0.8;
 
@@ -66,6 +65,8 @@ pub struct Verdict {
     pub setup: String,
     /// The network of that group. The answer holds for no other.
     pub network: String,
+    /// The code that ran in that group.
+    pub build: String,
     /// Complete sentences.
     pub reasons: Vec<String>,
 }
@@ -84,7 +85,7 @@ impl fmt::Display for Verdict {
         writeln!(formatter, "{} {}{qualifier}", self.format_question(), self.answer.as_str())?;
         writeln!(formatter, "- Network: {}", self.network)?;
         self.reasons.iter().try_for_each(|reason| writeln!(formatter, "- {reason}"))?;
-        write!(formatter, "The answer rests on: {}", self.setup)
+        write!(formatter, "The answer rests on: {}, with {}", self.setup, self.build)
     }
 }
 
@@ -95,7 +96,7 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
     let [measured, stated] = [share_cost_ms, stated_cost_ms].map(format_number);
     let disqualifications = [
         (
-            point.round_count < MIN_ROUND_COUNT,
+            point.has_few_rounds(),
             format!("{} rounds are too few (a p99 needs {MIN_ROUND_COUNT})", point.round_count),
         ),
         (point.is_saturated(), "a host's CPU was saturated".into()),
@@ -129,7 +130,7 @@ fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, 
         disqualifications.push("a validator exited by itself".into());
     }
     let finding = format!(
-        "In {name} mode with {size} validators, the p99 to the full certificate is {}{}, {} the target of {}",
+        "In {name} mode with {size} validators, the p99 time to finality is {}{}, {} the target of {}",
         if p99_ms.is_infinite() { "a " } else { "" },
         format_latency(p99_ms),
         if is_met { "within" } else { "above" },
@@ -192,5 +193,12 @@ pub fn decide_verdict(groups: &mut [Group], failures: &[Failure], criteria: Crit
         reasons
             .insert(0, format!("A run broke promise {}, which no latency makes up for.", violation.promise));
     }
-    Verdict { answer, criteria, setup: groups[0].get_label(), network: groups[0].describe_network(), reasons }
+    Verdict {
+        answer,
+        criteria,
+        setup: groups[0].get_label(),
+        network: groups[0].describe_network(),
+        build: groups[0].describe_build(),
+        reasons,
+    }
 }

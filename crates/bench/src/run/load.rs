@@ -29,12 +29,16 @@ use super::{
 };
 use crate::{
     history::{Event, Outcome, Refusal, TIMEOUT_REASON, UNREACHABLE_REASON},
+    scenario::FaultKind,
     schedule::{Schedule, ScheduledTransaction},
     time::convert_to_us,
 };
 
 /// The number of validators that a sender's client knows, its entry validator included.
 const ENDPOINT_COUNT: usize = 3;
+/// The number of its own region if the scenario pauses validators. It then also knows one in each other region.
+/// Other scenarios keep the short list, because a refused transaction is offered to every entry.
+const EXTENDED_ENDPOINT_COUNT: usize = 8;
 const FIRST_SENDER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 
 pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
@@ -90,12 +94,23 @@ impl Generator {
     fn get_client(&self, entry: u32) -> &(Client, Vec<u32>) {
         self.clients[entry as usize].get_or_init(|| {
             let plan = &self.context.plan;
+            let is_extended = plan.scenario.faults.iter().any(|fault| fault.kind == FaultKind::Pause);
             let region_size = plan.regions[plan.get_placement(entry).region].len();
-            let endpoint_count = ENDPOINT_COUNT.min(region_size);
+            let endpoint_count =
+                if is_extended { EXTENDED_ENDPOINT_COUNT } else { ENDPOINT_COUNT }.min(region_size);
             let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
-            let validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
+            let mut validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
+            validators.extend(self.iter_remote_entries(entry).filter(|_| is_extended));
             (self.context.select_endpoints(&self.shared_client, &validators), validators)
         })
+    }
+
+    /// Iterates over one validator of each other region than that of `entry`, nearest first.
+    fn iter_remote_entries(&self, entry: u32) -> impl Iterator<Item = u32> {
+        let plan = &self.context.plan;
+        let regions =
+            std::iter::once_with(move || plan.list_remote_regions(plan.get_placement(entry).region));
+        regions.flatten().map(move |other| plan.find_neighbor(plan.regions[other].start, entry as usize))
     }
 
     async fn dispatch_transactions(
@@ -192,21 +207,16 @@ impl Generator {
     ) -> Result<TransactionProof, Vec<(u32, String)>> {
         let plan = &self.context.plan;
         let region = plan.get_placement(entry).region;
-        let remote_entries = std::iter::once_with(|| plan.list_remote_regions(region))
-            .flatten()
-            .map(|other| plan.find_neighbor(plan.regions[other].start, entry as usize));
         let mut reasons = Vec::new();
-        for validator in (0..3).map(|step| plan.find_neighbor(entry, step)).chain(remote_entries) {
+        for validator in
+            (0..3).map(|step| plan.find_neighbor(entry, step)).chain(self.iter_remote_entries(entry))
+        {
             let (client, endpoints) = self.get_client(validator);
-            let delay = Duration::from_micros(plan.get_client_delay_us(region, validator) as u64);
-            let pay_delay = async || {
-                if !delay.is_zero() {
-                    sleep(delay).await;
-                }
-            };
-            pay_delay().await;
+            let request_delay_us = plan.get_client_delay_us(region, validator);
+            pay_delay(request_delay_us).await;
             let result = client.try_submit_and_wait(transaction, Level::Full).await;
-            pay_delay().await;
+            let responder = result.as_ref().map_or(validator, |served| endpoints[served.endpoint_index]);
+            pay_delay(2 * plan.get_client_delay_us(region, responder) - request_delay_us).await;
             let errors = match result {
                 Ok(served) => return Ok(served.value),
                 Err(Error::Endpoints(errors)) => errors,
@@ -224,6 +234,12 @@ impl Generator {
             }
         }
         Err(reasons)
+    }
+}
+
+async fn pay_delay(delay_us: i64) {
+    if delay_us > 0 {
+        sleep(Duration::from_micros(delay_us as u64)).await;
     }
 }
 

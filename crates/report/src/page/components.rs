@@ -1,11 +1,11 @@
 //! The colors, tables, charts and document frame that all sections share.
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use tiercert_types::development::CombineMode;
+use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
     chart::{Chart, Series},
-    format::{format_count, get_mode_name},
+    format::{format_count, format_latency, get_mode_name},
     group::Point,
 };
 
@@ -55,20 +55,28 @@ pub(super) fn describe_point(point: &Point) -> Vec<String> {
     vec![get_mode_name(point.mode).into(), format_count(point.validators)]
 }
 
-/// Renders a table whose first column holds the rows' names, or nothing if there is no row.
+/// Marks a p99 that rests on few rounds with a dagger.
+pub(super) fn format_p99(point: &Point, level: Level) -> String {
+    format_latency(point.latency_ms.get(level).p99) + if point.has_few_rounds() { " †" } else { "" }
+}
+
+/// Renders a table whose first column holds the rows' names, or nothing if there is no row. On a narrow screen,
+/// the cells of each row wrap, with `data-label` as their headings.
 pub(super) fn render_table(
     columns: &[impl AsRef<str>],
     rows: impl IntoIterator<Item = Vec<String>>,
 ) -> Markup {
     let rows = Vec::from_iter(rows);
-    let is_alert = |cell: &str| cell.ends_with("timeout") || cell.starts_with("halts") || cell == "missed";
+    let is_alert = |cell: &str| cell.starts_with("timeout") || cell.starts_with("halts") || cell == "missed";
     html! {
         @if !rows.is_empty() {
             div.table tabindex="0" { table {
                 thead { tr { @for column in columns { th scope="col" { (column.as_ref()) } } } }
                 tbody { @for row in &rows { tr {
                     th scope="row" { (row[0]) }
-                    @for cell in &row[1..] { td class=[is_alert(cell).then_some("alert")] { (cell) } }
+                    @for (cell, column) in row.iter().zip(columns).skip(1) {
+                        td class=[is_alert(cell).then_some("alert")] data-label=(column.as_ref()) { (cell) }
+                    }
                 } } }
             } }
         }

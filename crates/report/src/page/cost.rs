@@ -1,50 +1,68 @@
-//! Resource use, and the combine cost against the rate of bad shares.
+//! Resource use, and how it grows with the validator set.
 
 use maud::{Markup, html};
-use tiercert_types::development::CombineMode;
 
-use super::components::{describe_point, get_mode_color, render_charts, render_table};
+use super::components::{describe_point, render_table};
 use crate::{
-    bad_shares::{Comparison, Sample, Source},
-    chart::{Chart, Series, Stroke},
-    format::{
-        format_count, format_latency, format_machine_count, format_number, format_percent, format_ratio,
-        get_mode_name,
-    },
-    group::{Group, Point, count_hosts},
-    results::{Resources, Summary, Usage},
+    format::{format_count, format_number, format_ratio, get_mode_name},
+    group::{Group, Point},
+    results::Summary,
 };
 
-type Metric<T, Value = f64> = (&'static str, fn(&T) -> Value);
+type Metric = (&'static str, fn(&Summary) -> f64);
 
-const ROLES: [Metric<Resources, Usage>; 3] = [
-    ("Validator", |resources| resources.per_validator),
-    ("Combiner", |resources| resources.per_combiner),
-    ("Aggregator", |resources| resources.per_aggregator),
-];
-const ROLE_METRICS: [Metric<Usage>; 4] = [
-    ("CPU, % of a core", |usage| usage.cpu_cores.mean * 100.0),
-    ("memory, MB", |usage| usage.rss_mb.mean),
-    ("bandwidth sent, Mbit/s", |usage| usage.sent_mbit_s.mean),
-    ("disk writes, MB/s", |usage| usage.disk_mb_s.mean),
-];
-const CLUSTER_METRICS: [Metric<Summary>; 7] = [
+const METRICS: [Metric; 12] = [
+    ("Mean validator's CPU, % of a core", |run| run.resources.per_validator.cpu_cores.mean * 100.0),
+    ("Mean validator's memory, MB", |run| run.resources.per_validator.rss_mb.mean),
+    ("Mean validator's bandwidth, Mbit/s", |run| run.resources.per_validator.sent_mbit_s.mean),
+    ("Mean validator's disk writes, MB/s", |run| run.resources.per_validator.disk_mb_s.mean),
     ("Busiest validator's CPU, % of a core", |run| run.resources.per_validator.cpu_cores.max * 100.0),
+    ("Busiest validator's memory, MB", |run| run.resources.max_validator_rss_mb),
     ("Busiest validator's bandwidth, Mbit/s", |run| run.resources.per_validator.sent_mbit_s.max),
-    ("Largest validator's memory, MB", |run| run.resources.max_validator_rss_mb),
-    ("Cluster CPU, cores", |run| run.resources.cpu_cores),
-    ("Cluster combine CPU, ms a block", |run| run.combine.cpu_ms_per_block),
+    ("Whole cluster's CPU, cores", |run| run.resources.cpu_cores),
+    ("Whole cluster's bandwidth, Mbit/s", compute_total_mbit_s),
+    ("Whole cluster's combining, CPU ms a block", |run| run.combine.cpu_ms_per_block),
     ("Traffic between regions, MB a block", |run| run.resources.cross_region_bytes_per_block / 1e6),
-    ("Largest combine backlog, heights", |run| run.combine.max_backlog as f64),
+    ("Largest combine backlog, blocks", |run| run.combine.max_backlog as f64),
 ];
+
+fn compute_total_mbit_s(run: &Summary) -> f64 {
+    run.resources.per_validator.sent_mbit_s.mean * run.resources.per_validator.validator_count as f64
+}
+
+/// Returns the runs of `curve` at each of `sizes` that have the greatest length common to all of them. Roles
+/// rotate and memory grows during a run, so runs of different lengths cannot be compared.
+fn select_comparable_runs<'a>(curve: &[Point<'a>], sizes: &[usize]) -> Option<Vec<Point<'a>>> {
+    let iter_runs = || curve.iter().flat_map(|point| point.runs.iter().copied());
+    let select_runs = |size: usize, round_count: u64| {
+        iter_runs().filter(move |run| (run.validators, run.rounds.scheduled) == (size, round_count))
+    };
+    let is_common =
+        |&round_count: &u64| sizes.iter().all(|&size| select_runs(size, round_count).next().is_some());
+    let round_count = iter_runs().map(|run| run.rounds.scheduled).filter(is_common).max()?;
+    Some(sizes.iter().map(|&size| Point::new(select_runs(size, round_count).collect())).collect())
+}
+
+fn render_growth(smaller: &Point, larger: &Point) -> Markup {
+    let compare_use = |get_value: fn(&Summary) -> f64| {
+        format_ratio(larger.compute_mean(get_value), smaller.compute_mean(get_value))
+    };
+    html! {
+        p.conclusion {
+            "From " (format_count(smaller.validators)) " to " (format_count(larger.validators)) " validators in "
+            (get_mode_name(larger.mode)) " mode, the whole cluster needs "
+            (compare_use(|run| run.resources.cpu_cores)) " the CPU and " (compare_use(compute_total_mbit_s))
+            " the bandwidth. Each validator needs "
+            (compare_use(|run| run.resources.per_validator.cpu_cores.mean)) " the CPU and "
+            (compare_use(|run| run.resources.per_validator.rss_mb.mean)) " the memory."
+        }
+    }
+}
 
 /// Compares the resource use at `sizes`, which holds one size or two.
 pub fn render_usage(group: &Group, sizes: &[usize]) -> Markup {
-    let is_complete = |curve: &Vec<&Point>| curve.len() == sizes.len();
-    let curves = group
-        .iter_curves()
-        .map(|curve| curve.iter().filter(|point| sizes.contains(&point.validators)).collect());
-    let mut curves: Vec<Vec<&Point>> = curves.filter(is_complete).collect();
+    let mut curves =
+        Vec::from_iter(group.iter_curves().filter_map(|curve| select_comparable_runs(curve, sizes)));
     if curves.iter().any(|curve| !curve[0].mode.is_baseline()) {
         curves.retain(|curve| !curve[0].mode.is_baseline());
     }
@@ -53,133 +71,31 @@ pub fn render_usage(group: &Group, sizes: &[usize]) -> Markup {
         columns.extend(curve.iter().map(|point| describe_point(point).join(", ")));
         columns.extend((curve.len() == 2).then(|| "Change".into()));
     }
-    let describe_row = |label: String, get_value: &dyn Fn(&Summary) -> f64| {
-        let mut row = vec![label];
+    let rows = METRICS.map(|(label, get_value)| {
+        let mut row = vec![label.to_owned()];
         for curve in &curves {
             let means = Vec::from_iter(curve.iter().map(|point| point.compute_mean(get_value)));
             row.extend(means.iter().copied().map(format_number));
             row.extend(means.get(1).map(|&larger| format_ratio(larger, means[0])));
         }
         row
-    };
-    let mut rows = Vec::new();
-    for (role, get_usage) in ROLES {
-        if curves
-            .iter()
-            .flatten()
-            .flat_map(|point| &point.runs)
-            .all(|run| get_usage(&run.resources).validator_count > 0)
-        {
-            rows.extend(ROLE_METRICS.map(|(label, get_value)| {
-                describe_row(format!("{role} {label}"), &|run| get_value(&get_usage(&run.resources)))
-            }));
-        }
-    }
-    rows.extend(CLUSTER_METRICS.map(|(label, get_value)| describe_row(label.into(), &get_value)));
-    html! {
-        @if curves.is_empty() {
-            p {
-                "No mode was run at both " (Vec::from_iter(sizes.iter().map(format_count)).join(" and ")) " "
-                "validators."
-            }
-        } @else {
-            p {
-                @if let [smaller, larger] = curves[0][..] {
-                    @let compare_use = |get_value: fn(&Summary) -> f64| {
-                        format_ratio(larger.compute_mean(get_value), smaller.compute_mean(get_value))
-                    };
-                    strong {
-                        "From " (format_count(smaller.validators)) " to " (format_count(larger.validators))
-                        " validators in " (get_mode_name(larger.mode)) " mode, each needs "
-                        (compare_use(|run| run.resources.per_validator.cpu_cores.mean)) " the CPU, "
-                        (compare_use(|run| run.resources.per_validator.rss_mb.mean)) " the memory and "
-                        (compare_use(|run| run.resources.per_validator.sent_mbit_s.mean)) " the bandwidth. "
-                    }
-                }
-                "The table holds means over the repeats. Combiners and aggregators are ordinary validators "
-                "that hold the role in turn, so their rows include time outside it."
-            }
-            (render_table(&columns, rows))
-        }
-    }
-}
-
-fn get_cost_ms(sample: &Sample) -> f64 {
-    sample.point.compute_mean(|run| run.combine.cpu_ms_per_block)
-}
-
-fn build_chart(comparison: &Comparison, source: Source, title: &str) -> Option<Chart> {
-    let samples =
-        Vec::from_iter(comparison.0.iter().filter(|sample| [source, Source::None].contains(&sample.source)));
-    let series = samples.chunk_by(|left, right| left.point.mode == right.point.mode).map(|samples| {
-        let (mode, points) =
-            (samples[0].point.mode, samples.iter().map(|sample| (sample.rate * 100.0, get_cost_ms(sample))));
-        // A run in which no block became full has no cost for each block.
-        Series::new(
-            get_mode_name(mode),
-            get_mode_color(mode),
-            Stroke::Primary,
-            points.filter(|point| point.1 > 0.0),
-        )
     });
-    let chart = Chart::new(title, "bad shares, %", "CPU ms a block", series.collect());
-    samples.iter().any(|sample| sample.source == source).then_some(chart)
-}
-
-fn render_comparison(comparison: &Comparison) -> Markup {
-    let sources = [(Source::Fixed, "From fixed validators"), (Source::Changing, "From changing validators")];
-    let mut charts = Vec::from_iter(
-        sources.into_iter().filter_map(|(source, title)| build_chart(comparison, source, title)),
-    );
-    Chart::share_y_axis(&mut charts);
-    let describe_row = |sample: &Sample| {
-        let (point, cost_ms) = (sample.point, get_cost_ms(sample));
-        let compare_cost = |mode| format_ratio(cost_ms, comparison.find_clean_cost_ms(mode).unwrap_or(0.0));
-        let source = match sample.source {
-            Source::None => "–",
-            Source::Fixed => "fixed",
-            Source::Changing => "changing",
-        };
-        let costs = [format_number(cost_ms), compare_cost(point.mode), compare_cost(CombineMode::Serial)];
-        let results = [
-            format_latency(point.latency_ms.full.p99),
-            format_count(point.compute_sum(|run| run.combine.bad_shares_rejected)),
-            format_count(point.compute_sum(|run| run.combine.honest_blamed.len() as u64)),
-        ];
-        let costs = if cost_ms > 0.0 { costs } else { ["no block", "–", "–"].map(String::from) };
-        [[get_mode_name(point.mode).into(), format_percent(sample.rate), source.into()], costs, results]
-            .concat()
-    };
-    let columns = [
-        "Mode",
-        "Bad shares",
-        "Senders",
-        "CPU ms a block",
-        "Against a clean run",
-        "Against a clean serial run",
-        "Full p99",
-        "Shares rejected",
-        "Honest blamed",
-    ];
-    let run = comparison.0[0].point.runs[0];
     html! {
-        h3 { (format_count(run.validators)) " validators on " (format_machine_count(count_hosts(run))) }
-        (render_charts(&charts))
-        details {
-            summary { "Costs and rejections" } (render_table(&columns, comparison.0.iter().map(describe_row)))
+        @match curves.first().map(Vec::as_slice) {
+            None => p {
+                "No mode has runs of equal length at " (Vec::from_iter(sizes.iter().map(format_count)).join(" and "))
+                " validators, and costs depend on a run's length."
+            },
+            Some([smaller, larger]) => {
+                (render_growth(smaller, larger))
+                p {
+                    "Each change compares runs of equal length: " (format_count(larger.runs[0].rounds.scheduled))
+                    " rounds in " (get_mode_name(larger.mode)) " mode. Bandwidth is what validators send. Roles "
+                    "rotate, so size every machine for the busiest validator."
+                }
+                (render_table(&columns, rows))
+            },
+            Some(_) => (render_table(&columns, rows)),
         }
-    }
-}
-
-pub fn render_bad_shares(comparisons: &[Comparison]) -> Markup {
-    html! {
-        @if !comparisons.is_empty() {
-            p {
-                "The CPU time that the whole cluster spends on checking and merging one block's threshold "
-                "shares, in runs that differ only in their bad shares. Fixed senders can be set apart. "
-                "Changing ones cannot."
-            }
-        }
-        @for comparison in comparisons { (render_comparison(comparison)) }
     }
 }

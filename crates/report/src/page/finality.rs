@@ -6,11 +6,13 @@ use maud::{Markup, html};
 use tiercert_types::Level;
 
 use super::components::{
-    NEUTRAL_COLOR, TARGET_COLOR, describe_point, get_mode_color, list_legend, render_charts, render_table,
+    NEUTRAL_COLOR, TARGET_COLOR, describe_point, format_p99, get_mode_color, list_legend, render_charts,
+    render_table,
 };
 use crate::{
     Criteria,
     chart::{Chart, Series, Stroke},
+    confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_range, get_mode_name, replace_control_characters},
     group::{Group, Point, describe_machines},
 };
@@ -23,8 +25,8 @@ const MAX_NETWORK_LINE_COUNT: usize = 4;
 pub fn get_level_title(level: Level) -> &'static str {
     match level {
         Level::Preliminary => "Preliminary certificate",
-        Level::Full => "Full certificate",
-        Level::Saved => "Saved on f + 1 disks",
+        Level::Full => "Full certificate (finality)",
+        Level::Saved => "Saved on over a third of the disks",
     }
 }
 
@@ -35,7 +37,16 @@ pub fn build_chart(group: &Group, level: Level, criteria: Criteria) -> Chart {
         let latencies = curve.iter().map(|point| (point.validators as f64, point.latency_ms.get(level)));
         let p99s = latencies.clone().map(|(size, latency)| (size, latency.p99));
         let ranges = latencies.clone().map(|(size, latency)| (size, latency.p99_range)).collect();
-        series.push(Series { ranges, ..Series::new(format!("{name} p99"), color, Stroke::Primary, p99s) });
+        let uncertain_xs = curve
+            .iter()
+            .filter(|point| point.has_few_rounds())
+            .map(|point| point.validators as f64)
+            .collect();
+        series.push(Series {
+            ranges,
+            uncertain_xs,
+            ..Series::new(format!("{name} p99"), color, Stroke::Primary, p99s)
+        });
         let p50s = latencies.map(|(size, latency)| (size, latency.p50));
         series.push(Series::new(format!("{name} p50"), color, Stroke::Secondary, p50s));
     }
@@ -54,7 +65,7 @@ fn render_level_table(group: &Group, level: Level) -> Markup {
         let latency = point.latency_ms.get(level);
         let cells = [
             format_latency(latency.p50),
-            format_latency(latency.p99),
+            format_p99(point, level),
             format_range(latency.p99_range, format_latency),
             format_latency(latency.max),
             format_count(latency.timeout_count),
@@ -85,7 +96,11 @@ pub fn render_finality(group: &Group, criteria: Criteria) -> Markup {
     html! {
         @if group.list_sizes().len() > 1 {
             p {
-                "The time from a block's scheduled slot until the slowest region has verified it. "
+                "A block gets three certificates: the validators' votes (preliminary), one short signature of the "
+                "whole set that any wallet can check (full), and proof that enough disks hold it (saved). Each is "
+                "timed from the block's slot, its scheduled time, until the slowest region has verified it."
+            }
+            p.note {
                 "Percentiles are taken over the rounds of all repeats, with timeouts ranked last. A vertical "
                 "bar spans the p99 of the single repeats, and a cross is a p99 that falls on a timeout. The "
                 "network floor is for the worst-placed proposer, so a p50 can lie below it."
@@ -94,6 +109,12 @@ pub fn render_finality(group: &Group, criteria: Criteria) -> Markup {
                 }
             }
             (render_charts(&charts))
+        }
+        @if group.points.iter().any(Point::has_few_rounds) {
+            p.note {
+                "† or a hollow marker: this p99 rests on fewer than " (MIN_ROUND_COUNT) " rounds. It is one of "
+                "the three slowest, and another run may give a very different one."
+            }
         }
         @for level in [Level::Full, Level::Preliminary, Level::Saved] {
             details open[level == Level::Full] {
@@ -119,7 +140,12 @@ pub fn render_curve(group: &Group, criteria: Criteria) -> String {
     });
     let has_saturation = group.points.iter().any(Point::is_saturated);
     let captions = [
-        group.get_label(),
+        group.get_label()
+            + &match group.points.iter().any(Point::has_few_rounds) {
+                true => format!(". Hollow markers: fewer than {MIN_ROUND_COUNT} rounds"),
+                false => String::new(),
+            },
+        format!("Measured with {}", group.describe_build()),
         describe_machines(group.get_first_run())
             + if has_saturation { " (saturated in some runs)" } else { "" },
         format!("Rounds that timed out: {}", Vec::from_iter(counts).join(", ")),
@@ -128,7 +154,7 @@ pub fn render_curve(group: &Group, criteria: Criteria) -> String {
     let mut network_lines = textwrap::wrap(&network, MAX_NETWORK_LINE_LENGTH);
     network_lines.truncate(MAX_NETWORK_LINE_COUNT);
     let offset = 16 * network_lines.len() + 6;
-    let height = 440 + offset;
+    let height = 456 + offset;
     let title = "Time to a verified full certificate, slowest region";
     let document = html! {
         svg xmlns="http://www.w3.org/2000/svg" viewBox={ "0 0 800 " (height) } width="800" height=(height) role="img"

@@ -65,30 +65,14 @@ pub fn list_timelines(group: &Group, sizes: &[usize]) -> Vec<Chart> {
     sizes.iter().map(build_chart).collect()
 }
 
-/// Shows `sizes` of the first group, and the run with the longest lag wherever it is.
-pub fn render_timelines(groups: &[Group], sizes: &[usize]) -> Markup {
-    let mut charts = list_timelines(&groups[0], sizes);
-    let points = groups.iter().flat_map(|group| group.points.iter().map(move |point| (group, point)));
-    let lags = points.map(|(group, point)| (point.find_longest_lag_ms(), group, point));
-    let longest = lags.filter(|lag| lag.0 > 0.0).max_by(|left, right| left.0.total_cmp(&right.0));
-    if let Some((_, group, point)) =
-        longest.filter(|(_, group, point)| group.number > 1 || !sizes.contains(&point.validators))
-    {
-        charts.extend(list_timelines(group, &[point.validators]));
-    }
+pub fn render_timelines(group: &Group, sizes: &[usize]) -> Markup {
     html! {
         p {
-            "The time to the full certificate for each slot, in the slowest repeat. A flat line keeps up "
-            "with the blocks, and a rising one falls further behind with each. A round above the deadline "
-            "counts as a timeout, and a cross is a round that was still not full when the run ended."
-            @if let Some((lag_ms, group, point)) = longest {
-                " " strong {
-                    "In " (get_mode_name(point.mode)) " mode with " (format_count(point.validators))
-                    " validators (setup " (group.number) "), the lag reached " (format_latency(lag_ms)) "."
-                }
-            }
+            "The time to finality for each round, in the slowest repeat. A flat line keeps up with the blocks, "
+            "and a rising one falls further behind with each. A round above the deadline counts as a timeout, "
+            "and a cross is a round that was still not final when the run ended."
         }
-        (render_charts(&charts))
+        (render_charts(&list_timelines(group, sizes)))
     }
 }
 
@@ -162,9 +146,6 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
 }
 
 pub fn render_transactions(group: &Group) -> Markup {
-    let find_worst_ms = |point: &Point, select: fn(&Percentiles) -> Option<f64>| {
-        point.find_maximum(|run| convert_latency(select(&run.transactions.latency_ms)))
-    };
     let describe_row = |point: &Point| {
         let counts = [
             point.compute_sum(|run| run.transactions.scheduled),
@@ -172,13 +153,15 @@ pub fn render_transactions(group: &Group) -> Markup {
             point.compute_sum(|run| run.transactions.refused),
             point.compute_sum(|run| run.transactions.timed_out),
         ];
-        let latencies = [find_worst_ms(point, |times| times.p50), find_worst_ms(point, |times| times.p99)];
+        let latencies =
+            [point.find_transaction_ms(|times| times.p50), point.find_transaction_ms(|times| times.p99)];
         [describe_point(point), latencies.map(format_latency).into(), counts.map(format_count).into()]
             .concat()
     };
     let build_chart = |title: &str, select| {
         let series = group.iter_curves().map(|curve| {
-            let points = curve.iter().map(|point| (point.validators as f64, find_worst_ms(point, select)));
+            let points =
+                curve.iter().map(|point| (point.validators as f64, point.find_transaction_ms(select)));
             Series::new(get_mode_name(curve[0].mode), get_mode_color(curve[0].mode), Stroke::Primary, points)
         });
         Chart::new(title, "validators", "ms after submission", series.collect())
@@ -199,42 +182,6 @@ pub fn render_transactions(group: &Group) -> Markup {
             } @else {
                 (table)
             }
-        }
-    }
-}
-
-pub fn render_timeouts(groups: &[Group]) -> Markup {
-    let mut rows = Vec::new();
-    for group in groups {
-        for point in group.points.iter().filter(|point| point.latency_ms.full.timeout_count > 0) {
-            let (latency, lag_ms) = (point.latency_ms.full, point.find_longest_lag_ms());
-            let cells = vec![
-                group.number.to_string(),
-                format!("{} of {}", format_count(latency.timeout_count), format_count(point.round_count)),
-                if lag_ms > 0.0 { format_latency(lag_ms) } else { "–".into() },
-                format_latency(latency.p99),
-                latency.p99_without_timeouts.map_or("no sample".into(), format_latency),
-            ];
-            rows.push([describe_point(point), cells].concat());
-        }
-    }
-    let columns = [
-        "Mode",
-        "Validators",
-        "Setup",
-        "Timeouts",
-        "Longest lag seen",
-        "Honest p99",
-        "Misleading p99 (timeouts dropped)",
-    ];
-    html! {
-        @if !rows.is_empty() {
-            p {
-                "In these runs some rounds had no full certificate by the deadline. A harness that drops "
-                "such rounds would print the last column. " strong { "That figure is wrong" } ", and is here "
-                "only for comparison."
-            }
-            (render_table(&columns, rows))
         }
     }
 }

@@ -5,21 +5,18 @@ use serde_json::Value;
 
 use super::components::{describe_point, render_table};
 use crate::{
+    confidence::MIN_ROUND_COUNT,
     format::{
-        format_count, format_latency, format_number, format_percent, format_range, format_ratio,
+        format_count, format_latency, format_machine_count, format_number, format_percent, format_range,
         get_mode_name,
     },
-    group::{Group, Point, describe_machines, get_scenario_key},
+    group::{Group, Point, describe_machines},
     network::get_network_kind,
     results::{HostSummary, NetworkKind, Summary},
-    verdict::MIN_ROUND_COUNT,
 };
 
 /// The prepare vote and the commit vote are each synced before a full certificate can exist.
 const SYNCS_BEFORE_FULL: f64 = 2.0;
-/// The scenario keys that differ between an injected network and a real one with the same delays.
-const INJECTION_KEYS: [&str; 5] =
-    ["/name", "/network/description", "/network/inject", "/network/jitter_ms", "/network/local_delay_ms"];
 
 pub fn describe_faults(run: &Summary) -> String {
     let describe_target = |(key, value): (&String, &Value)| match (key.as_str(), value) {
@@ -78,8 +75,9 @@ pub fn render_method(group: &Group) -> Markup {
             dt { "Setup" } dd {
                 (group.get_label()) ". Every validator is a process with its own keys, connections and log."
             }
+            dt { "Code" } dd { (group.describe_build()) }
             dt { "Hardware" } dd {
-                (group.count_hosts()) " × " (describe_machines(run)) ", with "
+                (format_machine_count(group.count_hosts())) " (" (describe_machines(run)) "), with "
                 (format_hosts(|host| host.hardware.memory_mb as f64 / 1e3)) " GB of memory. Validators on a "
                 "host: " (format_hosts(|host| host.validator_count as f64)) ". The busiest host used "
                 (find_maximum(|host| host.cpu_utilization * 100.0)) "% of its CPU time, and above 85% it "
@@ -145,32 +143,6 @@ fn describe_growth(group: &Group, curve: &[Point]) -> Option<Vec<String>> {
         .then(|| [names, changes.into(), vec![share]].concat())
 }
 
-/// Returns a row for each point that ran both on one machine and on several.
-fn list_deployment_rows(groups: &[Group]) -> Vec<Vec<String>> {
-    let get_key = |group: &Group| get_scenario_key(group.get_first_run(), &INJECTION_KEYS);
-    let (local, distributed): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.count_hosts() == 1);
-    let mut rows = Vec::new();
-    for group in local {
-        for other in distributed.iter().filter(|other| get_key(other) == get_key(group)) {
-            for point in &other.points {
-                let Some(local_point) = group.find_point(point.mode, point.validators) else { continue };
-                let (one, several) = (local_point.latency_ms.full, point.latency_ms.full);
-                let mut row = describe_point(point);
-                row.push(format!("{} and {}", group.number, other.number));
-                for (one_ms, several_ms) in [(one.p50, several.p50), (one.p99, several.p99)] {
-                    row.extend([
-                        format_latency(one_ms),
-                        format_latency(several_ms),
-                        format_ratio(one_ms, several_ms),
-                    ]);
-                }
-                rows.push(row);
-            }
-        }
-    }
-    rows
-}
-
 pub fn render_waits(group: &Group) -> Markup {
     let describe_row = |point: &Point| {
         let utilization =
@@ -208,18 +180,6 @@ pub fn render_queueing(groups: &[Group]) -> Markup {
         "Wait for the disk",
         "Queueing's part of the growth above the floor",
     ];
-    let deployment_columns = [
-        "Mode",
-        "Validators",
-        "Setups",
-        "p50, one",
-        "p50, several",
-        "Ratio",
-        "p99, one",
-        "p99, several",
-        "Ratio",
-    ];
-    let deployment_rows = list_deployment_rows(groups);
     html! {
         h3 { "Queueing for a shared CPU or disk" }
         p {
@@ -230,12 +190,5 @@ pub fn render_queueing(groups: &[Group]) -> Markup {
         }
         (render_table(&growth_columns, growth_rows))
         (render_waits(&groups[0]))
-        @if !deployment_rows.is_empty() {
-            p {
-                "The direct measure is the same scenario on one machine and on several, at the full "
-                "certificate:"
-            }
-            (render_table(&deployment_columns, deployment_rows))
-        }
     }
 }

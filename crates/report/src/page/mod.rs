@@ -2,6 +2,7 @@
 
 mod components;
 mod cost;
+mod failures;
 mod finality;
 mod latency;
 mod method;
@@ -32,13 +33,18 @@ pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) 
     };
     let sections = [
         ("Finality against validator count", "finality", finality::render_finality(group, criteria)),
-        ("Latency over time", "time", latency::render_timelines(groups, &sizes)),
-        ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
-        ("Transaction latency", "transactions", latency::render_transactions(group)),
-        ("The cost of bad shares", "bad-shares", cost::render_bad_shares(&find_comparisons(groups))),
-        ("What dropping timeouts would hide", "timeouts", latency::render_timeouts(groups)),
+        ("Payment latency", "transactions", latency::render_transactions(group)),
         ("What doubling costs", "cost", cost::render_usage(group, &sizes)),
         ("Losing a region", "quorum", quorum::render_quorum(group, &sizes)),
+        ("Failure and cure: the combiner's backlog", "backlog", failures::render_backlog(groups)),
+        (
+            "Failure and cure: bad shares",
+            "bad-shares",
+            failures::render_bad_shares(&find_comparisons(groups)),
+        ),
+        ("Failure and cure: dropped timeouts", "timeouts", failures::render_timeouts(groups)),
+        ("Latency over time", "time", latency::render_timelines(group, &sizes)),
+        ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
         ("Other setups", "setups", render_other_groups(&groups[1..], criteria)),
         ("Method", "method", html! { (method::render_method(group)) (method::render_queueing(groups)) }),
     ];
@@ -55,8 +61,8 @@ fn render_other_groups(groups: &[Group], criteria: Criteria) -> Markup {
     html! {
         @if !groups.is_empty() {
             p {
-                "These runs differ from setup 1 in hardware, network or scenario, so each has its own "
-                "figures."
+                "These runs differ from setup 1 in build, hardware, network or scenario, so each has its "
+                "own figures."
             }
         }
         (render_charts(&curves))

@@ -3,12 +3,40 @@
 use maud::{Markup, html};
 
 use super::components::render_table;
-use crate::{format::format_count, group::Group, results::Summary};
+use crate::{
+    format::{format_count, format_percent},
+    group::Group,
+    results::Summary,
+};
 
-/// Returns the largest region, if fewer than t validators are outside it.
-pub fn find_fatal_region(run: &Summary) -> Option<&str> {
-    let (name, size) = run.layout.regions.iter().rev().max_by_key(|(_, size)| **size)?;
-    (run.validators.saturating_sub(*size) < run.threshold).then_some(name)
+const MAX_REGION_COUNT: usize = 32;
+
+/// Returns how many validators outside a region of `region_size` are online, if the offline ones are spread evenly.
+fn count_remaining(run: &Summary, region_size: usize) -> usize {
+    let outside_count = run.validators.saturating_sub(region_size);
+    outside_count.saturating_sub((count_offline(run) * outside_count).div_ceil(run.validators.max(1)))
+}
+
+fn list_critical_regions(run: &Summary) -> Vec<String> {
+    let critical = run.layout.regions.iter().filter(|(_, size)| count_remaining(run, **size) < run.threshold);
+    critical.map(|(name, _)| format!("“{name}”")).collect()
+}
+
+/// Returns a sentence that names the regions whose loss halts finality.
+pub fn describe_region_loss(run: &Summary) -> String {
+    let critical = list_critical_regions(run);
+    let finding = match critical.len() {
+        0 => "Finality survives the loss of any one region".into(),
+        count if count == run.layout.regions.len() => "Losing any one region halts finality".into(),
+        _ => format!("Losing region {} halts finality", critical.join(" or ")),
+    };
+    match count_offline(run) as f64 / run.validators.max(1) as f64 {
+        0.0 => format!("{finding}, with all other validators online."),
+        fraction => format!(
+            "{finding}, with {} of the validators offline as in these runs.",
+            format_percent(fraction)
+        ),
+    }
 }
 
 /// Counts the validators that the scenario keeps offline for the whole run.
@@ -30,9 +58,8 @@ fn describe_margin(remaining_count: usize, threshold: usize) -> String {
 fn list_rows(run: &Summary) -> impl Iterator<Item = Vec<String>> {
     run.layout.regions.iter().map(|(name, &size)| {
         let remaining_count = run.validators.saturating_sub(size);
-        let offline_count = (count_offline(run) * remaining_count).div_ceil(run.validators.max(1));
         let counts = [run.validators, size, remaining_count, run.threshold].map(format_count);
-        let online_counts = [remaining_count, remaining_count.saturating_sub(offline_count)];
+        let online_counts = [remaining_count, count_remaining(run, size)];
         [
             vec![name.clone()],
             counts.into(),
@@ -46,9 +73,10 @@ pub fn render_quorum(group: &Group, sizes: &[usize]) -> Markup {
     let runs =
         Vec::from_iter(sizes.iter().filter_map(|&size| group.iter_runs().find(|run| run.validators == size)));
     let run = runs[runs.len() - 1];
-    let fault_bound = run.validators.saturating_sub(run.threshold).max(1);
-    let region_count = run.validators.div_ceil(fault_bound).max(1);
-    let region_size = run.validators.div_ceil(region_count);
+    let count_spare =
+        |region_count| count_remaining(run, run.validators.div_ceil(region_count)).checked_sub(run.threshold);
+    let remedy =
+        (1..=MAX_REGION_COUNT).find_map(|region_count| Some((region_count, count_spare(region_count)?)));
     let columns = [
         "Region lost",
         "Validators",
@@ -59,23 +87,17 @@ pub fn render_quorum(group: &Group, sizes: &[usize]) -> Markup {
         "With the offline validators",
     ];
     html! {
+        p.conclusion { (describe_region_loss(run)) }
         p {
-            @if let Some(region) = find_fatal_region(run) {
-                strong { "Losing region “" (region) "” halts finality" } " until enough of its validators "
-                "return. "
-                @if run.layout.regions.len() <= 3 {
-                    "With three regions or fewer that holds at any size: a quorum is more than two thirds of "
-                    "the validators, and the largest region holds at least a third. Doubling does not change "
-                    "it. "
-                }
-                "To survive the loss of any region, none may hold more than " (format_count(fault_bound)) " "
-                "of the " (format_count(run.validators)) " validators. "
-                strong { (region_count) " regions of at most " (format_count(region_size)) " would survive" }
-                ", with " (format_count(fault_bound.saturating_sub(region_size))) " validators to spare."
-            } @else {
-                strong { "This layout survives the loss of any one region" } ", if the other validators are "
-                "online: no region holds more than " (format_count(fault_bound)) " of the "
-                (format_count(run.validators)) "."
+            "A block needs the votes of a quorum, which is more than two thirds of the validators. Without one, "
+            "payments wait until enough validators return, and nothing final is lost."
+            @if run.layout.regions.len() <= 3 {
+                " The largest of three regions or fewer holds at least a third, so doubling does not change this."
+            }
+            @if let Some((region_count, spare_count)) = remedy.filter(|_| !list_critical_regions(run).is_empty()) {
+                @let region_size = format_count(run.validators.div_ceil(region_count));
+                " " strong { (region_count) " regions of at most " (region_size) " would survive" } ", with "
+                (format_count(spare_count)) " validators to spare."
             }
         }
         (render_table(&columns, runs.iter().flat_map(|run| list_rows(run))))

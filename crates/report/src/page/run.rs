@@ -6,11 +6,12 @@ use maud::{Markup, html};
 use tiercert_types::Level;
 
 use super::{
-    components::{render_charts, render_document, render_table, render_tile},
-    cost, finality, latency, method, quorum, verdict,
+    components::{format_p99, render_charts, render_document, render_table, render_tile},
+    cost, failures, finality, latency, method, quorum, verdict,
 };
 use crate::{
     chart::{Chart, Series, Stroke},
+    confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Point, group_runs},
     results::Summary,
@@ -25,12 +26,15 @@ pub fn render_run(run: &Summary) -> String {
     let (p50, round_count) = (format_latency(full.p50), format_count(point.round_count));
     let header = html! {
         div.tiles {
-            (render_tile("p99 to the full certificate", &format_latency(full.p99), &format!("p50 {p50}")))
+            (render_tile("p99 time to finality", &format_p99(point, Level::Full), &format!("p50 {p50}")))
             (render_tile("Timeouts", &format_count(run.rounds.timed_out), &format!("in {round_count} rounds")))
             (render_tile("Missed slots", &format_count(run.rounds.missed_slots), "slots without a block"))
             (render_tile("Broken promises", &format_count(run.violations.len()), "in the clients' history"))
         }
         (verdict::render_problems(&[point], &[]))
+        @if point.has_few_rounds() {
+            p.note { "† " (round_count) " rounds are too few for a reliable p99, which needs " (MIN_ROUND_COUNT) "." }
+        }
         @if point.is_saturated() {
             p {
                 strong { "A host was saturated" } ", so these latencies mostly measure queueing for its "
@@ -46,7 +50,7 @@ pub fn render_run(run: &Summary) -> String {
         ("Faults and limits", "faults", render_faults(run)),
         ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
         ("Transaction latency", "transactions", latency::render_transactions(group)),
-        ("What dropping timeouts would hide", "timeouts", latency::render_timeouts(&groups)),
+        ("What dropping timeouts would hide", "timeouts", failures::render_timeouts(&groups)),
         ("Resources", "cost", cost::render_usage(group, &sizes)),
         ("Losing a region", "quorum", quorum::render_quorum(group, &sizes)),
         ("Method", "method", html! { (method::render_method(group)) (method::render_queueing(&groups)) }),

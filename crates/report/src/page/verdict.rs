@@ -1,12 +1,17 @@
 //! The top of a page: the answer, and whatever went wrong.
 
 use maud::{Markup, html};
+use tiercert_types::Level;
 
-use super::{components::render_tile, quorum::find_fatal_region};
+use super::{
+    components::{format_p99, render_tile},
+    quorum::describe_region_loss,
+};
 use crate::{
     Failure, Verdict,
+    confidence::{MIN_ROUND_COUNT, compute_rate_bound},
     format::{format_count, format_latency, format_number, format_range, get_mode_name},
-    group::{Group, Point, describe_machines},
+    group::{Group, Point},
     verdict::REQUIRED_MODES,
 };
 
@@ -17,14 +22,6 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
     let doubled_size = verdict.criteria.get_doubled_size();
     let size = if group.list_sizes().contains(&doubled_size) { doubled_size } else { sizes[sizes.len() - 1] };
     let points = Vec::from_iter(REQUIRED_MODES.iter().filter_map(|&mode| group.find_point(mode, size)));
-    let describe_change = |point: &Point| match group.find_point(point.mode, size / 2) {
-        Some(half) => {
-            format!("{} with {}", format_latency(half.latency_ms.full.p99), format_count(half.validators))
-        }
-        None => format!("p50 {}", format_latency(point.latency_ms.full.p50)),
-    };
-    let timeout_count: usize = points.iter().map(|point| point.latency_ms.full.timeout_count).sum();
-    let round_count = format_count(points.iter().map(|point| point.round_count).sum::<usize>());
     let share_costs = group.iter_runs().map(|run| run.serial_share_cost_ms);
     html! {
         div id="verdict" class=(verdict.answer.as_str()) {
@@ -33,37 +30,81 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
                 @if let Some(qualifier) = verdict.answer.get_qualifier() { p.qualifier { (qualifier) } }
             }
             ul {
-                li { strong { "Network: " (verdict.network) } }
                 @for reason in &verdict.reasons { li { (reason) } }
+                li { "Network: " (verdict.network) }
             }
         }
-        @if let Some(first) = points.first() {
-            div.tiles {
-                @for point in &points {
-                    @let mode = get_mode_name(point.mode);
-                    @let label = format!("p99 at {}, {mode}", format_count(size));
-                    (render_tile(&label, &format_latency(point.latency_ms.full.p99), &describe_change(point)))
-                }
-                (render_tile("Timeouts", &format_count(timeout_count), &format!("in {round_count} rounds")))
-                (render_tile("Network floor", &format_latency(first.runs[0].floor_ms), "set by distance alone"))
+        (render_tiles(group, &points))
+        dl id="facts" {
+            dt { "Terms" } dd {
+                "A " dfn { "round" } " is one scheduled block. It reaches " dfn { "finality" } " once clients in "
+                "every region have verified the validators' joint signature on it. The " dfn { "p99" } " is the "
+                "time that 99 of 100 stay within. In " dfn { "batch" } " mode the validators' shares of that "
+                "signature are checked together. In " dfn { "individual" } " mode each costs the whole "
+                (format_range(share_costs, format_number)) " ms. A yes needs both."
             }
-        }
-        p.note {
-            "The p99 is the time within which 99 of 100 scheduled blocks were verified by a client in every "
-            "region. In batch mode, signature shares are checked together. In individual mode each pays the "
-            "whole check, measured at " (format_range(share_costs, format_number)) " ms. A yes needs both "
-            "modes to meet the target."
-        }
-        p.note {
-            "The answer rests on the best-qualified runs, " strong { "setup 1: " (verdict.setup) }
-            " (" (describe_machines(group.get_first_run())) ")."
-            @if let Some(region) =
-            group.iter_runs().max_by_key(|run| run.validators).and_then(find_fatal_region) {
-                " Whatever the answer, " a href="#quorum" { "losing region “" (region) "” halts finality" }
-                "."
+            @if !points.is_empty() {
+                dt { "How sure" } dd id="confidence" { (describe_confidence(&points, verdict.criteria.target_p99_ms)) }
             }
+            @if let Some(run) = group.iter_runs().find(|run| run.validators == size) {
+                dt { "Losing a region" } dd { a href="#quorum" { (describe_region_loss(run)) } }
+            }
+            dt { "Measured" } dd { "Setup 1: " (verdict.setup) ", with " (verdict.build) "." }
         }
     }
+}
+
+/// `points` are those of the required modes at one size.
+fn render_tiles(group: &Group, points: &[&Point]) -> Markup {
+    let Some(&first) = points.first() else { return html! {} };
+    let describe_change = |point: &Point| match group.find_point(point.mode, point.validators / 2) {
+        Some(half) => format!("{} with {}", format_p99(half, Level::Full), format_count(half.validators)),
+        None => format!("p50 {}", format_latency(point.latency_ms.full.p50)),
+    };
+    let get_label = |subject, point: &Point| {
+        format!("{subject} p99 at {}, {}", format_count(point.validators), get_mode_name(point.mode))
+    };
+    let scheduled_count = first.compute_sum(|run| run.transactions.scheduled);
+    let failure_count = scheduled_count.saturating_sub(first.compute_sum(|run| run.transactions.completed));
+    let payment_p99 = format_latency(first.find_transaction_ms(|times| times.p99));
+    let payment_detail = format!(
+        "until its proof; {} of {} failed",
+        format_count(failure_count),
+        format_count(scheduled_count)
+    );
+    html! {
+        div.tiles {
+            @for point in points {
+                (render_tile(&get_label("Finality", point), &format_p99(point, Level::Full), &describe_change(point)))
+            }
+            @if scheduled_count > 0 { (render_tile(&get_label("Payment", first), &payment_p99, &payment_detail)) }
+            (render_tile("Network floor", &format_latency(first.runs[0].floor_ms), "finality's delay from distance alone"))
+        }
+    }
+}
+
+/// Says how many rounds of each of `points` missed `target_ms`, and how often that may happen in the long run.
+fn describe_confidence(points: &[&Point], target_ms: f64) -> String {
+    let count_slow = |point: &Point| {
+        let rounds = point.runs.iter().flat_map(|run| &run.round_rows);
+        rounds.filter(|round| round.latency_ms.full.is_none_or(|latency_ms| latency_ms > target_ms)).count()
+    };
+    let counts = points.iter().map(|point| {
+        let runs =
+            if point.runs.len() == 1 { "one run".into() } else { format!("{} runs", point.runs.len()) };
+        let [slow_count, round_count] = [count_slow(point), point.round_count].map(format_count);
+        format!("{slow_count} of {round_count} rounds in {} mode ({runs})", get_mode_name(point.mode))
+    });
+    let bounds = points.iter().map(|point| compute_rate_bound(count_slow(point), point.round_count));
+    let bound_percent = format_number((bounds.fold(0.0, f64::max) * 1e3).ceil() / 10.0);
+    let caveat = (points.iter().any(|point| point.has_few_rounds()))
+        .then(|| format!(" † marks a p99 from fewer than {MIN_ROUND_COUNT} rounds."));
+    format!(
+        "The target was missed in {}. If rounds are independent, then with 95% confidence at most {bound_percent}% \
+         miss it in the long run. A p99 allows 1%.{}",
+        Vec::from_iter(counts).join(" and "),
+        caveat.unwrap_or_default()
+    )
 }
 
 /// Lists the broken promises, the crashes, the missing records and the failed runs.

@@ -1,5 +1,6 @@
 //! Reports built from synthetic runs, through the files that `bench report` reads.
 
+mod sections;
 mod support;
 
 use std::{fs, path::Path};
@@ -53,7 +54,10 @@ impl Report {
 
     #[track_caller]
     fn assert_page_contains(&self, expected_text: &str) {
-        assert!(self.read_file("report.html").contains(expected_text), "the page lacks {expected_text:?}");
+        let page = self.read_file("report.html");
+        let mut parts = page.split(" data-label=\"");
+        let unlabeled = parts.next().into_iter().chain(parts.map(|part| part.split_once('"').unwrap().1));
+        assert!(String::from_iter(unlabeled).contains(expected_text), "the page lacks {expected_text:?}");
     }
 }
 
@@ -203,7 +207,8 @@ fn percentiles_are_pooled_over_the_repeats_with_timeouts_last() {
 
 #[test]
 fn unlike_runs_never_share_a_curve() {
-    let changes: [fn(&mut Summary); 5] = [
+    let changes: [fn(&mut Summary); 6] = [
+        |run| run.build.as_mut().unwrap().executable_sha256.0[31] ^= 1,
         |run| run.share_width = 5,
         |run| run.hosts[0].hardware.core_count = 8,
         |run| run.scenario["network"] = json!({ "links": [44, 73, 118] }),
@@ -217,8 +222,8 @@ fn unlike_runs_never_share_a_curve() {
 }
 
 #[test]
-fn a_run_too_small_for_all_hosts_joins_their_curve() {
-    let runs = [(10, 9), (1000, 24), (500, 3)]
+fn runs_on_fewer_hosts_stay_off_the_curve_of_more_hosts() {
+    let runs = [(10, 3), (50, 24), (1000, 24)]
         .map(|(size, hosts)| distribute_run(create_run(size, Batch, 1, 9, |_| 400.0), hosts));
     let setups = Report::build(&runs).read_setups();
     assert_eq!(Vec::from_iter(setups.iter().map(|setup| setup["points"].as_array().unwrap().len())), [2, 1]);
@@ -291,8 +296,10 @@ fn a_sweep_shows_the_lag_the_misleading_p99_the_queueing_and_the_quorum_margin()
     let report = Report::build(&create_sweep(2, 240));
     report.assert_verdict(Answer::Yes, "1,000 validators");
     for expected_text in [
-        "the lag reached 89.",
-        "Misleading p99 (timeouts dropped)",
+        "one combiner made blocks wait up to 89.",
+        "failure: serial",
+        "cure: batch",
+        "Failure: p99 without timeouts",
         "<td>+79.2 ms</td><td>+0.0 ms</td><td>+24.8 ms</td><td>+19.8 ms</td><td>about 56%",
         "Losing region “a” halts finality",
         "4 regions of at most 250 would survive</strong>, with 83 validators to spare",
@@ -309,19 +316,22 @@ fn four_equal_regions_survive_the_loss_of_one() {
     let mut run = create_steady_run(Batch, 400.0);
     run.layout.regions = ["a", "b", "c", "d"].map(|name| (name.into(), 250)).into();
     let report = Report::build(&[run]);
-    report.assert_page_contains("This layout survives");
+    report.assert_page_contains("Finality survives");
     assert!(!report.read_file("report.html").contains("halts"));
 }
 
 #[test]
-fn bad_share_costs_are_compared_with_a_clean_run_and_with_serial() {
+fn bad_share_costs_are_compared_with_a_clean_run() {
     let report = Report::build(&create_bad_share_runs());
     for source in ["fixed", "changing"] {
         report.assert_page_contains(&format!("From {source} validators"));
-        report.assert_page_contains(&format!(
-            "batch</th><td>2%</td><td>{source}</td><td>330</td><td>1.10×</td><td>0.19×"
-        ));
+        report.assert_page_contains(&format!("batch</th><td>2%</td><td>{source}</td><td>330</td><td>1.10×"));
     }
+    report.assert_page_contains(
+        "With 2% bad shares from changing validators, the CPU time for a block went from 300 to 1,260 ms, or \
+ 4.20×, with retries, and from 300 to 330 ms, or 1.10×, with the cure.",
+    );
+    report.assert_page_contains("</svg>failure: naive_retry");
 }
 
 #[test]
@@ -332,7 +342,13 @@ fn a_report_with_every_section_is_written_for_the_browser_test() {
     let renamed = rename_run(create_steady_run(Serial, 20_000.0), MARKUP_NAME);
     write_runs(
         directory.as_ref(),
-        &[vec![renamed], create_sweep(3, 240), create_bad_share_runs(), distributed.into()].concat(),
+        &[
+            vec![renamed, create_run(25, Batch, 1, 16, |_| 340.0)],
+            create_sweep(3, 240),
+            create_bad_share_runs(),
+            distributed.into(),
+        ]
+        .concat(),
     );
     assert_eq!(build_report(directory.as_ref()).answer, Answer::Yes);
 }

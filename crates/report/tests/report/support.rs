@@ -54,6 +54,11 @@ pub fn create_run(
         validators,
         threshold: get_threshold(validators),
         mode,
+        build: Some(Build {
+            version: "9.9.9".into(),
+            commit: Some("1234abc".into()),
+            executable_sha256: Default::default(),
+        }),
         share_width: 4,
         serial_share_cost_ms: 5.1,
         floor_ms: 300.0,
