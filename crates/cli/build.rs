@@ -1,5 +1,4 @@
-//! Aligns the executable's segments, so that a validator can map its code with huge pages, and sets
-//! `TIERCERT_COMMIT` for benchmark results, unless the environment has it or the source has no Git repository.
+//! Sets `TIERCERT_COMMIT` for benchmark results, unless the environment has it or the source has no Git repository.
 
 use std::{path::Path, process::Command};
 
@@ -8,9 +7,6 @@ const SOURCE_PATHS: [&str; 3] = ["../../crates", "../../Cargo.toml", "../../Carg
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
     println!("cargo::rerun-if-env-changed=TIERCERT_COMMIT");
-    if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux") {
-        println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
-    }
     if let Some(commit) = std::env::var("TIERCERT_COMMIT").ok().or_else(describe_commit) {
         println!("cargo::rustc-env=TIERCERT_COMMIT={commit}");
     }

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::huge_pages::HugePages;
-
 /// Freed buffers up to this size stay in the heap. Otherwise every block pays for page faults and for zeroing.
 const RETAINED_BUFFER_BYTES: i32 = 4 << 20;
 /// The resident memory beyond the live allocations that is kept for reuse.
@@ -20,10 +18,8 @@ pub fn configure_allocator() -> Result<()> {
         libc::mallopt(libc::M_TRIM_THRESHOLD, RETAINED_BUFFER_BYTES);
     }
     let release_periodically = || {
-        let mut huge_pages = HugePages::detect();
         loop {
             std::thread::sleep(CHECK_INTERVAL);
-            huge_pages.iter_mut().for_each(HugePages::collapse_new_pages);
             release_free_memory();
         }
     };

@@ -101,6 +101,8 @@ fn serve_requests(
     completions: &mpsc::Sender<Completion>,
 ) -> Option<()> {
     let (mut scrub_height, mut scrub_at) = (Height(1), Instant::now() + SCRUB_INTERVAL);
+    // A pass ends at the tip of its start. It would never reach that of a chain which grows faster than it reads.
+    let mut last_scrub_height = Some(reader.get_tip_height());
     let mut had_damage = true;
     while !completions.is_closed() {
         if let Some(request) = requests.pop(SCRUB_INTERVAL) {
@@ -111,7 +113,9 @@ fn serve_requests(
             let next_height = next_height
                 .inspect_err(|error| tracing::warn!(%error, "the scrub failed"))
                 .unwrap_or(scrub_height);
-            let is_pass_complete = next_height > reader.get_tip_height();
+            last_scrub_height.get_or_insert_with(|| reader.get_tip_height());
+            let is_pass_complete =
+                last_scrub_height.take_if(|last_height| next_height > *last_height).is_some();
             scrub_height = if is_pass_complete { Height(1) } else { next_height };
             scrub_at = Instant::now() + if is_pass_complete { SCRUB_PAUSE } else { SCRUB_INTERVAL };
         }

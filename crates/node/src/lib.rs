@@ -7,17 +7,14 @@
 //! | `history` | reads stored blocks for peers, and scrubs them |
 //! | `combine` | checks and merges threshold shares |
 //! | `http` | the client API |
-//! | `allocator` | returns freed memory to the kernel, and requests huge pages |
+//! | `allocator` | returns freed memory to the kernel |
 
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod clock;
-
 mod completion;
 mod driver;
 mod history;
-#[cfg(target_env = "gnu")]
-mod huge_pages;
 mod log_writer;
 mod notifier;
 mod threads;
