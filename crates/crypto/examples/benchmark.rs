@@ -73,6 +73,11 @@ fn measure_primitives() {
     print_cost("verify, 674 signers in runs", |_| {
         assert!(scheme.verify(&[Claim::Aggregate(&STATEMENT, &aggregate)]))
     });
+    let cold_schemes: Vec<_> = (1..10).map(|index| chain.get_scheme(ValidatorIndex(index))).collect();
+    let costs = cold_schemes
+        .iter()
+        .map(|scheme| measure_once(|| scheme.verify(&[Claim::Aggregate(&STATEMENT, &aggregate)])).0);
+    println!("| the same, first call | | {:.1} |", get_median(costs.collect()));
     for (name, claim) in
         [("674 signers in runs", Claim::Aggregate(&STATEMENT, &aggregate)), ("group signature", group_claim)]
     {

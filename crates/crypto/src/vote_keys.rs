@@ -1,4 +1,4 @@
-//! Sums of vote keys. A key is decoded on first use.
+//! Sums of vote keys. The keys are decoded on first use.
 
 use std::{ops::Range, sync::OnceLock};
 
@@ -11,35 +11,35 @@ use crate::{
     lagrange::find_runs,
 };
 
-/// Smaller sets are added key by key, so that they never cause the decoding of all keys.
-const MIN_SIGNERS_FOR_PREFIX_SUMS: usize = 8;
+struct DecodedKeys {
+    points: Vec<G2Affine>,
+    /// Element i is the sum of the first i keys and an offset, which keeps it from being the identity.
+    prefix_sums: Vec<G2Affine>,
+}
 
 pub struct VoteKeys {
-    keys: Vec<(PublicKey, OnceLock<Option<G2Affine>>)>,
-    /// Element i is the sum of the first i keys and an offset, which keeps it from being the identity.
-    prefix_sums: OnceLock<Option<Vec<G2Affine>>>,
+    keys: Vec<PublicKey>,
+    decoded: OnceLock<Option<DecodedKeys>>,
 }
 
 impl VoteKeys {
     pub fn new(keys: impl Iterator<Item = PublicKey>) -> Self {
-        Self { keys: keys.map(|key| (key, OnceLock::new())).collect(), prefix_sums: OnceLock::new() }
+        Self { keys: keys.collect(), decoded: OnceLock::new() }
     }
 
     pub fn get_count(&self) -> usize {
         self.keys.len()
     }
 
-    fn get_key(&self, index: usize) -> Option<&G2Affine> {
-        let (encoded, decoded) = &self.keys[index];
-        decoded.get_or_init(|| decode_trusted_key(encoded)).as_ref()
-    }
-
-    fn compute_prefix_sums(&self) -> Option<Vec<G2Affine>> {
-        let mut sums = vec![G2Projective::random(&mut rand::rng())];
-        for index in 0..self.keys.len() {
-            sums.push(sums[index] + self.get_key(index)?);
-        }
-        Some(normalize_keys(&sums))
+    /// Decodes the keys with `decode_keys` instead of `blst`, unless they are decoded already.
+    pub fn decode_with(&self, decode_keys: impl FnOnce(&[PublicKey]) -> Option<Vec<G2Affine>>) {
+        self.decoded.get_or_init(|| {
+            let (points, mut sums) = (decode_keys(&self.keys)?, vec![G2Projective::random(&mut rand::rng())]);
+            for (index, point) in points.iter().enumerate() {
+                sums.push(sums[index] + point);
+            }
+            Some(DecodedKeys { points, prefix_sums: normalize_keys(&sums) })
+        });
     }
 
     /// Returns the sum of the keys of `signers`, at no more than two additions per run of signers.
@@ -48,21 +48,20 @@ impl VoteKeys {
         if !signers.is_valid_for(self.keys.len()) || signers.is_empty() {
             return None;
         }
-        if signers.count() < MIN_SIGNERS_FOR_PREFIX_SUMS {
-            let keys: Option<Vec<_>> =
-                signers.iter_validators().map(|index| self.get_key(index.as_usize())).collect();
-            return Some(G2Affine::add_all(keys?));
-        }
-        let prefix_sums = self.prefix_sums.get_or_init(|| self.compute_prefix_sums()).as_ref()?;
+        self.decode_with(|keys| keys.iter().map(decode_trusted_key).collect());
+        let DecodedKeys { points, prefix_sums } = self.decoded.get()?.as_ref()?;
         let mut terms = Vec::new();
         let mut runs = find_runs(signers).into_iter().peekable();
         while let Some(Range { start, mut end }) = runs.next() {
             // A gap of one validator costs one subtraction, where a new run would cost two additions.
             while let Some(next_run) = runs.next_if(|run| run.start == end + 1) {
-                terms.push(-self.get_key(end)?);
+                terms.push(-points[end]);
                 end = next_run.end;
             }
-            terms.extend([prefix_sums[end], -prefix_sums[start]]);
+            match end - start {
+                1 => terms.push(points[start]),
+                _ => terms.extend([prefix_sums[end], -prefix_sums[start]]),
+            }
         }
         Some(G2Affine::add_all(&terms))
     }

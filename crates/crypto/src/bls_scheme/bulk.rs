@@ -1,11 +1,11 @@
-//! Operations on many G1 points, in vector lanes where the processor has them and with `blst` otherwise.
+//! Operations on many points, in vector lanes where the processor has them and with `blst` otherwise.
 
-use blstrs::{G1Affine, G1Projective};
+use blstrs::{G1Affine, G1Projective, G2Affine};
 use group::CurveAffine;
-use tiercert_types::Signature;
+use tiercert_types::{PublicKey, Signature};
 
 use super::ifma::{Ifma, LANE_COUNT};
-use crate::curve::{BulkPoint, Scalars, decompress_point, is_valid_signature};
+use crate::curve::{BulkPoint, Scalars, decode_trusted_key, decompress_point, is_valid_signature};
 
 /// Below this, adding up the buckets costs more than a table for each point.
 const MIN_POINTS_FOR_BUCKETS: usize = 128;
@@ -21,6 +21,13 @@ pub fn decompress_points(signatures: &[Signature]) -> Vec<Option<G1Affine>> {
         Some(ifma) => ifma.decompress_points(signatures),
         None => signatures.iter().map(decompress_point).collect(),
     }
+}
+
+/// Returns [`decode_trusted_key`] of each of `keys`, or `None` if one does not decode.
+pub fn decode_trusted_keys(keys: &[PublicKey]) -> Option<Vec<G2Affine>> {
+    let points =
+        select_ifma(keys.len()).map_or_else(|| vec![None; keys.len()], |ifma| ifma.decode_keys(keys));
+    points.into_iter().zip(keys).map(|(point, key)| point.or_else(|| decode_trusted_key(key))).collect()
 }
 
 /// Replaces the identity and every point outside the subgroup by `None`.

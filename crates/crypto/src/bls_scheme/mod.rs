@@ -24,7 +24,9 @@ use tiercert_types::{
 pub use self::search::SearchMethod;
 use self::{
     aggregation::aggregate_parts,
-    bulk::{decode_signatures, decompress_points, keep_valid_signatures, multiply_points},
+    bulk::{
+        decode_signatures, decode_trusted_keys, decompress_points, keep_valid_signatures, multiply_points,
+    },
     pairing::{EquationChecker, Residual},
     share_check::{DecodedShare, ShareChecker},
 };
@@ -124,7 +126,17 @@ impl BlsScheme {
         parts: &[&Aggregate],
         method: SearchMethod,
     ) -> Aggregation {
-        aggregate_parts(&self.verifier.vote_keys, self.hash_statement(Domain::Vote, statement), parts, method)
+        aggregate_parts(
+            &self.get_verifier().vote_keys,
+            self.hash_statement(Domain::Vote, statement),
+            parts,
+            method,
+        )
+    }
+
+    fn get_verifier(&self) -> &Verifier {
+        self.verifier.vote_keys.decode_with(decode_trusted_keys);
+        &self.verifier
     }
 
     fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
@@ -222,7 +234,7 @@ impl Scheme for BlsScheme {
     }
 
     fn verify(&self, claims: &[Claim<'_>]) -> bool {
-        let equations = self.verifier.build_equations(claims, decode_signatures);
+        let equations = self.get_verifier().build_equations(claims, decode_signatures);
         equations.is_some_and(|equations| self.equation_checker.verify_equations(&equations))
     }
 
@@ -230,7 +242,7 @@ impl Scheme for BlsScheme {
         let decoded =
             hint.and_then(|hint| Some((hint::decode_signature(&claim.get_signature(), hint)?, hint)));
         let Some((signature, hint)) = decoded else { return self.verify(&[claim]) };
-        self.verifier.build_equation(&claim, signature).is_some_and(|equation| {
+        self.get_verifier().build_equation(&claim, signature).is_some_and(|equation| {
             let value = self.equation_checker.run_miller_loop(&equation, Some(&hint::decode_root(hint)));
             // The root leaves the result of the final exponentiation unchanged.
             hint::is_trivial(&value) || Residual::from_miller_value(value).is_one()
@@ -239,7 +251,7 @@ impl Scheme for BlsScheme {
 
     fn compute_hint(&self, claim: Claim<'_>) -> Option<Hint> {
         let signature = decompress_point(&claim.get_signature())?;
-        let equation = self.verifier.build_equation(&claim, signature)?;
+        let equation = self.get_verifier().build_equation(&claim, signature)?;
         Some(hint::compute_hint(&signature, &self.equation_checker.run_miller_loop(&equation, None)))
     }
 
@@ -253,7 +265,7 @@ impl Scheme for BlsScheme {
 
     fn aggregate_answers(&self, digest: &Hash, parts: &[&Aggregate]) -> Aggregation {
         let message = hash_message(Domain::Answer, &digest.0);
-        aggregate_parts(&self.verifier.vote_keys, message, parts, SearchMethod::Exponent)
+        aggregate_parts(&self.get_verifier().vote_keys, message, parts, SearchMethod::Exponent)
     }
 
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {

@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use tiercert_types::{Bitmap, Genesis, ValidatorIndex};
 
 use super::{
-    bulk::multiply_rows,
+    bulk::{decode_trusted_keys, multiply_rows},
     search::{Batch, SearchMethod, Weights},
 };
 use crate::{
-    curve::{BulkPoint, Scalars, decode_trusted_key},
+    curve::{BulkPoint, Scalars},
     serial::verify_each_point,
 };
 
@@ -58,8 +58,7 @@ impl ShareChecker {
     /// Returns `None` if `validator` is out of range or one of its keys does not decode.
     pub fn get_share_keys(&self, validator: ValidatorIndex) -> Option<&[G2Affine]> {
         let encoded = &self.genesis.validators.get(validator.as_usize())?.share_keys;
-        let decode_keys = || encoded.iter().map(decode_trusted_key).collect();
-        self.keys[validator].decoded.get_or_init(decode_keys).as_deref()
+        self.keys[validator].decoded.get_or_init(|| decode_trusted_keys(encoded)).as_deref()
     }
 
     fn get_decoded_keys(&self, validator: ValidatorIndex) -> &[G2Affine] {

@@ -5,6 +5,7 @@
 
 mod buckets;
 mod field;
+mod keys;
 mod lines;
 mod pairing;
 mod point;
@@ -15,7 +16,7 @@ use std::sync::LazyLock;
 
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine};
-use tiercert_types::Signature;
+use tiercert_types::{PublicKey, Signature};
 
 use crate::curve::Scalars;
 
@@ -40,6 +41,12 @@ impl Ifma {
     pub fn decompress_points(self, signatures: &[Signature]) -> Vec<Option<G1Affine>> {
         // SAFETY: `self` proves that the processor has the target features.
         signatures.chunks(LANE_COUNT).flat_map(|chunk| unsafe { point::decompress_points(chunk) }).collect()
+    }
+
+    /// See [`keys::decode_keys`].
+    pub fn decode_keys(self, keys: &[PublicKey]) -> Vec<Option<G2Affine>> {
+        // SAFETY: as above.
+        keys.chunks(LANE_COUNT).flat_map(|chunk| unsafe { keys::decode_keys(chunk) }).collect()
     }
 
     /// Returns whether each of `points` is in the subgroup and is not the identity.

@@ -136,10 +136,14 @@ impl Points {
 
 /// Raises to the power (p + 1) / 4, which yields a square root if there is one.
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn compute_square_root(square: &Element) -> Element {
-    let mut exponent = MODULUS;
-    exponent[0] += 1;
-    let get_bit = |index: usize| (exponent[index / 64] >> (index % 64) & 1) as usize;
+pub fn compute_square_root(square: &Element) -> Element {
+    compute_inverse_square_root(square).carry().multiply(&square.carry())
+}
+
+/// Raises to the power (p - 3) / 4, which yields the inverse of a square root of `square` or of `-square`.
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub fn compute_inverse_square_root(square: &Element) -> Element {
+    let get_bit = |index: usize| (MODULUS[index / 64] >> (index % 64) & 1) as usize;
     let mut powers = [square.carry(); 16];
     for power in 2..16 {
         powers[power] = powers[power - 1].multiply(&powers[1]).carry();
@@ -157,18 +161,20 @@ fn compute_square_root(square: &Element) -> Element {
     root
 }
 
+/// Ignores the flags of a compressed point.
+pub fn parse_coordinate(mut bytes: [u8; 48]) -> blst_fp {
+    const FLAG_BITS: u8 = 0xe0;
+    let mut coordinate = blst_fp::default();
+    bytes[0] &= !FLAG_BITS;
+    // SAFETY: `bytes` has the 48 elements that the function reads.
+    unsafe { blst::blst_fp_from_bendian(&mut coordinate, bytes.as_ptr()) };
+    coordinate
+}
+
 /// A candidate is accepted only if `blst` finds it on the curve and compresses it to the input again.
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub fn decompress_points(signatures: &[Signature]) -> Vec<Option<G1Affine>> {
-    let parse_abscissa = |signature: &Signature| {
-        const FLAG_BITS: u8 = 0xe0;
-        let (mut bytes, mut x) = (signature.0, blst_fp::default());
-        bytes[0] &= !FLAG_BITS;
-        // SAFETY: `bytes` has the 48 elements that the function reads.
-        unsafe { blst::blst_fp_from_bendian(&mut x, bytes.as_ptr()) };
-        x
-    };
-    let abscissas: Vec<_> = signatures.iter().map(parse_abscissa).collect();
+    let abscissas: Vec<_> = signatures.iter().map(|signature| parse_coordinate(signature.0)).collect();
     let x = Element::load(abscissas.iter().copied()).carry();
     let square = x.square().carry().multiply(&x).add(&Element::get_one().shift_left::<2>());
     let select_root = |((signature, x), y): ((&Signature, blst_fp), blst_fp)| {

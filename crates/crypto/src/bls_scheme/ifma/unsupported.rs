@@ -2,7 +2,7 @@
 
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine};
-use tiercert_types::Signature;
+use tiercert_types::{PublicKey, Signature};
 
 use crate::curve::Scalars;
 
@@ -20,6 +20,10 @@ impl Ifma {
     }
 
     pub fn decompress_points(self, _: &[Signature]) -> Vec<Option<G1Affine>> {
+        match self {}
+    }
+
+    pub fn decode_keys(self, _: &[PublicKey]) -> Vec<Option<G2Affine>> {
         match self {}
     }
 

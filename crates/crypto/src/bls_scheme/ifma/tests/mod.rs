@@ -227,3 +227,18 @@ fn required_a_hint_yields_only_points_of_the_subgroup() {
         assert_eq!(decode_signature(&encode_signature(preimage), &hint), None);
     }
 }
+
+#[test]
+fn key_decoding_matches_blst() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut generator = ChaCha8Rng::seed_from_u64(9);
+    let mut keys =
+        vec![ByteArray(G2Affine::identity().to_compressed()), ByteArray([0; 96]), ByteArray([0x9f; 96])];
+    for bit in 0..8 * 96 {
+        let mut bytes = G2Projective::random(&mut generator).to_compressed();
+        keys.push(ByteArray(bytes));
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        keys.push(ByteArray(bytes));
+    }
+    assert_eq!(ifma.decode_keys(&keys), Vec::from_iter(keys.iter().map(crate::curve::decode_trusted_key)));
+}
