@@ -3,7 +3,10 @@
 //! The dealer is trusted. The group secret exists only inside `tiercert_crypto::deal`. Any t shares determine it, so
 //! they too are erased once they are written.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    thread,
+};
 
 use tiercert_crypto::{ShareSecret, deal, deal_from_seed, run_and_erase_stack};
 use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get_threshold};
@@ -14,6 +17,9 @@ use crate::{
     genesis::{check_genesis, check_possession, compute_chain_id},
     keys::{ShareFile, disable_core_dumps},
 };
+
+/// Each share file costs two syncs, and the disk merges those that are concurrent.
+const WRITER_COUNT: usize = 32;
 
 /// What the dealer chooses.
 #[derive(Clone, Debug)]
@@ -81,7 +87,15 @@ pub fn write_dealing(directory: &Path, genesis: &Genesis, shares: Vec<ShareSecre
         let file = ShareFile { chain_id: genesis.chain_id, index, is_initialized: false, share_secret };
         file.write(&share_directory.join(format!("share-{index}.key")))
     };
-    run_and_erase_stack(|| shares.into_iter().zip(0..).try_for_each(write_share))?;
+    let chunk_length = shares.len().div_ceil(WRITER_COUNT).max(1);
+    thread::scope(|scope| {
+        let chunks = shares.chunks(chunk_length).zip((0..).step_by(chunk_length));
+        let writers = Vec::from_iter(chunks.map(|(chunk, first_index)| {
+            let write_chunk = move || chunk.iter().cloned().zip(first_index..).try_for_each(write_share);
+            scope.spawn(move || run_and_erase_stack(write_chunk))
+        }));
+        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
+    })?;
     create_file(&genesis_path, &encode_json(genesis), PUBLIC_MODE)?;
     Ok(share_directory)
 }
