@@ -1,8 +1,8 @@
 // The arguments of contracts/TiercertVerifier.sol, in the form that ethers and viem accept.
 
 import { check, normalizeHash } from "./encoding.js";
+import { decodeKey, decodeSignature } from "./pairing.js";
 import type { Finality, Transaction, TransactionProof } from "./types.js";
-import { decodeKey, decodeSignature } from "./verifier.js";
 
 type Hex = `0x${string}`;
 

@@ -21,6 +21,15 @@ export interface FollowOptions {
 /** Which certificates are verified, of those that arrive together. */
 type Coverage = "each" | "last";
 
+/** A larger batch gains little, and blocks the event loop for longer. */
+const MAX_BATCH_LENGTH = 8;
+
+function splitIntoBatches(events: Finality[]): Finality[][] {
+  return Array.from({ length: Math.ceil(events.length / MAX_BATCH_LENGTH) }, (_, index) =>
+    events.slice(index * MAX_BATCH_LENGTH, (index + 1) * MAX_BATCH_LENGTH),
+  );
+}
+
 function checkParent(header: Header, expected: string, subject: string): void {
   const actual = normalizeHash("parent_hash", header.parent_hash);
   check(
@@ -29,14 +38,17 @@ function checkParent(header: Header, expected: string, subject: string): void {
   );
 }
 
-/** Verifies the last object of `segment`. Parent hashes authenticate the others' headers, and nothing else of them. */
+/** With the coverage "last", parent hashes authenticate the other headers, and nothing else of their objects. */
 async function checkSegment(
   reader: Reader,
   segment: Finality[],
+  coverage: Coverage,
   level: Level,
   firstHeight: number | undefined,
 ) {
-  await reader.checkFinality(segment.at(-1) as Finality, level);
+  await reader.verifier.loadKeys();
+  if (coverage === "each") reader.verifier.verifyFinalities(segment, level);
+  else reader.verifier.verifyFinality(segment.at(-1) as Finality, level);
   for (const [index, { header }] of segment.entries()) {
     const parent = segment[index - 1]?.header;
     if (parent) checkParent(header, computeBlockHash(parent), "the block");
@@ -70,8 +82,16 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         const events = (await endpoints.rejectIfFrozen(stream.next(), endpoint, others, delayMs)).value;
         attempt.stopTimeout();
         lagMs += performance.now() - startMs;
-        for (const segment of coverage === "each" ? events.map((event) => [event]) : [events]) {
-          await checkSegment(reader, segment, level, nextHeight);
+        const segments = coverage === "each" ? splitIntoBatches(events) : [events];
+        for (let segment = segments.shift(); segment; segment = segments.shift()) {
+          try {
+            await checkSegment(reader, segment, coverage, level, nextHeight);
+          } catch (error) {
+            if (coverage === "last" || segment.length === 1) throw error;
+            // The objects before the invalid one are still delivered.
+            segments.unshift(...segment.map((finality) => [finality]));
+            continue;
+          }
           for (const finality of segment) {
             const previousMs = slotTimeMs ?? -Infinity;
             slotTimeMs = reader.getSlotTimeMs(finality.header);

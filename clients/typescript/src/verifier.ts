@@ -13,6 +13,14 @@ import {
   normalizeHash,
   VerificationError,
 } from "./encoding.js";
+import {
+  decodeKey,
+  decodeSignature,
+  decodeTrustedKey,
+  type Equation,
+  type PublicKey,
+  verifyEquations,
+} from "./pairing.js";
 import type { Finality, Genesis, Level, Transaction, TransactionProof } from "./types.js";
 
 export const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -20,37 +28,20 @@ export const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const MAX_BLOCKING_MS = 100;
 const LEVELS: Level[] = ["preliminary", "full", "saved"];
 
-const { G1, G2, shortSignatures } = bls12_381;
-type PublicKey = typeof G2.Point.BASE;
+const { G2, shortSignatures } = bls12_381;
 
-/** `fromBytes` rejects points outside the subgroup. */
-function decodePoint<P extends { is0(): boolean }>(
-  name: string,
-  bytes: Uint8Array,
-  fromBytes: (bytes: Uint8Array) => P,
-): P {
-  let point: P;
-  try {
-    point = fromBytes(bytes);
-  } catch (cause) {
-    throw new VerificationError(`${name} is not a point of the subgroup`, { cause });
-  }
-  check(!point.is0(), `${name} is the identity`);
-  return point;
-}
+type Claim = Equation & { level: Level };
 
-export function decodeKey(name: string, text: string): PublicKey {
-  return decodePoint(name, decodeHex(name, text, 96), G2.Point.fromBytes);
-}
-
-export function decodeSignature(name: string, text: string): typeof G1.Point.BASE {
-  return decodePoint(name, decodeHex(name, text, 48), G1.Point.fromBytes);
-}
-
-function checkSignature(level: Level, text: string, message: Uint8Array, dst: string, key: PublicKey): void {
+function buildClaim(level: Level, text: string, message: Uint8Array, dst: string, key: PublicKey): Claim {
   const signature = decodeSignature(`${level}.signature`, text);
-  const isValid = !key.is0() && shortSignatures.verify(signature, shortSignatures.hash(message, dst), key);
-  check(isValid, `${level}.signature is invalid`);
+  check(!key.is0(), `${level}.signature is invalid`);
+  return { level, signature, message: shortSignatures.hash(message, dst), key };
+}
+
+function checkClaims(claims: Claim[]): void {
+  if (verifyEquations(claims)) return;
+  const invalid = claims.find((claim) => !verifyEquations([claim]));
+  throw new VerificationError(`${invalid?.level}.signature is invalid`);
 }
 
 function checkLevel(level: Level, least: Level): Level {
@@ -70,7 +61,7 @@ export class GroupVerifier {
   }
 
   verifyFinality(finality: Finality, least: Level = "full"): Level {
-    this.checkThresholdSignature(finality, this.checkHeader(finality));
+    checkClaims([this.buildThresholdClaim(finality, this.checkHeader(finality))]);
     return checkLevel("full", least);
   }
 
@@ -99,16 +90,17 @@ export class GroupVerifier {
     return encodeCommitMessage(this.chainId, finality.header);
   }
 
-  protected checkThresholdSignature({ full }: Finality, message: Uint8Array): void {
+  protected buildThresholdClaim({ full }: Finality, message: Uint8Array): Claim {
     check(full, "the full certificate is missing");
-    checkSignature("full", full.signature, message, GROUP_DST, this.#groupKey);
+    return buildClaim("full", full.signature, message, GROUP_DST, this.#groupKey);
   }
 }
 
 /** Verifies every part that is present. Vote keys are decoded on first use, so keep the instance. */
 export class Verifier extends GroupVerifier {
   readonly #encodedKeys: string[];
-  readonly #voteKeys: PublicKey[] = [];
+  /** Element i is the sum of the first i vote keys. */
+  readonly #prefixSums: PublicKey[] = [G2.Point.ZERO];
   readonly #faultBound: number;
   readonly #threshold: number;
   #keyLoading: Promise<void> | undefined;
@@ -140,34 +132,49 @@ export class Verifier extends GroupVerifier {
   async #decodeKeys(): Promise<void> {
     let startMs = performance.now();
     for (const index of this.#encodedKeys.keys()) {
-      this.#getVoteKey(index);
+      this.#getPrefixSum(index + 1);
       if (performance.now() - startMs < MAX_BLOCKING_MS) continue;
       await sleep(0);
       startMs = performance.now();
     }
   }
 
-  #getVoteKey(index: number): PublicKey {
-    this.#voteKeys[index] ??= decodeKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
-    return this.#voteKeys[index];
+  #getPrefixSum(keyCount: number): PublicKey {
+    for (let index = this.#prefixSums.length - 1; index < keyCount; index++) {
+      const key = decodeTrustedKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
+      this.#prefixSums.push(key.add(this.#getPrefixSum(index)));
+    }
+    return this.#prefixSums[keyCount] as PublicKey;
   }
 
   override verifyFinality(finality: Finality, least: Level = "full"): Level {
+    return this.verifyFinalities([finality], least)[0] as Level;
+  }
+
+  /** Like `verifyFinality` for each of `finalities`, with one pairing check for all. */
+  verifyFinalities(finalities: Finality[], least: Level = "full"): Level[] {
+    const claims = finalities.map((finality) => this.#buildClaims(finality, least));
+    checkClaims(claims.flat());
+    return claims.map((claims) => (claims.at(-1) as Claim).level);
+  }
+
+  /** Checks everything but the signature equations. */
+  #buildClaims(finality: Finality, least: Level): Claim[] {
     const message = this.checkHeader(finality);
     const { header, preliminary, full, saved } = finality;
     check(preliminary, "the preliminary certificate is missing");
     const level = checkLevel(saved != null ? "saved" : full != null ? "full" : "preliminary", least);
-    this.#checkAggregate("preliminary", preliminary, message, this.#threshold);
+    const claims = [this.#buildAggregateClaim("preliminary", preliminary, message, this.#threshold)];
     if (level !== "preliminary") {
-      this.checkThresholdSignature(finality, message);
+      claims.push(this.buildThresholdClaim(finality, message));
       this.#decodeQuorum("full.contributors", full?.contributors ?? "", this.#threshold);
     }
     if (saved != null) {
       const storeMessage = encodeStoreMessage(this.chainId, header.epoch, saved.height);
       check(saved.height >= header.height, `saved.height is below the block's height ${header.height}`);
-      this.#checkAggregate("saved", saved, storeMessage, this.#faultBound + 1);
+      claims.push(this.#buildAggregateClaim("saved", saved, storeMessage, this.#faultBound + 1));
     }
-    return level;
+    return claims;
   }
 
   #decodeQuorum(name: string, text: string, minCount: number): number[] {
@@ -186,16 +193,18 @@ export class Verifier extends GroupVerifier {
     return indices;
   }
 
-  #checkAggregate(
+  #buildAggregateClaim(
     level: Level,
     aggregate: Finality["preliminary"],
     message: Uint8Array,
     minCount: number,
-  ): void {
+  ): Claim {
+    const signers = this.#decodeQuorum(`${level}.signers`, aggregate.signers, minCount);
     let sum = G2.Point.ZERO;
-    for (const index of this.#decodeQuorum(`${level}.signers`, aggregate.signers, minCount)) {
-      sum = sum.add(this.#getVoteKey(index));
+    for (const [position, index] of signers.entries()) {
+      if (signers[position - 1] !== index - 1) sum = sum.subtract(this.#getPrefixSum(index));
+      if (signers[position + 1] !== index + 1) sum = sum.add(this.#getPrefixSum(index + 1));
     }
-    checkSignature(level, aggregate.signature, message, VOTE_DST, sum);
+    return buildClaim(level, aggregate.signature, message, VOTE_DST, sum);
   }
 }
