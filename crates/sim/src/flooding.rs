@@ -1,4 +1,4 @@
-//! Requires that a flood does not delay the full certificates.
+//! Runs floods, and requires that false reports do not delay the full certificates.
 
 use std::collections::BTreeMap;
 
@@ -37,14 +37,17 @@ impl Simulation {
         Ok(delays_us.values().sum::<u64>().checked_div(delays_us.len() as u64).unwrap_or(MEASURED_US))
     }
 
-    /// Compares the time of a merge during `flood` with that before and after it.
+    /// Runs `flood` under the checker. For false reports, it also compares the merges with those before and after.
     pub fn require_flood_tolerance(&mut self, flood: Flood) -> Result<(), Violation> {
-        // A false report matters only if its sender then ignores the request. Silence alone may cost time too.
-        if flood == Flood::FalseReports {
-            let (correct, byzantine): (Vec<_>, Vec<_>) =
-                (0..self.processes.len()).partition(|&process| self.is_correct(process));
-            self.drop_traffic(&byzantine, &correct, &[Traffic::Merging], 3 * (SETTLING_US + MEASURED_US));
+        // The other floods get their senders ignored, which may cost as much time as their silence.
+        if flood != Flood::FalseReports {
+            self.start_flood(flood, SETTLING_US + MEASURED_US);
+            return self.run_for(SETTLING_US + MEASURED_US);
         }
+        // A false report matters only if its sender then ignores the request, so it does in all three periods.
+        let (correct, byzantine): (Vec<_>, Vec<_>) =
+            (0..self.processes.len()).partition(|&process| self.is_correct(process));
+        self.drop_traffic(&byzantine, &correct, &[Traffic::Merging], 3 * (SETTLING_US + MEASURED_US));
         let before_us = self.measure_merge_delay_us()?;
         self.start_flood(flood, SETTLING_US + MEASURED_US);
         let during_us = self.measure_merge_delay_us()?;

@@ -26,7 +26,7 @@ pub enum Property {
     Memory,
     /// The checks and the answers that faulty validators cause are bounded.
     Work,
-    /// A flood does not delay the full certificates.
+    /// False reports of held shares do not delay the full certificates.
     Latency,
     /// An accepted transaction is in one of the next blocks.
     Inclusion,

@@ -2,7 +2,7 @@
 
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Violation};
-use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Statement, View};
+use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View};
 
 use crate::support::*;
 
@@ -12,7 +12,12 @@ fn list_byzantine(validator_count: usize) -> Vec<usize> {
 }
 
 fn require_tolerance(flood: Flood) -> TestResult {
-    start_cluster(build_config(31, &list_byzantine(31)))?.require_flood_tolerance(flood)
+    let mut simulation = start_cluster(build_config(31, &list_byzantine(31)))?;
+    let (start_us, correct) = (simulation.get_time_us(), list_others(&simulation, &list_byzantine(31)));
+    simulation.require_flood_tolerance(flood)?;
+    let rounds = measure_past_rounds(&mut simulation, &correct, Level::Full, start_us)?;
+    assert!(rounds.max_latency_ms <= 3000, "{rounds:?}");
+    Ok(())
 }
 
 #[test]
