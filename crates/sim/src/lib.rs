@@ -15,6 +15,7 @@ mod correct_views;
 mod costs;
 mod disk;
 mod flooding;
+mod gaps;
 mod heap;
 mod inclusion;
 mod metadata;

@@ -36,6 +36,8 @@ pub enum Property {
     TransactionIndex,
     /// The clock of a `ready` validator is close to the chain's time.
     Clock,
+    /// Faulty proposers keep blocks from becoming final for at most 10 s.
+    Gap,
     Progress,
     Panic,
 }

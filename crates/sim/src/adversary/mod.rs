@@ -3,6 +3,7 @@
 //! The adversary reads all traffic, holds the Byzantine keys, and reaches every validator at any time.
 
 mod censorship;
+mod collusion;
 pub mod floods;
 mod forgery;
 pub mod mutation;
@@ -47,8 +48,12 @@ pub enum ProposalTactic {
     /// Sends only such parity to the next correct proposer and its neighbours, and the block to a quorum. No
     /// Byzantine validator serves blocks.
     SelectiveParity,
-    /// Lists validators without valid evidence, or draws the roles anew against the rule.
+    /// Lists validators without valid evidence, or misstates the parent's metadata.
     FalseRoles,
+    /// Sends two valid blocks, each to half of the validators.
+    Equivocation,
+    /// Steers the schedule, chooses parents and hides proofs, together with the other Byzantine proposers.
+    Colluding,
     /// Proposes nothing.
     Withheld,
 }
@@ -122,6 +127,7 @@ pub struct Adversary {
     /// The statements whose certificate [`Tactics::omits_voters`] has sent.
     omitted_statements: BTreeSet<Statement>,
     pub crafted_views: BTreeSet<View>,
+    collusion: collusion::Collusion,
     /// The header of the next block of [`ProposalTactic::ClaimedViews`].
     next_claim: Option<Header>,
 }
@@ -144,6 +150,7 @@ impl Adversary {
             recorded: Vec::new(),
             surveys: Default::default(),
             crafted_views: BTreeSet::new(),
+            collusion: Default::default(),
             next_claim: None,
         }
     }
@@ -203,6 +210,9 @@ impl Adversary {
         if self.tactics.misroutes_stripes {
             self.misroute_stripes(sender, message);
         }
+        if self.tactics.proposals == ProposalTactic::Colluding && self.collude(sender, message, checker) {
+            return Interception::Drop;
+        }
         if !self.byzantine.contains(&sender) {
             self.flood.iter_mut().for_each(|flood| flood.observe_message(sender, message));
             self.observe_correct_message(sender, message, checker);
@@ -247,7 +257,8 @@ impl Adversary {
     fn craft_proposals(&mut self, original: &Proposal, checker: &Checker) {
         let proposer = original.header.get_proposer();
         match self.tactics.proposals {
-            ProposalTactic::Correct | ProposalTactic::Withheld => {}
+            ProposalTactic::Correct | ProposalTactic::Withheld | ProposalTactic::Colluding => {}
+            ProposalTactic::Equivocation => self.equivocate(original, checker),
             ProposalTactic::InconsistentParity => self.send_inconsistent_stripes(original),
             ProposalTactic::SelectiveParity => self.send_selective_parity(original),
             ProposalTactic::FalseRoles => {
@@ -342,6 +353,9 @@ impl Adversary {
         self.attack_at_us = checker.now_us + ATTACK_INTERVAL_US;
         self.continue_flood(checker.now_us);
         self.claim_views(checker.highest_view);
+        if self.tactics.proposals == ProposalTactic::Colluding {
+            self.propose_in_collusion(checker);
+        }
         if self.tactics.holds_group_secret && self.rng.random_bool(0.2) {
             self.forge_full_certificate(checker);
         }

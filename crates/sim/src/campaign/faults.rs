@@ -65,7 +65,7 @@ impl Campaign {
         let tactics = Tactics {
             assembles_certificates: self.rng.random_bool(0.7),
             withholds_preliminary: self.rng.random_bool(0.3),
-            proposals: match self.rng.random_range(0..27) {
+            proposals: match self.rng.random_range(0..31) {
                 0..6 => Correct,
                 6 => FullBlock,
                 7..16 => Variants,
@@ -74,6 +74,8 @@ impl Campaign {
                 19 => SteeredSchedule,
                 20 | 21 => InconsistentParity,
                 22..26 => FalseRoles,
+                26 => Equivocation,
+                27..30 => Colluding,
                 _ => Withheld,
             },
             holds_group_secret: self.rng.random_bool(0.1),

@@ -227,6 +227,11 @@ impl Campaign {
             if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.3 }) {
                 self.require_flood_tolerance()?;
             }
+            if self.simulation.config.block_interval_ms <= 500
+                && self.rng.random_bool([0.0, 0.02, 0.1, 0.5][self.simulation.config.byzantine.len().min(3)])
+            {
+                self.require_short_gaps()?;
+            }
             if self.rng.random_bool(0.15) {
                 self.require_refusal()?;
             }

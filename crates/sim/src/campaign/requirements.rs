@@ -218,6 +218,15 @@ impl Campaign {
         self.simulation.require_flood_tolerance(flood)
     }
 
+    /// The Byzantine proposers collude, once the timeouts have shrunk after the earlier faults.
+    pub(super) fn require_short_gaps(&mut self) -> Result<(), Violation> {
+        self.start_all(Tactics::default())?;
+        self.simulation.run_for(10 * SECOND)?;
+        self.log(format_args!("the Byzantine proposers collude"));
+        self.simulation.set_tactics(Tactics { proposals: ProposalTactic::Colluding, ..Tactics::default() });
+        self.simulation.require_short_gaps(60 * SECOND)
+    }
+
     /// P5: splits the validators so that no t of them reach each other, and heals the split.
     pub(super) fn require_refusal(&mut self) -> Result<(), Violation> {
         self.silence_byzantine_validators();

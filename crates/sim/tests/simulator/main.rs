@@ -14,6 +14,7 @@ mod hosts;
 mod outages;
 mod overlay;
 mod overload;
+mod pacemaker;
 mod parameters;
 mod pending_depth;
 mod readiness;
