@@ -10,8 +10,8 @@ use rand::RngExt;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::{
-    Bitmap, Block, ClientId, FinalBlock, Genesis, Hash, Height, Level, Parameters, Record, Refusal, State,
-    Transaction, ValidatorIndex, development::Faults,
+    Aggregate, Bitmap, Block, ClientId, FinalBlock, Genesis, Hash, Height, Level, Parameters, Record,
+    Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
 };
 
 use crate::{
@@ -133,6 +133,10 @@ impl Simulation {
         self.checker.check_record(*index, &record, u64::MAX);
         disk.append(record);
         disk.sync(disk.get_appended_count());
+    }
+
+    pub fn assemble_aggregate(&self, statement: &Statement, signers: Bitmap) -> Option<Aggregate> {
+        self.keys.assemble_aggregate(statement, signers)
     }
 
     /// Returns `block` with both certificates, from the keys of at least t `signers`.

@@ -8,7 +8,7 @@ use clap::{Parser, Subcommand};
 use tiercert_sim::{
     SECOND,
     campaign::{Options, run_seeds},
-    model::{ChainModel, ConformanceModel, Outcome, WindowModel, check_model},
+    model::{ChainModel, ConformanceModel, Outcome, ScheduleModel, WindowModel, check_model},
 };
 
 /// Verifies the tiercert protocol.
@@ -51,6 +51,8 @@ enum OtherModel {
     Window(WindowModel),
     /// Compare every decision of the real voter with that of the models.
     Conformance(ConformanceModel),
+    /// Search all choices of faulty proposers for too many views without a final block.
+    Schedule(ScheduleModel),
 }
 
 fn print_outcome(outcome: Outcome) -> bool {
@@ -95,6 +97,7 @@ fn main() -> ExitCode {
         Command::Model { chain_model, other_model } => print_outcome(match other_model {
             None => check_model(chain_model, arguments.threads.into()),
             Some(OtherModel::Window(model)) => check_model(model, arguments.threads.into()),
+            Some(OtherModel::Schedule(model)) => check_model(model, arguments.threads.into()),
             Some(OtherModel::Conformance(model)) => check_model(model, arguments.threads.into()),
         }),
         Command::Seeds { first, count, max_failures, options } => {

@@ -5,7 +5,7 @@ use std::{collections::HashSet, fmt::Debug, fs, path::Path};
 use stateright::Model;
 use tiercert_sim::model::{
     AGREEMENT, CONFORMANCE, ChainModel, Conflict, ConformanceModel, DEADLOCK_FREEDOM, NO_CONFLICT, Outcome,
-    Weakening, WindowModel, check_model,
+    PROGRESS, ScheduleModel, Weakening, WindowModel, check_model,
 };
 
 const BYZANTINE: ChainModel = ChainModel {
@@ -112,6 +112,14 @@ test_weakenings! {
     real_voter_does_not_take_t_minus_1_answers: FewerAnswers, VOTER, CONFORMANCE;
     real_voter_does_not_resume_in_past_views: ResumeInPastViews, VOTER, CONFORMANCE;
     real_floor_is_not_permanent: PermanentFloor, VOTER, CONFORMANCE;
+}
+
+#[test]
+fn blocks_become_final_unless_the_proposer_depends_on_the_parent() {
+    for proposer_by_parent in [false, true] {
+        let model = ScheduleModel { validators: 7, views: 12, proposer_by_parent };
+        assert_eq!(get_violation(check_model(model, 2)), proposer_by_parent.then_some(PROGRESS));
+    }
 }
 
 /// Formats an action of the chain model without the index of its validator, such as `Cast Skip(1)`.

@@ -8,6 +8,7 @@ pub const AGREEMENT: &str = "P1";
 pub const CONFORMANCE: &str = "conformance of the voter to the model";
 pub const DEADLOCK_FREEDOM: &str = "deadlock freedom";
 pub const NO_CONFLICT: &str = "no conflicting quorums in a view";
+pub const PROGRESS: &str = "progress";
 
 #[derive(Debug)]
 pub struct Outcome {

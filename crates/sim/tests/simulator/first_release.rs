@@ -1,7 +1,9 @@
-//! A cluster continues from the logs that the first release wrote.
+//! A cluster continues from the logs that earlier releases wrote.
 
 use tiercert_sim::{Config, SECOND, Simulation};
-use tiercert_types::{Bitmap, Block, FinalBlock, Hash, Header, Level, Record, View, Vote, VoteKind};
+use tiercert_types::{
+    Bitmap, Block, Certificate, FinalBlock, Hash, Header, Level, Record, Statement, View, Vote, VoteKind,
+};
 
 use crate::support::*;
 
@@ -44,13 +46,38 @@ fn create_cluster(stored_counts: [usize; 4], is_first_release: bool) -> (Simulat
 
 /// Validator 3 signed none of the blocks, and fetches them.
 #[test]
-fn chain_without_redraws_in_its_metadata_continues() -> TestResult {
-    let (mut simulation, blocks) = create_cluster([4, 4, 4, 0], true);
-    restart_processes(&mut simulation, &ALL);
+fn chain_with_unversioned_metadata_continues() -> TestResult {
+    [true, false].into_iter().try_for_each(|is_first_release| {
+        let (mut simulation, blocks) = create_cluster([4, 4, 4, 0], is_first_release);
+        require_child(&mut simulation, &blocks[3].block)
+    })
+}
+
+/// Block 4 is in the logs with its prepare proof, so it is the only valid parent.
+#[test]
+fn prepared_block_with_unversioned_metadata_becomes_final() -> TestResult {
+    [true, false].into_iter().try_for_each(|is_first_release| {
+        let (mut simulation, blocks) = create_cluster([3; 4], is_first_release);
+        let (view, block) = (View(4), &blocks[3].block);
+        let statement = Statement::Prepare { view, block_hash: block.hash };
+        let aggregate = simulation.assemble_aggregate(&statement, Bitmap::from_indices(4, 0..3u32)).unwrap();
+        let proof = Certificate { statement, aggregate };
+        for process in 0..3 {
+            simulation.write_record(process, Record::Block(block.clone()));
+            simulation
+                .write_record(process, Record::Vote(Vote { view, kind: VoteKind::Prepare(block.hash) }));
+            simulation.write_record(process, Record::Proof(proof.clone()));
+        }
+        require_child(&mut simulation, block)
+    })
+}
+
+fn require_child(simulation: &mut Simulation, parent: &Block) -> TestResult {
+    restart_processes(simulation, &ALL);
     simulation.wait_for_new_block(&ALL, Level::Saved, 5 * SECOND)?;
-    let (tip, child) = (&blocks[3].block, &simulation.get_chain()[4]);
-    assert!(child.header.parent_hash == tip.hash && child.metadata[0] == 3);
-    wait_until_ready(&mut simulation, &ALL, 5 * SECOND).map(drop)
+    let child = &simulation.get_chain()[4];
+    assert!(child.header.parent_hash == parent.hash && child.metadata[0] == 3);
+    wait_until_ready(simulation, &ALL, 5 * SECOND).map(drop)
 }
 
 /// Validator 0 has signed the certificate of block 4, and its log has no commit vote for it. The first release did not

@@ -52,7 +52,7 @@ fn network_that_is_slower_than_max_delay_skips_no_view_once_it_is_measured() {
                 .delays_ms
                 .iter_mut()
                 .flatten()
-                .for_each(|delay_ms| *delay_ms = (*delay_ms).max(100) * factor);
+                .for_each(|delay_ms| *delay_ms = (*delay_ms).min(1) * 150 * factor);
             let mut simulation = Simulation::new(config);
             simulation.run_for(60 * SECOND)?;
             let skipped_count = count_skipped_views(&simulation);
