@@ -9,8 +9,6 @@ use crate::{
     overlay::context::Context,
 };
 
-/// The measured slack adds at most this multiple to a timeout.
-const MAX_SLACK_FACTOR: u64 = 8;
 /// Votes fail over once after a failure, so only this many views after the root leave time for that.
 const FAILOVER_VIEW_COUNT: u64 = 2;
 
@@ -33,15 +31,16 @@ fn get_next_slot_us(slot: Slot, context: &Context) -> u64 {
 impl Pacemaker {
     /// Returns whether the view of `chain` is new.
     pub fn enter_view(&mut self, chain: &Chain, context: &Context) -> bool {
-        let is_new = std::mem::replace(&mut self.view, chain.get_view()) != chain.get_view();
+        let is_new = self.view != chain.get_view();
         if is_new {
             if let Some(start_us) = self.measured_from_us {
-                let duration_us = context.now.monotonic_us.saturating_sub(start_us);
                 let pass_count = chain.get_latest().metadata.pass_count;
-                self.slowness.record_view(duration_us, 2 * context.timeouts.delay_us, pass_count);
+                self.slowness.record_view(self.view, start_us, pass_count, &context.timeouts);
             }
+            self.view = chain.get_view();
             self.restart_view(context.now.monotonic_us);
         }
+        self.slowness.observe_root(chain.get_tree().get_root().header.get_view(), context.now.monotonic_us);
         is_new
     }
 
@@ -97,7 +96,7 @@ impl Pacemaker {
             Arrival::Complete if root_distance <= FAILOVER_VIEW_COUNT => timeouts.view_us,
             Arrival::Partial | Arrival::Complete => timeouts.body_us,
         };
-        let slack_us = self.slowness.get_slack_us().min(MAX_SLACK_FACTOR * timeout_us);
+        let slack_us = self.slowness.get_slack_us(timeout_us);
         if arrival != Arrival::Nothing || !self.is_proposer_absent(proposals, chain, context) {
             proposal_time_us + timeout_us + slack_us
         } else if chain.get_tree().get_prepare_proof(self.view - 1).is_some() {
@@ -105,7 +104,7 @@ impl Pacemaker {
             let slot_us =
                 get_next_slot_us(chain.get_latest().block.header.slot, context).min(proposal_time_us);
             (slot_us + timeouts.punctual_proposal_us)
-                .max(proposal_time_us + timeouts.delay_us + timeouts.local_us)
+                .max(proposal_time_us + (timeouts.delay_us + timeouts.local_us).min(timeout_us))
                 + slack_us
         } else {
             proposal_time_us + slack_us

@@ -38,7 +38,7 @@ impl Adversary {
     /// Sees each `message`, and returns whether it is hidden.
     pub(super) fn collude(&mut self, sender: ValidatorIndex, message: &Message, checker: &Checker) -> bool {
         let (Message::Vote { statement, .. }
-        | Message::Votes { votes: Certificate { statement, .. }, .. }
+        | Message::Votes(Certificate { statement, .. })
         | Message::Certificate(Certificate { statement, .. })) = message
         else {
             return self.byzantine.contains(&sender) && matches!(message, Message::ProposalSignature(_));

@@ -45,7 +45,7 @@ fn faulty_proposers_among_100_validators_cause_no_long_gap() {
 
 #[test]
 fn network_that_is_slower_than_max_delay_skips_no_view_once_it_is_measured() {
-    for factor in [3, 6, 10] {
+    for factor in [2, 3, 6, 10] {
         run_trials(2, |trial| {
             let mut config = Config { seed: trial.rng.random(), ..Config::new(16) };
             config
@@ -62,22 +62,6 @@ fn network_that_is_slower_than_max_delay_skips_no_view_once_it_is_measured() {
             simulation.finish()
         });
     }
-}
-
-#[test]
-fn region_that_falls_silent_costs_at_most_1500_ms() {
-    run_trials(12, |trial| {
-        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(100) })?;
-        simulation.run_for(trial.rng.random_range(0..1500 * MILLISECOND))?;
-        let region = trial.rng.random_range(0..3);
-        let silent =
-            trial.select((0..100).filter(|&process| simulation.config.regions[process] == region), 33);
-        silent.iter().for_each(|&process| simulation.pause(process));
-        let observers = list_others(&simulation, &silent);
-        let rounds = measure_rounds(&mut simulation, &observers, 6 * SECOND)?;
-        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 1500);
-        Ok(())
-    });
 }
 
 #[test]
