@@ -6,6 +6,7 @@ mod censorship;
 mod collusion;
 pub mod floods;
 mod forgery;
+pub mod load;
 pub mod mutation;
 mod proposals;
 mod roles;
@@ -37,6 +38,10 @@ pub enum ProposalTactic {
     Variants,
     /// Proposes a valid block of the maximum size.
     FullBlock,
+    /// Proposes a small valid block, late.
+    LateSmallBlock,
+    /// Proposes a block of 3-byte transactions.
+    TinyTransactions,
     /// Makes one correct validator fetch a chain of ancestors that nobody prepared.
     FabricatedParents,
     /// Claims every later view, through a chain of blocks that cannot be validated yet.
@@ -69,6 +74,8 @@ pub struct Tactics {
     pub holds_group_secret: bool,
     /// Sends every validator transactions that no block may hold.
     pub fills_pools: bool,
+    /// Sends the next proposers more valid transactions than their blocks hold.
+    pub floods_proposers: bool,
     /// Adds a forged proof to the proposals of correct validators.
     pub attaches_forged_proofs: bool,
     /// Overtakes the stripes of correct proposers with forged ones.
@@ -271,6 +278,8 @@ impl Adversary {
                     self.inject(proposer, 0, variant);
                 }
             }
+            ProposalTactic::LateSmallBlock => self.send_late_small_block(original),
+            ProposalTactic::TinyTransactions => self.send_tiny_transactions(original),
             ProposalTactic::FullBlock => {
                 let block = self.build_full_block(original.header.clone(), original.metadata.clone());
                 self.broadcast(proposer, self.sign_variant(&block, original));
@@ -359,9 +368,11 @@ impl Adversary {
         if self.tactics.holds_group_secret && self.rng.random_bool(0.2) {
             self.forge_full_certificate(checker);
         }
-        if self.tactics.fills_pools
-            && (checker.now_us / ATTACK_INTERVAL_US).is_multiple_of(POOL_ATTACK_PERIOD)
-        {
+        let is_pool_attack_due = (checker.now_us / ATTACK_INTERVAL_US).is_multiple_of(POOL_ATTACK_PERIOD);
+        if self.tactics.floods_proposers && is_pool_attack_due {
+            self.flood_proposers(checker.now_us);
+        }
+        if self.tactics.fills_pools && is_pool_attack_due {
             self.fill_pools(checker.now_us);
         }
         if self.tactics.sends_probes {

@@ -79,6 +79,7 @@ impl Campaign {
                 _ => Withheld,
             },
             holds_group_secret: self.rng.random_bool(0.1),
+            floods_proposers: false,
             fills_pools: self.rng.random_bool(0.1),
             attaches_forged_proofs: self.rng.random_bool(0.1),
             forges_stripes: self.rng.random_bool(0.1),

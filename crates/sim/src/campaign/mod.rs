@@ -3,6 +3,7 @@
 mod dissemination;
 mod episodes;
 mod faults;
+mod load;
 mod requirements;
 
 use std::{
@@ -133,7 +134,8 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
 pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
-    let config = draw_config(seed, options, &mut rng);
+    let mut config = draw_config(seed, options, &mut rng);
+    let has_load = load::configure_load(&mut config);
     let mut campaign = Campaign {
         fault_bound: get_fault_bound(config.regions.len()),
         exceeds_fault_bound: rng.random_bool(0.1),
@@ -144,7 +146,8 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
         undos: BTreeMap::new(),
         transactions: Vec::new(),
     };
-    let result = catch_unwind(AssertUnwindSafe(|| campaign.run()));
+    let result =
+        catch_unwind(AssertUnwindSafe(|| if has_load { campaign.require_service() } else { campaign.run() }));
     let simulation = &campaign.simulation;
     let result = result.unwrap_or_else(|payload| {
         let text =

@@ -1,16 +1,19 @@
 //! Tests of the protocol code in simulated time. The checker judges every [`tiercert_sim::Property`] in all.
 
+mod admission;
 mod byzantine_roles;
 mod catch_up;
 mod censorship;
 mod consensus;
 mod disk_sequence;
 mod dissemination;
+mod faulty_load;
 mod first_release;
 mod floods;
 mod history_peers;
 mod hostile_input;
 mod hosts;
+mod load;
 mod outages;
 mod overlay;
 mod overload;

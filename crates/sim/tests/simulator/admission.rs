@@ -1,0 +1,177 @@
+//! A load that fits is not refused, and one that does not fit costs no finality on any network.
+
+use rand::RngExt;
+use tiercert_sim::{Config, MILLISECOND};
+
+use crate::{load::*, trials::run_trials};
+
+const FOUR_REGION_DELAYS_MS: [[u64; 4]; 4] =
+    [[0, 45, 80, 100], [45, 0, 110, 58], [80, 110, 0, 165], [100, 58, 165, 0]];
+
+fn build_regions(validator_count: usize, delays_ms: Vec<Vec<u64>>) -> Config {
+    let mut config = Config::new(validator_count);
+    config.regions = (0..validator_count).map(|index| index % delays_ms.len()).collect();
+    config.parameters.max_delay_ms = delays_ms.iter().flatten().copied().fold(50, u64::max);
+    Config { delays_ms, ..config }
+}
+
+fn build_four_regions(validator_count: usize) -> Config {
+    build_regions(validator_count, FOUR_REGION_DELAYS_MS.map(Vec::from).to_vec())
+}
+
+#[test]
+fn batch_of_5000_transactions_to_one_validator_is_accepted() {
+    for background_bytes_per_second in [0, 50_000, 250_000] {
+        run_trials(get_seed_count() / 2, |trial| {
+            let mut run = Run::start(trial, Config::new(7), Some(1000))?;
+            run.apply_load(&[Sender::new(1..7, background_bytes_per_second, 2000..=3000)], 3)?;
+            run.submissions.clear();
+            (0..5000).for_each(|_| run.submit(0, &Sender::new([0], 0, SMALL_BYTES), 250));
+            run.finish_without_refusal(3000)
+        });
+    }
+}
+
+#[test]
+fn load_of_15000_a_second_is_accepted_from_the_start() {
+    for entry_count in [1, 4] {
+        run_trials(get_seed_count() / 2, |trial| {
+            let mut run = Run::start(trial, Config::new(4), None)?;
+            run.apply_load(&[Sender::new(0..entry_count, 15_000 * 250, SMALL_BYTES)], 3)?;
+            run.finish_without_refusal(3000)
+        });
+    }
+}
+
+#[test]
+fn reordering_causes_no_refusal() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run::start(trial, Config::new(7), None)?;
+        let conditions = &mut run.simulation.network.conditions;
+        (conditions.hold_probability, conditions.max_hold_us) = (0.5, 5 * MILLISECOND);
+        run.apply_load(&[Sender::new(0..7, 3000 * 250, 2000..=3000)], 10)?;
+        run.finish_without_refusal(1500)
+    });
+}
+
+#[test]
+fn long_interval_carries_an_ordinary_load() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run =
+            Run::start(trial, Config { block_interval_ms: 5000, ..build_four_regions(12) }, Some(100))?;
+        let senders = [Sender::new(0..12, 262_000, 2000..=3000)];
+        run.apply_load(&senders, 20)?;
+        run.submissions.clear();
+        run.apply_load(&senders, 40)?;
+        run.finish_without_refusal(11_000)
+    });
+}
+
+/// Measures from the sixth second of the load on.
+fn check_steady_load(config: Config, mbit_s: u64, sender: Sender, duration_s: u64) {
+    run_trials(get_seed_count() / 2, |trial| {
+        let (mut run, senders) =
+            (Run::start(trial, config.clone(), Some(mbit_s))?, std::slice::from_ref(&sender));
+        run.apply_load(senders, 5)?;
+        run.submissions.clear();
+        run.apply_load(senders, duration_s)?;
+        run.finish_without_refusal(1500)
+    });
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_16_mbit_s_on_links_of_100_in_four_regions() {
+    check_steady_load(build_four_regions(8), 100, Sender::new(0..8, 2_000_000, 8000..=8000), 30);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_peak_load_on_links_of_100_mbit_s() {
+    check_steady_load(Config::new(48), 100, Sender::new(0..48, 2_620_000, 2000..=3000), 20);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_50000_a_second_at_100_validators() {
+    check_steady_load(Config::new(100), 1000, Sender::new(0..100, 50_000 * 250, SMALL_BYTES), 4);
+}
+
+#[test]
+fn light_sender_with_a_short_lifetime_is_served_beside_a_heavy_one() {
+    run_trials(get_seed_count(), |trial| {
+        let entries = trial.select(0..13, 1);
+        let mut run = Run::start(trial, Config::new(13), Some(40))?;
+        let light = Sender { lifetime_ms: 5000, ..Sender::new(entries.clone(), 5000, SMALL_BYTES) };
+        run.apply_load(&[Sender::new(entries, 5_000_000, MEDIUM_BYTES), light], 15)?;
+        run.finish_without_refusal(3000)
+    });
+}
+
+/// A load of half the link rate, which is two to five times the capacity.
+fn build_overload(validator_count: usize, mbit_s: u64) -> [Sender; 1] {
+    let payload_bytes = mbit_s as usize * 100;
+    [Sender::new(0..validator_count, mbit_s * 62_500, payload_bytes..=2 * payload_bytes)]
+}
+
+#[test]
+fn overload_costs_no_finality_on_random_links_and_paths() {
+    run_trials(3 * get_seed_count(), |trial| {
+        let rng = &mut trial.rng;
+        let (region_count, validator_count) = (rng.random_range(1..=8), rng.random_range(8..=16));
+        let mbit_s = (5.0 * 16f64.powf(rng.random())) as u64;
+        let min_delay_ms = [5, 5, 150][rng.random_range(0..3)];
+        let pair_delays_ms = Vec::from_iter((0..64).map(|_| rng.random_range(min_delay_ms..=150)));
+        let get_delay_ms =
+            |from: usize, to| if from == to { 0 } else { pair_delays_ms[8 * from.min(to) + from.max(to)] };
+        let delays_ms =
+            (0..region_count).map(|from| (0..region_count).map(|to| get_delay_ms(from, to)).collect());
+        let mut run = Run::start(trial, build_regions(validator_count, delays_ms.collect()), Some(mbit_s))?;
+        run.apply_load(&[Sender::new(0..validator_count, 25_000, SMALL_BYTES)], 3)?;
+        run.apply_load(&build_overload(validator_count, mbit_s), 32)?;
+        run.check_finality(&Vec::from_iter(0..validator_count))?;
+        run.finish().map(drop)
+    });
+}
+
+/// Overloads links of 40 Mbit/s while `change` acts, and measures from 15 s after it on.
+fn check_recovery(change: impl Fn(&mut Run) -> crate::support::TestResult + Sync) {
+    run_trials(get_seed_count() / 2, |trial| {
+        let (mut run, senders) = (Run::start(trial, Config::new(10), Some(40))?, build_overload(10, 40));
+        run.apply_load(&senders, 5)?;
+        change(&mut run)?;
+        run.apply_load(&senders, 15)?;
+        run.submissions.clear();
+        run.start_us = run.simulation.get_time_us();
+        run.apply_load(&senders, 20)?;
+        run.check_finality(&Vec::from_iter(0..10))?;
+        run.finish().map(drop)
+    });
+}
+
+#[test]
+fn finality_recovers_after_extra_delay() {
+    check_recovery(|run| {
+        for (extra_us, duration_s) in [(200 * MILLISECOND, 30), (0, 1)] {
+            for (sender, recipient) in (0..10).flat_map(|sender| (0..10).map(move |other| (sender, other))) {
+                let Config { regions, delays_ms, .. } = &run.simulation.config;
+                let delay_us = delays_ms[regions[sender]][regions[recipient]] * MILLISECOND;
+                run.simulation.network.set_delay_us(
+                    sender,
+                    recipient,
+                    delay_us + extra_us * u64::from(delay_us > 0),
+                );
+            }
+            run.apply_load(&build_overload(10, 40), duration_s)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn finality_recovers_after_the_link_rate_drops() {
+    check_recovery(|run| {
+        run.set_link_rate(Some(8));
+        Ok(())
+    });
+}

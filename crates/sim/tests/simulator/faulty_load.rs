@@ -1,0 +1,120 @@
+//! Faulty validators cost the clients of correct ones little time, and no transaction.
+
+use rand::RngExt;
+use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics};
+use tiercert_types::development::{Faults, RoleAssignment};
+
+use crate::{load::*, support::*, trials::run_trials};
+
+#[test]
+fn late_small_blocks_do_not_shrink_the_blocks_of_correct_proposers() {
+    run_trials(get_seed_count(), |trial| {
+        let byzantine = trial.select(0..31, 10);
+        let mut run = Run::start(trial, build_config(31, &byzantine), Some(1000))?;
+        run.simulation
+            .set_tactics(Tactics { proposals: ProposalTactic::LateSmallBlock, ..Tactics::default() });
+        run.apply_load(
+            &[Sender::new(list_others(&run.simulation, &byzantine), 2_600_000, MEDIUM_BYTES)],
+            20,
+        )?;
+        let refused_count = run.finish()?[0].refused_count;
+        run.trial.record_figure("percent refused", refused_count * 100 / run.submissions.len() as u64, 9);
+        Ok(())
+    });
+}
+
+/// Correct clients submit a quarter of the capacity.
+#[test]
+fn valid_transactions_of_faulty_validators_do_not_displace_those_of_clients() {
+    for (validator_count, byzantine_count) in [(31, 1), (31, 10), (100, 33)] {
+        run_trials(get_seed_count() / 4, |trial| {
+            let byzantine = trial.select(0..validator_count, byzantine_count);
+            let mut config = build_config(validator_count, &byzantine);
+            config.parameters.max_block_bytes = 128 << 10;
+            let mut run = Run::start(trial, config, None)?;
+            run.simulation.set_tactics(Tactics { floods_proposers: true, ..Tactics::default() });
+            run.apply_load(
+                &[Sender::new(list_others(&run.simulation, &byzantine), 64 << 10, 250..=250)],
+                24,
+            )?;
+            run.finish_without_refusal(12_000)
+        });
+    }
+}
+
+#[test]
+fn transaction_index_stays_small_under_a_proposer_of_tiny_transactions() -> TestResult {
+    let mut config = build_config(4, &[0]);
+    config.parameters.max_block_bytes = 2 << 20;
+    let mut simulation = start_cluster(config)?;
+    simulation.set_tactics(Tactics { proposals: ProposalTactic::TinyTransactions, ..Tactics::default() });
+    // An entry stays for 187 s, so the index reaches four times this size.
+    simulation.run_for(47 * SECOND)?;
+    let heap_bytes = simulation.get_heap_usage(1).current_bytes;
+    assert!(heap_bytes < 50_000_000, "a correct validator holds {heap_bytes} bytes");
+    simulation.finish()
+}
+
+#[test]
+fn no_transaction_fails_when_f_validators_fall_silent() {
+    run_trials(get_seed_count(), |trial| {
+        let (silent, phase_us) = (trial.select(0..40, 13), trial.rng.random_range(0..500 * MILLISECOND));
+        let mut run = Run::start(trial, Config::new(40), Some(1000))?;
+        let senders = [Sender::new(list_others(&run.simulation, &silent), 262_000, 2000..=3000)];
+        run.apply_load(&senders, 3)?;
+        run.simulation.run_for(phase_us)?;
+        silent.iter().for_each(|&process| run.simulation.pause(process));
+        run.apply_load(&senders, 10)?;
+        run.finish_without_refusal(3000)
+    });
+}
+
+fn check_withholding(select: fn(&mut Run, RoleAssignment) -> Vec<usize>, max_p99_ms: u64) {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run::start(trial, Config::new(64), Some(1000))?;
+        let senders = [Sender::new(0..64, 262_000, 2000..=3000)];
+        run.apply_load(&senders, 3)?;
+        let roles = get_diagnostics(&run.simulation, 0).roles;
+        for process in select(&mut run, roles) {
+            run.simulation.set_faults(process, Faults { withhold: true, ..Faults::default() });
+        }
+        run.apply_load(&senders, 20)?;
+        run.finish_without_refusal(max_p99_ms)
+    });
+}
+
+#[test]
+fn no_transaction_fails_when_31_percent_withhold_in_every_role() {
+    check_withholding(|run, _| run.trial.select(0..64, 20), 5000);
+}
+
+#[test]
+fn transactions_are_final_within_2_s_when_all_aggregators_withhold() {
+    check_withholding(|_, roles| to_processes(roles.aggregators), 2000);
+}
+
+#[test]
+fn transactions_are_final_within_2_s_when_f_relays_withhold() {
+    check_withholding(|_, roles| to_processes(roles.relays.into_iter().take(21)), 2000);
+}
+
+/// The faulty validator is a forwarder, or one of the next proposers.
+#[test]
+fn one_frozen_validator_or_wrong_clock_delays_few_transactions_of_others() {
+    for clock_offset_us in [None, Some(-1_000_000), Some(1_000_000)] {
+        run_trials(get_seed_count(), |trial| {
+            let mut run = Run::start(trial, Config::new(16), Some(1000))?;
+            let roles = get_diagnostics(&run.simulation, 0).roles;
+            let candidates = if run.trial.rng.random() { roles.combiners } else { roles.proposers };
+            let faulty = run.trial.select(to_processes(candidates), 1);
+            let senders = [Sender::new(list_others(&run.simulation, &faulty), 25_000, SMALL_BYTES)];
+            run.apply_load(&senders, 1)?;
+            match clock_offset_us {
+                Some(offset_us) => run.simulation.processes[faulty[0]].clock_offset_us = offset_us,
+                None => run.simulation.pause(faulty[0]),
+            }
+            run.apply_load(&senders, 30)?;
+            run.finish_without_refusal(1200)
+        });
+    }
+}
