@@ -141,7 +141,8 @@ impl Validation<'_> {
             return Err(ProposalError::Deferred);
         }
         let included = self.included.ok_or(ProposalError::Deferred)?;
-        let is_valid = self.has_valid_transactions(block, included)
+        let is_valid = block.transaction_ids.len() <= self.slots.get_max_transaction_count()
+            && self.has_valid_transactions(block, included)
             && self.has_valid_metadata(block, &self.decode_metadata(parent)?, evidence);
         if is_valid { Ok(ValidBlock(block.clone())) } else { Err(ProposalError::Invalid) }
     }

@@ -139,7 +139,9 @@ impl Ingress<'_> {
             }
             Message::Transactions { transactions, hop, .. } => {
                 (*hop != Hop::Shard || self.config.is_shard_member(sender))
-                    && transactions.iter().all(|transaction| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
+                    && transactions
+                        .iter()
+                        .all(|(_, transaction)| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
             }
             Message::Stripes { proposal, stripes, announced, .. } => {
                 proposal.header.get_proposer().as_usize() < *validator_count
@@ -232,9 +234,7 @@ impl Ingress<'_> {
             }
             Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
-            Message::Transactions { transactions, origin, attempt, hop } => {
-                Message::Transactions { transactions, origin, attempt, hop }
-            }
+            Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },

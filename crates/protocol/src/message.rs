@@ -281,10 +281,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     Full(F),
     Transactions {
-        transactions: Vec<Transaction>,
-        /// The entry validator. It only divides the sender's own share, so it needs no proof.
-        origin: ValidatorIndex,
-        attempt: u32,
+        /// Each with the label of its flow. That only divides the sender's own share, so it needs no proof.
+        transactions: Vec<(u16, Transaction)>,
         hop: Hop,
     },
     Progress(Progress),

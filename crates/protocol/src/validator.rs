@@ -300,6 +300,7 @@ impl Validator {
                 Some(Message::Stripes { proposal, stripes, .. }) => {
                     proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
                 }
+                Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
                 Some(_) => true,
             };
         if let Some(message) = message {
@@ -339,14 +340,20 @@ impl Validator {
             Message::Block(block) => _ = chain.insert_block(&block),
             Message::Stripes { proposal, stripes, announced, is_repair } => {
                 proposal.proofs.iter().for_each(|proof| self.accept_certificate(proof, sender));
+                let train_part = stripes.first().map(|(index, bytes)| (*index, bytes.len() * stripes.len()));
                 self.proposals.handle_stripes(
                     sender,
-                    proposal,
+                    proposal.clone(),
                     (stripes, announced, is_repair),
                     &self.chain,
                     &self.context,
                     &mut self.outbox,
                 );
+                if let Some(train_part) = train_part
+                    && self.proposals.get_assembly(&proposal.header).is_some()
+                {
+                    self.transactions.arrivals.record_stripe(&proposal, train_part, &self.context);
+                }
             }
             Message::FinalRequest { from_height, block_count } => {
                 if from_height.0 > 0 && from_height <= chain.get_full_height() {
@@ -408,9 +415,9 @@ impl Validator {
                 }
             }
             Message::Full(proof) => self.accept_full(proof, sender),
-            Message::Transactions { transactions, origin, attempt, hop } => self
-                .transactions
-                .handle_transactions(sender, transactions, (origin, attempt, hop), chain, context),
+            Message::Transactions { transactions, hop } => {
+                self.transactions.handle_transactions((sender, hop), transactions, chain, context)
+            }
             Message::Progress(progress) => {
                 chain
                     .collect_certificates(&progress)
@@ -587,10 +594,15 @@ impl Validator {
     fn advance_data(&mut self) {
         let Self { chain, context, outbox, .. } = self;
         let proposal_time_us = self.agreement.get_proposal_time_us(chain, context);
-        self.transactions.capacity.observe_view(proposal_time_us, &self.proposals, chain, context);
-        self.transactions.poll(self.agreement.get_valid_block(chain), chain, context, outbox);
+        let valid_block = self.agreement.get_valid_block(chain);
+        self.transactions.poll((proposal_time_us, valid_block), &self.proposals, chain, context, outbox);
         self.proposals.poll(chain, context, outbox);
-        self.overlay.prepare_next_views(chain, context, outbox);
+        self.overlay.prepare_next_views(
+            || self.transactions.offers.list_peers(chain, context),
+            chain,
+            context,
+            outbox,
+        );
     }
 
     fn advance_sync(&mut self) {

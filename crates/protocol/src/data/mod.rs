@@ -1,8 +1,9 @@
 //! The path of the payload: transactions on their way to a proposer, and blocks on their way from it.
 
 mod admission;
+mod arrivals;
 mod assembly;
-mod baseline;
+mod batching;
 mod capacity;
 mod forwarding;
 mod offers;
@@ -13,6 +14,7 @@ mod sealing;
 mod transactions;
 mod tree;
 mod upload;
+mod usage;
 
 pub use self::{
     proposals::{Arrival, Proposals, is_scheduled},

@@ -2,12 +2,15 @@
 //!
 //! A peer that floods a pool displaces only its own transactions, and cannot keep those of others out of a block.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+};
 
-use tiercert_types::{ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
+use tiercert_types::{Block, ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
 use super::admission::Backlog;
-use crate::overlay::backoff::Backoff;
+use crate::{chain::Chain, overlay::backoff::Backoff};
 
 /// The memory of an entry beyond its payload.
 const ENTRY_OVERHEAD_BYTES: usize = 320;
@@ -15,15 +18,22 @@ const ENTRY_OVERHEAD_BYTES: usize = 320;
 /// Numbers the entries in order of arrival.
 pub type EntryId = u64;
 
-/// The duty to pass a transaction towards an aggregator.
-#[derive(Clone, Copy)]
-pub struct Forward {
-    /// The entry validator.
-    pub origin: ValidatorIndex,
-    /// Chooses the combiner and the aggregator.
-    pub path: u32,
-    /// `None` until it is sent.
-    pub recipient: Option<ValidatorIndex>,
+/// The transactions of a block and of its ancestors that are not final. They are collected on first use.
+pub struct PendingIds<'a> {
+    chain: &'a Chain,
+    pub block_hash: Hash,
+    ids: OnceCell<HashSet<&'a Hash, IdHasher>>,
+}
+
+impl<'a> PendingIds<'a> {
+    pub fn new(chain: &'a Chain, block_hash: Hash) -> Self {
+        Self { chain, block_hash, ids: OnceCell::new() }
+    }
+
+    pub fn contains(&self, id: &Hash) -> bool {
+        let blocks = || self.chain.get_tree().iter_branch(self.block_hash);
+        self.ids.get_or_init(|| blocks().flat_map(|block| &block.transaction_ids).collect()).contains(id)
+    }
 }
 
 /// The duty to offer a transaction to proposers.
@@ -36,14 +46,16 @@ pub enum Offer {
 pub struct Entry {
     pub id: Hash,
     pub transaction: Transaction,
+    /// On the inclusion clock.
     pub received_at_us: u64,
     /// The peer to which it is charged, or this validator if a client submitted it here.
     pub sender: ValidatorIndex,
-    /// Divides the sender's share: the client here, and otherwise the entry validator that the sender names.
+    /// Divides the sender's share: the client here, and otherwise the label that the sender gave it.
     pub flow: u64,
-    pub forward: Option<Forward>,
+    /// The recipient of a local transaction, unless it is due to be sent.
+    pub forwarder: Option<ValidatorIndex>,
     pub offer: Option<Offer>,
-    pub retry: Backoff,
+    pub backoff: Backoff,
 }
 
 impl Entry {
@@ -51,10 +63,15 @@ impl Entry {
         id: Hash,
         transaction: Transaction,
         (sender, flow): (ValidatorIndex, u64),
-        now_us: u64,
+        received_at_us: u64,
     ) -> Self {
-        let retry = Backoff::default();
-        Self { id, transaction, received_at_us: now_us, sender, flow, forward: None, offer: None, retry }
+        let backoff = Backoff::default();
+        Self { id, transaction, received_at_us, sender, flow, forwarder: None, offer: None, backoff }
+    }
+
+    /// Tells the next validator which transactions share a sender and a flow, without naming the client.
+    pub fn get_flow_label(&self) -> u16 {
+        ((self.flow ^ u64::from(self.sender.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
     }
 
     fn get_size(&self) -> usize {
@@ -81,12 +98,17 @@ struct Candidate {
     flow: u64,
 }
 
-/// Interleaves the groups of `candidates` byte for byte, and keeps the order within each.
-fn interleave_groups<Key: Ord>(candidates: &mut [Candidate], get_group: impl Fn(&Candidate) -> Key) {
-    let mut group_bytes = BTreeMap::<Key, usize>::new();
+/// Interleaves the groups of `candidates` in proportion to their weights, and keeps the order within each.
+fn interleave_groups<Key: Ord>(
+    candidates: &mut [Candidate],
+    get_group: impl Fn(&Candidate) -> Key,
+    get_weight: impl Fn(&Key) -> usize,
+) {
+    let mut groups = BTreeMap::<Key, (usize, usize)>::new();
     for candidate in candidates.iter_mut() {
-        let offset = group_bytes.entry(get_group(candidate)).or_default();
-        candidate.offset = std::mem::replace(offset, *offset + candidate.size);
+        let (bytes, weight) =
+            groups.entry(get_group(candidate)).or_insert_with_key(|key| (0, get_weight(key)));
+        candidate.offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
     }
     candidates.sort_unstable();
 }
@@ -149,8 +171,8 @@ impl Pool {
         self.entries.get_mut(&entry_id)
     }
 
-    pub fn get_oldest_local(&self) -> Option<&Entry> {
-        self.entries.get(self.accounts.get(&self.own_index)?.entry_ids.first()?)
+    pub fn has_local_entries(&self) -> bool {
+        self.local_bytes > 0
     }
 
     pub fn is_local(&self, id: &Hash) -> bool {
@@ -172,8 +194,17 @@ impl Pool {
         self.entries.iter().map(|(&entry_id, entry)| (entry_id, entry))
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (EntryId, &mut Entry)> {
-        self.entries.iter_mut().map(|(&entry_id, entry)| (entry_id, entry))
+    pub fn update_local_entries(&mut self, mut update: impl FnMut(EntryId, &mut Entry)) {
+        for &entry_id in self.accounts.get(&self.own_index).into_iter().flat_map(|account| &account.entry_ids)
+        {
+            self.entries.entry(entry_id).and_modify(|entry| update(entry_id, entry));
+        }
+    }
+
+    /// Iterates over the entries that `block` holds.
+    pub fn iter_included(&self, block: &Block) -> impl Iterator<Item = &Entry> {
+        let ids = block.transaction_ids.iter().filter_map(|id| self.entry_ids.get(id));
+        ids.take(self.entries.len()).map(|entry_id| &self.entries[entry_id])
     }
 
     pub fn iter_transactions<'a>(&'a self, entry_ids: &[EntryId]) -> impl Iterator<Item = &'a Transaction> {
@@ -244,8 +275,7 @@ impl Pool {
             let is_passed = held.sender != self.own_index
                 && (new.sender == self.own_index
                     || self.get_bytes(new.sender) <= self.get_bytes(held.sender));
-            let entry =
-                if is_passed { Entry { forward: held.forward, offer: held.offer, ..new } } else { held };
+            let entry = if is_passed { Entry { offer: held.offer, ..new } } else { held };
             return (entry_id, self.charge(entry_id, entry));
         }
         while new.sender != self.own_index
@@ -258,8 +288,8 @@ impl Pool {
         (self.next_entry_id, self.charge(self.next_entry_id, new))
     }
 
-    pub fn remove(&mut self, id: &Hash) -> Option<Entry> {
-        self.remove_entry(*self.entry_ids.get(id)?)
+    pub fn remove(&mut self, id: &Hash) {
+        self.entry_ids.get(id).copied().and_then(|entry_id| self.remove_entry(entry_id));
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&Entry) -> bool) {
@@ -271,15 +301,15 @@ impl Pool {
     }
 
     /// Chooses among `entry_ids`, which are in order of arrival, as close to `limit` encoded bytes as it can: at least
-    /// one entry, and at most `max_bytes`. The result is in order of priority.
+    /// one entry. The result is in order of priority.
     ///
-    /// If not all fit, half of `limit` is shared equally among the senders, and each sender's part among its flows.
+    /// If not all fit, half of `limit` is shared among the senders by weight, and each sender's part among its flows.
     /// The entries that expire first get the rest, so that a backlog is served in time.
     pub fn select(
         &self,
         entry_ids: impl IntoIterator<Item = EntryId>,
         limit: usize,
-        max_bytes: usize,
+        get_weight: impl Fn(ValidatorIndex) -> usize,
     ) -> Vec<EntryId> {
         let candidates = entry_ids.into_iter().filter_map(|entry_id| {
             let Entry { transaction, sender, flow, .. } = self.entries.get(&entry_id)?;
@@ -294,8 +324,8 @@ impl Pool {
         });
         let (mut candidates, mut used_bytes): (Vec<_>, _) = (candidates.collect(), 0);
         if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
-            interleave_groups(&mut candidates, |candidate| (candidate.sender, candidate.flow));
-            interleave_groups(&mut candidates, |candidate| candidate.sender);
+            interleave_groups(&mut candidates, |candidate| (candidate.sender, candidate.flow), |_| 1);
+            interleave_groups(&mut candidates, |candidate| candidate.sender, |&sender| get_weight(sender));
             let mut shared_bytes = 0;
             let is_shared = |candidate: &&Candidate| {
                 let offset = shared_bytes;
@@ -309,7 +339,7 @@ impl Pool {
         let selected = candidates.into_iter().take_while(|candidate| {
             let offset = used_bytes;
             used_bytes += candidate.size;
-            used_bytes <= max_bytes && (offset <= limit / 2 || offset + candidate.size / 2 <= limit)
+            offset <= limit / 2 || offset + candidate.size / 2 <= limit
         });
         selected.map(|candidate| candidate.entry_id).collect()
     }
@@ -341,8 +371,8 @@ mod tests {
         assert_eq!((pool.get_length(), pool.get_bytes(ValidatorIndex(2))), (100, 10 * ENTRY_BYTES));
     }
 
-    fn select_numbers(pool: &Pool, limit: usize, max_bytes: usize) -> Vec<u64> {
-        let selected = pool.select(pool.iter().map(|(entry_id, _)| entry_id), limit, max_bytes);
+    fn select_numbers(pool: &Pool, limit: usize) -> Vec<u64> {
+        let selected = pool.select(pool.iter().map(|(entry_id, _)| entry_id), limit, |_| 1);
         pool.iter_transactions(&selected).map(|transaction| transaction.expires_at_ms).collect()
     }
 
@@ -350,7 +380,7 @@ mod tests {
     fn half_of_a_full_block_is_shared_equally_and_the_rest_goes_by_expiry() {
         let mut pool = build_flooded_pool();
         (2000..2010).for_each(|number| _ = pool.insert(build_entry(2, number)));
-        assert_eq!(select_numbers(&pool, 8 * 112, 8 * 112), [0, 2000, 1, 2001, 2, 3, 4, 5]);
+        assert_eq!(select_numbers(&pool, 8 * 112), [0, 2000, 1, 2001, 2, 3, 4, 5]);
     }
 
     #[test]
@@ -358,12 +388,12 @@ mod tests {
         let mut pool = Pool::new(ValidatorIndex(0), usize::MAX);
         (0..20).chain([5000, 10_000, 15_000]).for_each(|number| _ = pool.insert(build_entry(1, number)));
         (2000..2010).for_each(|number| _ = pool.insert(build_entry(2, number)));
-        assert_eq!(select_numbers(&pool, 12 * 112, 6 * 112), [0, 2000, 5000, 2001, 10_000, 2002]);
+        assert_eq!(select_numbers(&pool, 12 * 112)[..6], [0, 2000, 5000, 2001, 10_000, 2002]);
     }
 
     #[test]
     fn transaction_above_the_limit_is_selected_alone() {
-        assert_eq!(select_numbers(&build_flooded_pool(), 10, 1000), [0]);
+        assert_eq!(select_numbers(&build_flooded_pool(), 10), [0]);
     }
 
     #[test]

@@ -33,6 +33,6 @@ pub fn seal_block(
     let (metadata, evidence) = overlay.build_metadata(&parent, &header, chain, context);
     let depth = chain.get_pending_depth(&header);
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
-        .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain));
+        .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
     (Block::seal(header, metadata.encode().into(), selected.unwrap_or_default()), evidence)
 }

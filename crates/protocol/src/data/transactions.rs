@@ -1,7 +1,7 @@
 //! Admits transactions, and moves them towards a proposer until they are final.
 //!
 //! ```text
-//! entry validator -> shard combiner -> aggregator of its region -> next proposer
+//! entry validator -> a forwarder in its shard -> next proposer
 //! ```
 
 use std::sync::Arc;
@@ -10,50 +10,61 @@ use tiercert_consensus::is_includable;
 use tiercert_types::{Block, ClientId, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex};
 
 use super::{
-    admission::Admission,
+    admission::compute_window,
+    arrivals::Arrivals,
+    batching::BlockRate,
     capacity::Capacity,
-    forwarding::Forwarder,
-    offers::{Offers, collect_pending_ids},
-    pool::{Entry, Offer, Pool},
+    forwarding::Forwarding,
+    offers::{Forecast, Offers},
+    pool::{Entry, Offer, PendingIds, Pool},
+    proposals::{Arrival, Proposals},
+    usage::{BlockUsage, Usage},
 };
 use crate::{
     chain::Chain,
     config::Config,
     message::Hop,
     overlay::{context::Context, outbox::Outbox},
-    schedule::Parent,
+    timeouts::Timeouts,
 };
 
-/// The memory for the transactions of clients, and for those of peers, in multiples of `max_block_bytes`.
-const LOCAL_BLOCK_COUNT: usize = 6;
-const REMOTE_BLOCK_COUNT: usize = 8;
+/// The memory for the transactions of clients, and again for those of peers, in multiples of `max_block_bytes`.
+const POOL_BLOCK_COUNT: usize = 8;
 /// A peer's transaction is held for this many times `inclusion_us`, which outlasts its first repetition.
-const RETENTION_FACTOR: u64 = 6;
+const RETENTION_FACTOR: u64 = 4;
 
 pub struct Transactions {
     config: Arc<Config>,
     pool: Pool,
-    pub capacity: Capacity,
-    admission: Admission,
-    forwarder: Forwarder,
-    offers: Offers,
+    pub arrivals: Arrivals,
+    capacity: Capacity,
+    usage: Usage,
+    forwarding: Forwarding,
+    pub offers: Offers,
 }
 
 impl Transactions {
     pub fn new(config: Arc<Config>) -> Self {
-        let (max_block_bytes, capacity) = (config.parameters.max_block_bytes, Capacity::new(&config));
         Self {
-            pool: Pool::new(config.index, REMOTE_BLOCK_COUNT * max_block_bytes),
-            admission: Admission::new(&config, capacity.get_initial_limit()),
-            forwarder: Forwarder::default(),
+            pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
+            arrivals: Arrivals::default(),
+            capacity: Capacity::new(&config),
+            usage: Usage::new(Timeouts::new(&config)),
+            forwarding: Forwarding::default(),
             offers: Offers::default(),
-            capacity,
             config,
         }
     }
 
     pub fn get_count(&self) -> usize {
         self.pool.get_length()
+    }
+
+    /// The expected size of the next full blocks, if they consist of transactions of `size` bytes.
+    fn predict_limit(&self, size: usize) -> usize {
+        let limit = self.capacity.predict_limit(self.usage.get_peak_bytes(|block| block.body_bytes));
+        let max_bytes = self.config.slots.get_max_transaction_count().saturating_mul(size);
+        limit.min(max_bytes)
     }
 
     /// Accepts a client's transaction, at a validator that is ready.
@@ -69,132 +80,173 @@ impl Transactions {
         {
             return Ok(());
         }
-        let (now, own_index, backlog) = (context.now, self.config.index, self.pool.get_backlog(client));
-        let lifetime_us = (-now.get_age_us(transaction.expires_at_ms)).max(0) as u64;
-        let period_us = self.capacity.get_period_us(&context.timeouts);
-        let (used_bytes, max_bytes) =
-            (self.pool.get_bytes(own_index), LOCAL_BLOCK_COUNT * self.config.parameters.max_block_bytes);
-        // The last sixth of the memory is for clients with less than an equal part of the backlog.
-        let is_light = backlog.client_bytes * backlog.client_count < backlog.total_bytes;
-        if used_bytes >= (if is_light { max_bytes } else { max_bytes * 5 / 6 })
+        let (config, size, backlog) =
+            (&self.config, transaction.get_encoded_size(), self.pool.get_backlog(client));
+        let lifetime_us = (-context.now.get_age_us(transaction.expires_at_ms)).max(0) as u64;
+        let window =
+            compute_window(&self.usage, self.predict_limit(size), lifetime_us, config.validator_count);
+        // The last block of the memory is for clients with less than an equal part of the backlog.
+        let is_heavy = backlog.client_bytes * backlog.client_count >= backlog.total_bytes;
+        let max_bytes = (POOL_BLOCK_COUNT - usize::from(is_heavy)) * config.parameters.max_block_bytes;
+        if self.pool.get_bytes(config.index) >= max_bytes
             || chain.get_windows().is_backlog_full()
-            || !self.admission.is_admitted(
-                transaction.get_encoded_size(),
-                backlog,
-                self.capacity.get_limit(),
-                (lifetime_us, period_us),
-            )
+            || !backlog.has_room(size, window)
         {
             return Err(Refusal::Overloaded);
         }
-        let entry = Entry::new(id, transaction, (own_index, client.0), now.monotonic_us);
-        self.forwarder.add_local(self.pool.insert(entry), context);
+        let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
+        let entry = Entry::new(id, transaction, (config.index, client.0), clock_us);
+        self.forwarding.add(self.pool.insert(entry), context);
         Ok(())
+    }
+
+    /// Whether transactions that arrive at `hop` change nothing that is due before the present deadline.
+    pub fn defers_transactions(&self, hop: Hop) -> bool {
+        hop == Hop::Direct || self.offers.has_due()
     }
 
     pub fn handle_transactions(
         &mut self,
-        sender: ValidatorIndex,
-        mut transactions: Vec<Transaction>,
-        (origin, path, hop): (ValidatorIndex, u32, Hop),
+        (sender, hop): (ValidatorIndex, Hop),
+        transactions: Vec<(u16, Transaction)>,
         chain: &Chain,
         context: &Context,
     ) {
-        let (config, now) = (&self.config, context.now);
-        let first_ms = config.slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
-        let last_ms =
-            config.slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now.wall_us / 1000);
-        transactions.retain(|transaction| {
-            (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&transaction.expires_at_ms)
-        });
-        let index = chain.read_transaction_index();
-        for transaction in transactions {
+        let (slots, now) = (&self.config.slots, context.now);
+        let first_ms = slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
+        let last_ms = slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now.wall_us / 1000);
+        let (index, clock_us) =
+            (chain.read_transaction_index(), self.usage.get_inclusion_clock_us(now.monotonic_us));
+        for (flow_label, transaction) in transactions {
             if !self.pool.has_room_for(sender) {
                 break;
             }
-            let id = transaction.compute_id();
-            if index.get_height(&id, transaction.expires_at_ms).is_none() {
-                let held = self.pool.insert(Entry::new(
-                    id,
-                    transaction,
-                    (sender, origin.0.into()),
-                    now.monotonic_us,
-                ));
-                match hop {
-                    // A peer must not redirect a local transaction, which is forwarded anyway.
-                    Hop::Shard if held.1.sender != config.index => {
-                        self.forwarder.add_relayed(held, sender, path)
-                    }
-                    Hop::Region => self.offers.add(held),
-                    Hop::Shard | Hop::Direct => {}
+            if (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&transaction.expires_at_ms)
+                && let id = transaction.compute_id()
+                && index.get_height(&id, transaction.expires_at_ms).is_none()
+            {
+                let held =
+                    self.pool.insert(Entry::new(id, transaction, (sender, flow_label.into()), clock_us));
+                if hop != Hop::Direct {
+                    self.offers.add(held);
                 }
             }
         }
     }
 
+    fn record_usage(&mut self, block: &Block, context: &Context) {
+        if !self.usage.is_new(block.header.slot) {
+            return;
+        }
+        let mut usage =
+            BlockUsage { slot: block.header.slot, body_bytes: block.body.len(), ..Default::default() };
+        for entry in self.pool.iter_included(block) {
+            let size = entry.transaction.get_encoded_size();
+            usage.local_bytes += if entry.sender == self.config.index { size } else { 0 };
+            usage.offered_bytes += if matches!(entry.offer, Some(Offer::Sent(..))) { size } else { 0 };
+        }
+        self.usage.record_block(usage, self.capacity.get_limit(), context.now.monotonic_us);
+    }
+
     /// Removes the transactions of the final `block`, the expired ones, and old ones of other validators.
     pub fn remove_final(&mut self, block: &Block, context: &Context) {
         let (now_us, own_index) = (context.now.monotonic_us, self.config.index);
-        let (mut local_bytes, mut offered_bytes) = (0, 0);
+        self.arrivals.record_certificate(block.header.get_view(), now_us);
+        self.record_usage(block, context);
         if self.pool.get_length() > 0 {
-            for entry in block.transaction_ids.iter().filter_map(|id| self.pool.remove(id)) {
-                let size = entry.transaction.get_encoded_size();
-                local_bytes += if entry.sender == own_index { size } else { 0 };
-                offered_bytes += if matches!(entry.offer, Some(Offer::Sent(..))) { size } else { 0 };
-            }
+            block.transaction_ids.iter().for_each(|id| self.pool.remove(id));
             let slot_time_ms = self.config.slots.get_time_ms(block.header.slot);
-            let oldest_us = now_us.saturating_sub(RETENTION_FACTOR * context.timeouts.inclusion_us);
+            let retention_us = RETENTION_FACTOR * context.timeouts.inclusion_us;
+            let oldest_us = self.usage.get_inclusion_clock_us(now_us).saturating_sub(retention_us);
             self.pool.retain(|entry| {
                 entry.transaction.expires_at_ms > slot_time_ms
                     && (entry.sender == own_index || entry.received_at_us >= oldest_us)
             });
         }
-        let is_overdue = self
-            .pool
-            .get_oldest_local()
-            .is_some_and(|oldest| oldest.received_at_us + context.timeouts.inclusion_us * 3 / 4 < now_us);
-        self.admission.record_block(block, local_bytes, is_overdue);
-        self.offers.record_block(block, offered_bytes);
     }
 
     /// Chooses the transactions of a child of `parent` at `slot_time_ms`, such that the block is valid.
-    pub fn select(&self, parent: &Block, slot_time_ms: u64, chain: &Chain) -> Vec<&Transaction> {
-        let (pending_ids, index) = (collect_pending_ids(chain, parent.hash), chain.read_transaction_index());
+    pub fn select(
+        &self,
+        parent: &Block,
+        slot_time_ms: u64,
+        chain: &Chain,
+        context: &Context,
+    ) -> Vec<&Transaction> {
+        let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
         let eligible = self.pool.iter().filter(|(_, Entry { id, transaction, .. })| {
             is_includable(transaction.expires_at_ms, slot_time_ms)
                 && !pending_ids.contains(id)
                 && index.get_height(id, transaction.expires_at_ms).is_none()
         });
-        let (limit, max_bytes) = (self.capacity.get_own_limit(), self.config.parameters.max_block_bytes);
-        let mut entry_ids = self.pool.select(eligible.map(|(entry_id, _)| entry_id), limit, max_bytes);
+        let (Config { topology, parameters, slots, .. }, roles) =
+            (&*self.config, context.get_current_roles());
+        // A combiner sends for its whole shard.
+        let get_weight = |sender| match roles.is_combiner(sender) && sender != self.config.index {
+            true => topology.shards[topology.get_shard(sender)].members.len(),
+            false => 1,
+        };
+        let mut entry_ids = self.pool.select(
+            eligible.map(|(entry_id, _)| entry_id),
+            self.capacity.get_own_limit(),
+            get_weight,
+        );
+        let mut body_bytes = 0;
+        let fitting = self.pool.iter_transactions(&entry_ids).take_while(|transaction| {
+            body_bytes += transaction.get_encoded_size();
+            body_bytes <= parameters.max_block_bytes
+        });
+        entry_ids.truncate(fitting.take(slots.get_max_transaction_count()).count());
         entry_ids.sort_unstable();
         self.pool.iter_transactions(&entry_ids).collect()
     }
 
-    /// `valid_block` is the current view's block, if this validator has found it valid.
+    /// The proposal of the current view is due at `due_at_us`, and `valid_block` is its block, if this validator has
+    /// found it valid.
     pub fn poll(
         &mut self,
-        valid_block: Option<&Arc<Block>>,
+        (due_at_us, valid_block): (u64, Option<&Arc<Block>>),
+        proposals: &Proposals,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let Self { config, pool, capacity, admission, forwarder, offers } = self;
-        if pool.get_length() == 0 {
+        let (view, now_us, timeouts) = (chain.get_view(), context.now.monotonic_us, &context.timeouts);
+        while let Some(delivery) = self.arrivals.take_delivery((view, due_at_us), proposals, context) {
+            self.capacity.record_delivery(delivery, self.arrivals.get_vote_round_us());
+        }
+        self.record_usage(&chain.get_latest().block, context);
+        let Self { config, pool, arrivals, capacity, usage, forwarding, offers } = self;
+        if pool.get_length() == 0 && !offers.has_due() {
             return;
         }
-        let valid_parent = valid_block.map(|block| Parent::new(block, config));
-        let parent = valid_parent.as_ref().unwrap_or(chain.get_latest());
-        let (open_view, limit) = (chain.get_view() + u64::from(valid_block.is_some()), capacity.get_limit());
-        forwarder.queue_repetitions(admission.is_congested(limit), pool, context, outbox);
-        // The network has just delivered that block, even if it reached this validator late.
-        let limit = limit.max(chain.get_latest().block.body.len());
-        let (later_proposer, period_us) =
-            (chain.get_proposer(open_view + 1), capacity.get_period_us(&context.timeouts));
-        for entry_id in forwarder.send_due((limit, period_us), later_proposer, pool, context, outbox) {
+        let parent = valid_block.unwrap_or(&chain.get_latest().block);
+        let (pending_ids, period_us) = (PendingIds::new(chain, parent.hash), usage.get_period_us());
+        let get_forecast = || {
+            let slot_age_us = context.now.get_age_us(config.slots.get_time_ms(parent.header.slot + 1));
+            // A block that was sealed longer ago would have been seen.
+            let age_us = (slot_age_us - arrivals.get_sealing_offset_us(timeouts.delay_us))
+                .min(timeouts.delay_us as i64);
+            let open_view = view + u64::from(valid_block.is_some());
+            Forecast { open_view, sealed_at_us: now_us.saturating_add_signed(-age_us), period_us }
+        };
+        // The network has just delivered those blocks, even if they reached this validator late.
+        let limit = capacity.get_limit().max(usage.get_peak_bytes(|block| block.body_bytes));
+        let rate = BlockRate { limit, period_us: period_us.min(timeouts.body_us) };
+
+        let clock_us = usage.get_inclusion_clock_us(now_us);
+        forwarding.queue_repetitions(clock_us, (pool, &pending_ids), context, &mut outbox.timers);
+        for entry_id in
+            forwarding.send_due((rate, || get_forecast().get_slack_us(context)), pool, context, outbox)
+        {
             pool.get_entry_mut(entry_id).into_iter().for_each(|entry| offers.add((entry_id, entry)));
         }
-        offers.scan_entries((parent, open_view), pool, chain);
-        offers.send_due((parent, open_view), limit, pool, chain, context, outbox);
+        // The next proposer seals at once if this view is skipped, so it must have the transactions by then.
+        let is_overdue = offers.has_offered(view)
+            && proposals.get_arrival(view) == Arrival::Nothing
+            && outbox.timers.poll(due_at_us + timeouts.hedge_us * 2 / 3);
+        offers.scan_entries(view + u64::from(valid_block.is_some() || is_overdue), pool, &pending_ids, chain);
+        let remote_bytes = usage.get_peak_bytes(|block| block.body_bytes - block.offered_bytes);
+        offers.send_due((rate, remote_bytes, get_forecast), pool, chain, context, outbox);
     }
 }

@@ -32,6 +32,8 @@ pub struct Connections {
     /// The view and the revision of the failure state for which `peers` was computed.
     computed_for: (View, u64),
     peers: BTreeSet<ValidatorIndex>,
+    /// The next proposers and the transits to them, if this validator is a forwarder.
+    offer_peers: Vec<ValidatorIndex>,
     round: Round,
     /// The start of the first round of the current view.
     overdue_since_us: Option<u64>,
@@ -44,7 +46,8 @@ fn list_recipients(standby_count: usize, roles: &Roles, context: &Context) -> Ve
 }
 
 impl Connections {
-    /// Probes the delays that this validator needs: as a merger to its counterparts, and otherwise to aggregators.
+    /// Probes the delays that this validator needs: as a merger to its counterparts, as a forwarder to proposers,
+    /// and otherwise to aggregators.
     fn probe_delays(&mut self, view: View, is_proposer: bool, context: &Context, outbox: &mut Outbox) {
         let (roles, config) = (context.get_current_roles(), &context.config);
         let is_due = is_proposer || (view.0 + u64::from(config.index.0)).is_multiple_of(DELAY_PROBE_VIEWS);
@@ -55,13 +58,21 @@ impl Connections {
                     context.select(&region.aggregators, 0, 2)
                 }
                 Some(rank) => context.select(&region.mergers, rank, 1),
-                None => return,
+                None => Vec::from_iter(
+                    self.offer_peers.iter().copied().find(|&peer| config.topology.get_region(peer) == index),
+                ),
             };
             self.prober.send_probes(peers, context, outbox);
         }
     }
 
-    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(
+        &mut self,
+        list_offer_peers: impl FnOnce() -> Vec<ValidatorIndex>,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         let (view, is_proposer) = (chain.get_view(), || chain.is_turn_near(context.config.index));
         let previous = std::mem::replace(&mut self.computed_for, (view, context.failures.get_revision()));
         let (round, timeouts) = (&mut self.round, &context.timeouts);
@@ -92,6 +103,7 @@ impl Connections {
         }
         self.prober.poll(outbox);
         if previous.0 != view {
+            self.offer_peers = list_offer_peers();
             self.probe_delays(view, is_proposer(), context, outbox);
         }
         if previous != self.computed_for {
@@ -119,6 +131,7 @@ impl Connections {
         {
             peers.extend(context.get_roles(turn).relays.list_proposer_peers(config.region, turn));
         }
+        peers.extend(&self.offer_peers);
         peers.remove(&context.config.index);
         if peers != self.peers {
             outbox.set_persistent_peers(peers.iter().copied().collect());

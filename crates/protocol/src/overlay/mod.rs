@@ -234,7 +234,13 @@ impl Overlay {
     }
 
     /// Reports activity, probes peers and opens connections. None is on the critical path.
-    pub fn prepare_next_views(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    pub fn prepare_next_views(
+        &mut self,
+        list_offer_peers: impl FnOnce() -> Vec<ValidatorIndex>,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if let Some(votes) = self.activity.poll(context, outbox) {
             outbox.send(
                 self.list_proposers(chain).into_iter().take(INFORMED_PROPOSER_COUNT),
@@ -244,7 +250,7 @@ impl Overlay {
 
         self.activity.prune(chain.get_view());
 
-        self.connections.poll(chain, context, outbox);
+        self.connections.poll(list_offer_peers, chain, context, outbox);
     }
 
     pub fn get_role_assignment(&self, chain: &Chain, context: &Context) -> RoleAssignment {

@@ -62,9 +62,8 @@ impl Adversary {
         let expires_at_ms = GENESIS_TIME_MS + now_us / MILLISECOND + 1000;
         for sender in self.byzantine.repeat(2) {
             let transactions =
-                (0..count).map(|_| self.draw_transaction(FLOOD_PAYLOAD_BYTES, expires_at_ms)).collect();
-            let message =
-                Message::Transactions { transactions, origin: sender, attempt: 0, hop: Hop::Direct };
+                (0..count).map(|_| (0, self.draw_transaction(FLOOD_PAYLOAD_BYTES, expires_at_ms))).collect();
+            let message = Message::Transactions { transactions, hop: Hop::Direct };
             self.injections.push(Injection { sender, recipients: recipients.clone(), delay_us: 0, message });
         }
     }

@@ -90,12 +90,7 @@ pub fn generate_message(
             let expires_at_ms = genesis.get_slot_time_ms(view);
             let transaction =
                 Transaction { payload: rng.random::<[u8; 32]>().to_vec().into(), expires_at_ms };
-            Message::Transactions {
-                transactions: vec![transaction],
-                origin: ValidatorIndex(attempt),
-                attempt,
-                hop,
-            }
+            Message::Transactions { transactions: vec![(attempt as u16, transaction)], hop }
         }
         12 => Message::Progress(Progress {
             view: View(view),

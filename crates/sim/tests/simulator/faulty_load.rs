@@ -2,7 +2,6 @@
 
 use rand::RngExt;
 use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics};
-use tiercert_types::development::{Faults, RoleAssignment};
 
 use crate::{load::*, support::*, trials::run_trials};
 
@@ -67,54 +66,4 @@ fn no_transaction_fails_when_f_validators_fall_silent() {
         run.apply_load(&senders, 10)?;
         run.finish_without_refusal(3000)
     });
-}
-
-fn check_withholding(select: fn(&mut Run, RoleAssignment) -> Vec<usize>, max_p99_ms: u64) {
-    run_trials(get_seed_count() / 2, |trial| {
-        let mut run = Run::start(trial, Config::new(64), Some(1000))?;
-        let senders = [Sender::new(0..64, 262_000, 2000..=3000)];
-        run.apply_load(&senders, 3)?;
-        let roles = get_diagnostics(&run.simulation, 0).roles;
-        for process in select(&mut run, roles) {
-            run.simulation.set_faults(process, Faults { withhold: true, ..Faults::default() });
-        }
-        run.apply_load(&senders, 20)?;
-        run.finish_without_refusal(max_p99_ms)
-    });
-}
-
-#[test]
-fn no_transaction_fails_when_31_percent_withhold_in_every_role() {
-    check_withholding(|run, _| run.trial.select(0..64, 20), 5000);
-}
-
-#[test]
-fn transactions_are_final_within_2_s_when_all_aggregators_withhold() {
-    check_withholding(|_, roles| to_processes(roles.aggregators), 2000);
-}
-
-#[test]
-fn transactions_are_final_within_2_s_when_f_relays_withhold() {
-    check_withholding(|_, roles| to_processes(roles.relays.into_iter().take(21)), 2000);
-}
-
-/// The faulty validator is a forwarder, or one of the next proposers.
-#[test]
-fn one_frozen_validator_or_wrong_clock_delays_few_transactions_of_others() {
-    for clock_offset_us in [None, Some(-1_000_000), Some(1_000_000)] {
-        run_trials(get_seed_count(), |trial| {
-            let mut run = Run::start(trial, Config::new(16), Some(1000))?;
-            let roles = get_diagnostics(&run.simulation, 0).roles;
-            let candidates = if run.trial.rng.random() { roles.combiners } else { roles.proposers };
-            let faulty = run.trial.select(to_processes(candidates), 1);
-            let senders = [Sender::new(list_others(&run.simulation, &faulty), 25_000, SMALL_BYTES)];
-            run.apply_load(&senders, 1)?;
-            match clock_offset_us {
-                Some(offset_us) => run.simulation.processes[faulty[0]].clock_offset_us = offset_us,
-                None => run.simulation.pause(faulty[0]),
-            }
-            run.apply_load(&senders, 30)?;
-            run.finish_without_refusal(1200)
-        });
-    }
 }

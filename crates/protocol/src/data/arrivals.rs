@@ -1,0 +1,171 @@
+//! Measures when the stripes, the proof and the certificate of each block arrive.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tiercert_types::View;
+
+use super::{
+    capacity::Delivery,
+    proposals::{Arrival, Proposals},
+};
+use crate::{message::VerifiedProposal, overlay::context::Context};
+
+/// The views that are remembered, and the samples of each [`Samples`].
+const HISTORY_LENGTH: usize = 8;
+/// One block raises the delay from its region by at most this.
+const MAX_DELAY_INCREASE_US: u64 = 500;
+
+/// The latest values of one measurement.
+#[derive(Default)]
+struct Samples(VecDeque<i64>);
+
+impl Samples {
+    fn add(&mut self, value: i64) {
+        self.0.truncate(HISTORY_LENGTH - 1);
+        self.0.push_front(value);
+    }
+
+    fn get_percentile(&self, percent: usize) -> i64 {
+        let mut values = Vec::from(self.0.clone());
+        values.sort_unstable();
+        values.get(values.len() * percent / 100).copied().unwrap_or(0)
+    }
+}
+
+/// The first half of a block's stripes. Their spacing depends neither on the delay nor on the time at which the
+/// proposer began, and stripes that must be repaired come later.
+struct StripeTrain {
+    delay_us: u64,
+    body_bytes: u64,
+    /// The first stripe index of each message.
+    indices: Vec<u8>,
+    first_bytes: u64,
+    total_bytes: u64,
+    first_at_us: u64,
+    last_at_us: u64,
+}
+
+impl StripeTrain {
+    fn is_complete(&self) -> bool {
+        self.total_bytes >= self.body_bytes
+            || (self.total_bytes > self.body_bytes / 2 && self.indices.len() > 2)
+    }
+
+    /// The time that the whole body takes at this spacing.
+    fn get_dispersion_us(&self, now_us: u64) -> Option<u64> {
+        let (end_us, bytes) = match self.is_complete() {
+            true => (self.last_at_us, self.total_bytes - self.first_bytes),
+            false => (now_us, self.total_bytes),
+        };
+        ((end_us - self.first_at_us) * self.body_bytes).checked_div(bytes)
+    }
+}
+
+/// The monotonic times of one view.
+#[derive(Default)]
+struct ViewTimes {
+    due_at_us: Option<u64>,
+    train: Option<StripeTrain>,
+    /// When the view had ended and its block was complete, or was no longer awaited.
+    delivered_at_us: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Arrivals {
+    views: BTreeMap<View, ViewTimes>,
+    /// From a block's proof to its preliminary certificate.
+    vote_rounds_us: Samples,
+    /// From a block's slot on this validator's wall clock to its first stripe.
+    slot_ages_us: Samples,
+    /// The least of those by the proposer's region, which is the delay from there.
+    region_delays_us: BTreeMap<usize, u64>,
+}
+
+impl Arrivals {
+    /// Takes a message with `bytes` of the scheduled proposer's stripes, from `index` on.
+    pub fn record_stripe(
+        &mut self,
+        proposal: &VerifiedProposal,
+        (index, bytes): (u8, usize),
+        context: &Context,
+    ) {
+        let (header, now_us) = (&proposal.header, context.now.monotonic_us);
+        let train = self.views.entry(header.get_view()).or_default().train.get_or_insert_with(|| {
+            let age_us = context.now.get_age_us(context.config.slots.get_time_ms(header.slot));
+            self.slot_ages_us.add(age_us);
+            let (region, max_us) =
+                (context.config.topology.get_region(header.get_proposer()), context.timeouts.delay_us);
+            let delay_us = self.region_delays_us.entry(region).or_insert(max_us);
+            *delay_us = (*delay_us + MAX_DELAY_INCREASE_US).min(max_us).min(age_us.max(0) as u64);
+            StripeTrain {
+                delay_us: *delay_us,
+                body_bytes: proposal.layout.body_bytes.into(),
+                first_bytes: bytes as u64,
+                total_bytes: 0,
+                indices: Vec::new(),
+                first_at_us: now_us,
+                last_at_us: now_us,
+            }
+        });
+        if !train.is_complete() && !train.indices.contains(&index) {
+            train.indices.push(index);
+            (train.total_bytes, train.last_at_us) = (train.total_bytes + bytes as u64, now_us);
+        }
+    }
+
+    /// `due_at_us` is the time at which the proposal of the current `view` is due. Returns the measurement of an
+    /// earlier view's block, once for each.
+    pub fn take_delivery(
+        &mut self,
+        (view, due_at_us): (View, u64),
+        proposals: &Proposals,
+        context: &Context,
+    ) -> Option<Delivery> {
+        let now_us = context.now.monotonic_us;
+        self.views.entry(view).or_default().due_at_us = Some(due_at_us);
+        while self.views.first_key_value().is_some_and(|(&first, _)| first + (HISTORY_LENGTH as u64) < view) {
+            self.views.pop_first();
+        }
+        self.views.range_mut(..view).find_map(|(&ended, times)| {
+            if times.delivered_at_us.is_some()
+                || (ended + 1 == view && proposals.get_arrival(ended) != Arrival::Complete)
+            {
+                return None;
+            }
+            times.delivered_at_us = Some(now_us);
+            let own = proposals
+                .iter_blocks(ended)
+                .find(|block| block.header.get_proposer() == context.config.index);
+            let train = times.train.as_ref().filter(|_| own.is_none());
+            let start_us = times.due_at_us.into_iter().chain(train.map(|train| train.first_at_us)).min()?;
+            Some(Delivery {
+                body_bytes: own
+                    .map(|block| block.body.len() as u64)
+                    .or(train.map(|train| train.body_bytes))?,
+                duration_us: now_us.saturating_sub(start_us),
+                dispersion_us: train.and_then(|train| train.get_dispersion_us(now_us)),
+                delay_us: train.map_or(0, |train| train.delay_us),
+                is_own: own.is_some() && context.config.validator_count > 1,
+            })
+        })
+    }
+
+    /// Notes the preliminary certificate of the block of `view`.
+    pub fn record_certificate(&mut self, view: View, now_us: u64) {
+        if let Some(delivered_at_us) = self.views.get(&view).and_then(|times| times.delivered_at_us) {
+            self.vote_rounds_us.add((now_us - delivered_at_us) as i64);
+        }
+    }
+
+    /// The duration of a round of votes, which carries no payload.
+    pub fn get_vote_round_us(&self) -> u64 {
+        self.vote_rounds_us.get_percentile(25) as u64
+    }
+
+    /// How long after its slot on this validator's wall clock a block is sealed, if the delay does not explain when
+    /// blocks arrive. That clock is then wrong, or all views are late.
+    pub fn get_sealing_offset_us(&self, max_delay_us: u64) -> i64 {
+        let offset_us = self.slot_ages_us.get_percentile(50) - max_delay_us as i64 * 2 / 3;
+        if offset_us.unsigned_abs() > max_delay_us { offset_us } else { 0 }
+    }
+}

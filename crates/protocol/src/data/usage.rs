@@ -1,0 +1,77 @@
+//! How the latest prepared blocks were filled, and how fast they followed each other.
+
+use std::collections::VecDeque;
+
+use tiercert_types::Slot;
+
+use crate::timeouts::Timeouts;
+
+const BLOCK_COUNT: usize = 6;
+/// This validator's part of the blocks is computed as if they held this much more of its own.
+const PRIOR_BYTES: usize = 16 << 10;
+/// While blocks are full, the inclusion clock runs this many times slower.
+const FULL_BLOCK_SLOWDOWN: u64 = 4;
+
+#[derive(Default)]
+pub struct BlockUsage {
+    pub slot: Slot,
+    pub body_bytes: usize,
+    /// The part that this validator's clients submitted.
+    pub local_bytes: usize,
+    /// The part that this validator offered to proposers.
+    pub offered_bytes: usize,
+}
+
+pub struct Usage {
+    timeouts: Timeouts,
+    /// The latest first.
+    blocks: VecDeque<BlockUsage>,
+    /// The monotonic time at which the latest block was recorded, and the inclusion clock at that time.
+    recorded_at_us: (u64, u64),
+    is_full: bool,
+}
+
+impl Usage {
+    pub fn new(timeouts: Timeouts) -> Self {
+        Self { timeouts, blocks: VecDeque::new(), recorded_at_us: (0, 0), is_full: false }
+    }
+
+    pub fn is_new(&self, slot: Slot) -> bool {
+        self.blocks.front().map_or(0, |block| block.slot) < slot
+    }
+
+    /// A full block has `limit` bytes.
+    pub fn record_block(&mut self, block: BlockUsage, limit: usize, now_us: u64) {
+        self.recorded_at_us = (now_us, self.get_inclusion_clock_us(now_us));
+        self.blocks.truncate(BLOCK_COUNT - 1);
+        self.blocks.push_front(block);
+        self.is_full = self.get_peak_bytes(|block| block.body_bytes) >= limit / 2;
+    }
+
+    /// The time in which blocks could have taken a transaction. This clock stops while the next block is overdue, so
+    /// no timeout on it expires because the whole cluster is slow.
+    pub fn get_inclusion_clock_us(&self, now_us: u64) -> u64 {
+        let view_us = self.timeouts.block_interval_us.max(3 * self.timeouts.delay_us);
+        let elapsed_us = (now_us - self.recorded_at_us.0).min(view_us);
+        self.recorded_at_us.1 + elapsed_us / if self.is_full { FULL_BLOCK_SLOWDOWN } else { 1 }
+    }
+
+    /// The expected time between two blocks.
+    pub fn get_period_us(&self) -> u64 {
+        let pairs = self.blocks.iter().zip(self.blocks.iter().skip(1));
+        let slot_count = pairs.map(|(later, earlier)| later.slot.saturating_sub(earlier.slot)).min();
+        slot_count.unwrap_or(1).max(1) * self.timeouts.block_interval_us
+    }
+
+    /// The maximum of `get_bytes` over the latest blocks. A single block may be empty although transactions wait.
+    pub fn get_peak_bytes(&self, get_bytes: impl Fn(&BlockUsage) -> usize) -> usize {
+        self.blocks.iter().take(BLOCK_COUNT / 2).map(get_bytes).max().unwrap_or(0)
+    }
+
+    /// The bytes that this validator's clients can expect in a block of `limit` bytes.
+    pub fn scale_local_part(&self, limit: usize) -> usize {
+        let local_bytes: usize = self.blocks.iter().map(|block| block.local_bytes).sum();
+        let body_bytes: usize = self.blocks.iter().map(|block| block.body_bytes).sum();
+        limit * (local_bytes + PRIOR_BYTES) / (body_bytes + PRIOR_BYTES)
+    }
+}
