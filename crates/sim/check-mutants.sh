@@ -34,13 +34,16 @@ while IFS=$'\t' read -r name property promise; do
     printf '%s\n' "${source_text/"$original"/"$replacement"}" >"$copy/crates/$file"
     edited_files+=("$file")
   done < <(grep "^$name"$'\t' "$table")
-  (cd "$copy" && cargo build --quiet --profile simulation -p tiercert-sim --target-dir target)
   echo "$name"
-  printf '  all checks:    '
-  find_violation "$property" || status=1
-  if [[ $promise != - ]]; then
-    printf '  promises only: '
-    find_violation "$promise" --promises-only || status=1
+  if (cd "$copy" && cargo build --quiet --profile simulation -p tiercert-sim --target-dir target); then
+    printf '  all checks:    '
+    find_violation "$property" || status=1
+    if [[ $promise != - ]]; then
+      printf '  promises only: '
+      find_violation "$promise" --promises-only || status=1
+    fi
+  else
+    echo "  DOES NOT COMPILE" && status=1
   fi
   for file in "${edited_files[@]}"; do
     cp "crates/$file" "$copy/crates/$file"

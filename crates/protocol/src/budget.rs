@@ -33,7 +33,7 @@ pub enum Account {
     Requests,
     /// Requests for blocks and stripes: 25 MB/s.
     Transfers,
-    /// Large messages that were rejected. A refused peer's large messages are dropped unread.
+    /// Large messages that were rejected or held. A refused peer's large messages are dropped unread.
     Unneeded,
     /// Gathering, signing and verifying for surveys.
     Surveys,

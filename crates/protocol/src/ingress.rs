@@ -79,6 +79,9 @@ impl Ingress<'_> {
                 self.budget.charge_work(account, sender, cost_us, now_us);
             }
             require(self.is_well_formed(sender, &message), Invalid)?;
+            if is_large && self.has_all_stripes(&message) {
+                self.budget.charge_work(Account::Unneeded, sender, cost_us, now_us);
+            }
             if let Message::Final { proof, .. } = &message {
                 self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, context);
             }
@@ -96,6 +99,15 @@ impl Ingress<'_> {
             self.budget.charge_work(Account::Unneeded, sender, cost_us, now_us);
         }
         None
+    }
+
+    /// Whether `message` has stripes that are all held. Its announcement may still be needed.
+    fn has_all_stripes(&self, message: &Message) -> bool {
+        let Message::Stripes { proposal, stripes, .. } = message else { return false };
+        let assembly = self.proposals.get_assembly(&proposal.header);
+        assembly.is_some_and(|held| {
+            stripes.iter().all(|(index, _)| held.get_stripe(usize::from(*index)).is_some())
+        })
     }
 
     /// Checks what depends only on the validator set: sizes, and for whom `sender` may speak.

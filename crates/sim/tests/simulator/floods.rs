@@ -1,6 +1,6 @@
 //! What f validators can cause together: checks, answers and delay.
 
-use tiercert_protocol::Message;
+use tiercert_protocol::{BlockParts, Message};
 use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Violation};
 use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View};
 
@@ -102,6 +102,24 @@ fn answers_to_all_peers_stay_below_30_mb_a_second_and_reach_a_correct_one() -> T
         simulation.deliver_message(to_index(2), 0, request.clone());
         simulation.run_for(0)?;
         assert!(heights.borrow().len() >= 16, "the answer has the heights {heights:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn large_messages_of_a_peer_are_dropped_unread_after_100_mb_of_unneeded_ones() -> TestResult {
+    let mut simulation = start_cluster(build_config(7, &[1, 4]))?;
+    let block = BlockParts { header: Default::default(), metadata: Vec::new(), body: vec![0; 2 << 20] };
+    for _ in 0..50 {
+        simulation.inject_message(to_index(1), 0, Message::Block(block.clone()));
+        simulation.run_for(0)?;
+    }
+    // The sender of a malformed message is blamed if that is read.
+    for (sender, delay_count, expected) in [(1, 20_000, &[][..]), (4, 20_000, &[4]), (1, 20, &[1, 4])] {
+        let malformed = Message::ProbeReply { sent_at_us: 0, delays_us: vec![0; delay_count] };
+        simulation.inject_message(to_index(sender), 0, malformed);
+        simulation.run_for(0)?;
+        assert_eq!(get_diagnostics(&simulation, 0).statistics.blamed, expected);
     }
     Ok(())
 }
