@@ -33,7 +33,24 @@ Other processes saturated the host in the first run, so it says nothing about th
 the other five (full p50 359 to 364 ms), so about 140 ms of the old transaction latency was the harness's own queue.
 The 10,000 subscribers, each with its own connection, took about 0.4 of those cores.
 
-## Calibration on a busy machine
+## Where the harness's own CPU goes
 
-Runs that calibrated while other builds were running chose widths of 5, 6 and 7 for the same 5 ms. Runs that are compared
-must set `combine.share_width`, and a run over several hosts demands it.
+Timings here are from a 32-core machine that other builds shared, and are for steering only.
+
+At 48 validators and 1,000 transactions a second it used 0.49 cores: load 74%, observers 20%, subscribers 3%, probes 2%. A transaction costs 0.38 ms at
+4,000 a second and 0.26 ms at 25,000, spread flatly over the HTTP client, `malloc` (up to 25%) and wake-ups. No function was worth removing. Rejected
+without a trial: one certificate cache for all observers, which would take the verification out of five of the six latencies, and a
+coarser dispatch timer, which would add to every transaction's. So this cost was not cut. 50,000 a second need about 15 cores, or 0.6 on each of 24 hosts;
+on this one machine, saturated, the generators got 2.7 cores and nearly every transaction timed out.
+
+Splitting the generators by entry validator left the busiest entry, 13% of a Zipf load, on one thread. Entries now span threads by their share.
+
+With 1,000 validators that never start (`faults.0.target.fraction=1`), alternately, at a load average above 200:
+
+| Phase | Before (s) | After (s) |
+|---|---|---|
+| Audit and deletion, with 64 threads deleting | 12.9; 8.1; 10.7 | 4.5; 3.5; 3.4 |
+| Preparation, without `syncfs` unless `--start-at` needs it | 3.7; 6.0; 6.6 | 6.2; 6.8; 7.3 |
+
+Preparation waits for the disk, and showed no gain. Its "after" also has the new calibration, whose moves between cores wait under such a load.
+At a load average of 50 it took 2.2 s.

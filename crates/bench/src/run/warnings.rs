@@ -8,8 +8,10 @@ use crate::{plan::Plan, scenario::Scenario};
 /// A rough model of a validator's CPU time for a block. By it, 1,000 in `individual` mode need 24 cores.
 const BASE_CPU_MS: f64 = 7.5;
 const CPU_MS_PER_TRANSACTION: f64 = 0.002;
+/// What the harness needs to send a transaction and to verify its proof.
+const SENDER_CPU_MS_PER_TRANSACTION: f64 = 0.3;
 /// The part of all shares that a certificate needs.
-const CHECKED_SHARE_FRACTION: f64 = 0.67;
+const CHECKED_SHARE_FRACTION: f64 = 2.0 / 3.0;
 
 /// `plans` differ only in their size, mode and seed. `host` has `core_count` cores.
 pub(super) fn list_warnings(plans: &[Plan], host: usize, core_count: usize) -> Vec<String> {
@@ -43,7 +45,9 @@ pub(super) fn list_warnings(plans: &[Plan], host: usize, core_count: usize) -> V
 
 fn estimate_core_count(scenario: &Scenario, validator_count: usize) -> usize {
     let interval_ms = scenario.block_interval_ms as f64;
-    let transaction_ms = CPU_MS_PER_TRANSACTION * scenario.load.transactions_per_second * interval_ms / 1e3;
+    let transaction_count = scenario.load.transactions_per_second * interval_ms / 1e3;
+    let transaction_ms = transaction_count
+        * (CPU_MS_PER_TRANSACTION + SENDER_CPU_MS_PER_TRANSACTION / scenario.validators as f64);
     let share_ms = match scenario.combine.mode {
         CombineMode::Individual => CHECKED_SHARE_FRACTION * scenario.combine.share_cost_ms,
         _ => 0.0,
