@@ -94,7 +94,7 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
     info!("stopping the validators");
     let killed_indices = cluster.shut_down();
     if !killed_indices.is_empty() {
-        warn!("{} validators did not stop on SIGTERM in time, and were killed", killed_indices.len());
+        warn!("{} validators did not stop on SIGINT in time, and were killed", killed_indices.len());
     }
     result
 }

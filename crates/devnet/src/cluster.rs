@@ -19,7 +19,7 @@ use crate::{Error, Exit, Layout, Result, fetch_status, is_ready, process::start_
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long `wait_until_saving` waits for the remaining validators after a block is saved.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(20);
-/// The time between SIGTERM and SIGKILL.
+/// The time between SIGINT and SIGKILL.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of validators that `fetch_saved_height` asks.
 const STATUS_SAMPLE_COUNT: usize = 3;
@@ -216,10 +216,10 @@ impl Cluster {
         Ok(manifest)
     }
 
-    /// Stops every process with SIGTERM, and returns the validators that needed SIGKILL 5 s later.
+    /// Stops every process with SIGINT, and returns the validators that needed SIGKILL 5 s later.
     pub fn shut_down(&mut self) -> Vec<u32> {
         let indices = self.get_running_indices();
-        self.send_signal(&indices, Signal::TERM);
+        self.send_signal(&indices, Signal::INT);
         self.resume(&indices);
         let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
         while !self.children.is_empty() && Instant::now() < deadline {

@@ -28,7 +28,7 @@ const MAX_BATCH_LENGTH: usize = 64;
 pub struct Channels {
     pub commands: mpsc::Receiver<Command>,
     pub completions: mpsc::Receiver<Completion>,
-    /// The runtime of the `http` thread delivers them.
+    /// SIGINT and SIGTERM. The runtime of the `http` thread delivers them.
     pub stop_signals: [Signal; 2],
 }
 
@@ -66,12 +66,26 @@ impl Driver {
         let mut context = task::Context::from_waker(&waker);
         // The first poll registers the waker with each channel.
         waker.wake_by_ref();
+        let mut is_stopping = false;
         loop {
             self.advance();
+            if self.validator.has_handed_over() {
+                return Ok(());
+            }
             self.network.wait_for_work(self.clock.get_wake_instant(self.validator.get_deadline_us()));
             if notifier.take_notification() {
-                if channels.stop_signals.iter_mut().any(|signal| signal.poll_recv(&mut context).is_ready()) {
+                let [is_interrupted, is_terminated] =
+                    channels.stop_signals.each_mut().map(|signal| signal.poll_recv(&mut context).is_ready());
+                if is_interrupted || (is_terminated && std::mem::replace(&mut is_stopping, true)) {
                     return Ok(());
+                }
+                if is_terminated {
+                    tracing::info!(
+                        "handing over roles and turns before the exit: SIGINT or a second SIGTERM ends that"
+                    );
+                    self.handle_input(Input::HandOver);
+                    // Only a poll that is pending registers the waker again.
+                    waker.wake_by_ref();
                 }
                 if let Some(sync_id) = self.log.take_completed_sync()? {
                     // The vote that waits for it leaves before any message is verified.

@@ -54,6 +54,8 @@ pub enum Input {
     },
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
+    /// The process will exit once [`Validator::has_handed_over`](crate::Validator::has_handed_over).
+    HandOver,
 }
 
 #[derive(Debug)]

@@ -18,6 +18,7 @@ mod chain;
 mod coding;
 mod config;
 mod data;
+mod handover;
 mod identity;
 mod ingress;
 mod interface;

@@ -10,9 +10,15 @@ pub const FAILURE_US: u64 = 60_000_000;
 /// Likewise after it has passed on something invalid that it need not have verified.
 pub const SUSPICION_US: u64 = 4_000_000;
 
+/// The longest wait for the others to take over, before an exit.
+pub const HANDOVER_US: u64 = 10_000_000;
+
 /// Faulty role holders can delay certificates, but not this validator's syncs. So `hedge_us` is at most these
 /// multiples of its least value and of the time of a sync, added up.
-const MAX_HEDGE_FACTORS: (u64, u64) = (4, 8);
+const MAX_HEDGE_FACTORS: (u64, u64) = (3, 8);
+
+/// On a shared disk, one sync may take this many times as long as the next.
+const MAX_SYNC_RATIO: u64 = 16;
 
 /// The latest measurements of one duration.
 #[derive(Clone, Copy, Default)]
@@ -24,10 +30,10 @@ impl Samples {
         self.0[0] = duration_us.try_into().unwrap_or(u32::MAX);
     }
 
-    /// The second highest, because one long sample may be the wait for a failover.
+    /// The third highest, because two long samples may be the wait for a failover.
     fn get_high_us(mut self) -> u64 {
         self.0.sort_unstable();
-        self.0[self.0.len() - 2].into()
+        self.0[self.0.len() - 3].into()
     }
 }
 
@@ -120,6 +126,9 @@ impl Timeouts {
     }
 
     pub fn observe_sync(&mut self, elapsed_us: u64) {
+        // A stalled validator syncs rarely, so one quick sync must show that the disk has recovered.
+        let max_us = (MAX_SYNC_RATIO * elapsed_us).max(self.delay_us).try_into().unwrap_or(u32::MAX);
+        self.sync_samples.0 = self.sync_samples.0.map(|sample_us| sample_us.min(max_us));
         self.sync_samples.insert(elapsed_us.min(self.hedge_us));
         self.apply_samples();
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_consensus::{BlockId, Verified};
+use tiercert_consensus::{BlockId, Phase, Verified};
 use tiercert_types::{
     Certificate, ClientId, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
     ValidatorIndex,
@@ -17,6 +17,7 @@ use crate::{
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
+    handover::Handover,
     ingress::Ingress,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
@@ -58,6 +59,7 @@ pub struct Validator {
     surveys: Surveys,
     readiness: Readiness,
     traces: Traces,
+    handover: Option<Handover>,
     deadline_us: u64,
     sync_started_at_us: Option<u64>,
     /// The time of the last pass, if it had no effect and no input since then has needed another.
@@ -108,6 +110,7 @@ impl Validator {
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
             settled_at: None,
+            handover: None,
             sync_started_at_us: None,
             max_backlog: 0,
             outbox: Outbox::new(config.clone(), now),
@@ -152,6 +155,7 @@ impl Validator {
                 );
                 self.settled_at = settled_at;
             }
+            Input::HandOver => self.handover = Some(Handover::new(&self.chain, &self.context)),
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -238,6 +242,7 @@ impl Validator {
     pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
         self.settled_at = None;
         match self.get_state() {
+            State::Ready if self.handover.is_some() => Err(Refusal::Syncing),
             State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.context),
             State::Syncing => Err(Refusal::Syncing),
             State::NoQuorum => Err(Refusal::NoQuorum),
@@ -256,6 +261,11 @@ impl Validator {
     /// The monotonic time at which [`State::Ready`] ends unless a new certificate arrives.
     pub fn get_ready_until_us(&self) -> u64 {
         self.readiness.get_ready_until_us()
+    }
+
+    /// Whether the others no longer rely on this validator, after [`Input::HandOver`].
+    pub fn has_handed_over(&self) -> bool {
+        self.handover.as_ref().is_some_and(|handover| handover.is_complete || !self.is_voting())
     }
 
     pub fn is_voting(&self) -> bool {
@@ -570,6 +580,9 @@ impl Validator {
                     let block = seal_block(&permit, &self.transactions, overlay, chain, context);
                     self.proposals.publish(block, permit, &self.signer, chain, context, outbox);
                 }
+                Permit::Vote(permit)
+                    if self.handover.is_some()
+                        && matches!(permit.get_statement(), Statement::Commit { .. }) => {}
                 Permit::Vote(permit) => {
                     overlay.cast_vote(permit, chain, context);
                     traces.record_vote(&permit.get_statement(), chain, context.now);
@@ -606,7 +619,10 @@ impl Validator {
     }
 
     fn advance_sync(&mut self) {
+        let is_querying = self.agreement.get_voter().get_recovery().get_phase() == Phase::Querying;
+
         let status = ViewStatus {
+            is_querying,
             has_proposal: self.proposals.get_arrival(self.chain.get_view()) != Arrival::Nothing,
             is_assembling: self.proposals.is_assembling(&self.chain),
             proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.context),
@@ -641,6 +657,10 @@ impl Validator {
     }
 
     fn advance_readiness(&mut self) {
+        if let Some(handover) = &mut self.handover {
+            handover.poll(&self.chain, &self.context, &mut self.outbox.timers);
+        }
+
         self.readiness.update(
             self.is_voting(),
             &self.surveys,

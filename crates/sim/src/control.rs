@@ -191,6 +191,11 @@ impl Simulation {
     }
 
     /// Sets the faults of the injector and `delay_ms`. They outlast restarts.
+    /// As SIGTERM does. The caller ends the process once it has handed over.
+    pub fn start_handover(&mut self, process: ProcessId) {
+        self.schedule(self.now_us, process, Event::Input(Input::HandOver));
+    }
+
     pub fn set_faults(&mut self, process: ProcessId, faults: Faults) {
         if faults.forge_probability + faults.stale_probability > 0.0 {
             self.checker.record_forger(self.processes[process].index);

@@ -29,6 +29,10 @@ impl Backoff {
     /// Returns the number of the attempt to make now. The next ones follow after 1, 1, 2, 2 and then always 3
     /// times `timeout_us`.
     pub fn poll(&mut self, timeout_us: u64, timers: &mut Timers) -> Option<u32> {
+        // The timeout may have shrunk since the last attempt.
+        if self.attempt > 0 {
+            self.due_at_us = self.due_at_us.min(timers.now.monotonic_us + MAX_GROWTH * timeout_us);
+        }
         timers.poll(self.due_at_us).then(|| {
             let attempt = self.attempt;
             let due_at_us = timers.start(timeout_us * u64::from(attempt / 2 + 1).min(MAX_GROWTH));

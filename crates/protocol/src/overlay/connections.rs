@@ -18,7 +18,8 @@ const DELAY_PROBE_VIEWS: u64 = 8;
 /// A probe round lasts this many times as long as its view has been overdue, so that a slow view causes few rounds.
 const ROUND_GROWTH: u64 = 4;
 
-/// The probes after one timeout. They go to the holders, and then to the standby candidates unless all holders answer.
+/// The probes after one timeout. They go to the holders, then to the standby candidates of those that have not answered,
+/// and then, if nobody has, to the other regions.
 #[derive(Default)]
 struct Round {
     probed: BTreeSet<ValidatorIndex>,
@@ -81,24 +82,43 @@ impl Connections {
             (self.overdue_since_us, round.end_us) = (None, round.end_us.min(now_us + timeouts.hedge_us));
         }
         let is_open = now_us < round.end_us;
-        let standby_count = if outbox.take_overdue() && !is_open {
-            let widen_at_us = Some(outbox.timers.start(timeouts.local_us));
+        let mut peers = Vec::new();
+        if outbox.take_overdue() && !is_open {
             let overdue_us = now_us - *self.overdue_since_us.get_or_insert(now_us);
             *round = Round {
                 probed: BTreeSet::new(),
-                widen_at_us,
+                widen_at_us: None,
                 end_us: now_us + (ROUND_GROWTH * overdue_us).min(FAILURE_US).max(timeouts.hedge_us),
             };
-            Some(0)
-        } else {
-            // A failure may have left a role to this validator, with hops of its own.
-            let is_changed = is_open && previous.1 != self.computed_for.1;
-            let is_due = round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some();
-            (is_changed || (is_due && self.prober.is_waiting(context))).then_some(STANDBY_COUNT)
-        };
-        if let Some(standby_count) = standby_count {
-            let mut peers = list_recipients(standby_count, &context.get_current_roles(), context);
-            peers.retain(|&peer| round.probed.insert(peer));
+            peers = list_recipients(0, &context.get_current_roles(), context);
+        } else if round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some()
+            || (is_open && previous.1 != self.computed_for.1)
+        {
+            let roles = context.get_current_roles();
+            // A failure may have left a role to this validator, whose holders are not probed yet.
+            let is_doubtful = |peer: &ValidatorIndex| {
+                !round.probed.contains(peer)
+                    || self.prober.is_waiting_for(*peer)
+                    || context.failures.is_down(*peer)
+            };
+            let routes = list_own_routes(&roles, context).into_iter();
+            let routes = routes.filter(|route| route.list_peers(0, &roles, context).iter().any(is_doubtful));
+            peers.extend(routes.flat_map(|route| route.list_peers(STANDBY_COUNT, &roles, context)));
+            if peers.iter().all(|peer| round.probed.contains(peer))
+                && self.prober.get_round_trip_us(context).is_none()
+            {
+                peers.extend(
+                    roles
+                        .regions
+                        .iter()
+                        .map(|region| region.mergers[context.config.index.as_usize() % region.mergers.len()]),
+                );
+            }
+        }
+        peers.retain(|&peer| round.probed.insert(peer));
+        if !peers.is_empty() {
+            round.widen_at_us = Some(outbox.timers.start(timeouts.local_us));
+            round.end_us = round.end_us.max(context.get_deadline_us(timeouts.pull_us));
             self.prober.send_probes(peers, context, outbox);
         }
         self.prober.poll(outbox);

@@ -63,6 +63,13 @@ impl Context {
         self.roles.update(view, latest.get_active());
     }
 
+    /// Whether the other aggregator candidates of this region are all down, so that only other regions can serve it.
+    pub fn is_isolated(&self) -> bool {
+        let candidates = &self.get_current_roles().regions[self.config.region].aggregators;
+        *candidates != [self.config.index]
+            && candidates.iter().all(|&peer| peer == self.config.index || self.failures.is_down(peer))
+    }
+
     /// Whether a vote or share of `validator` is worth a short wait.
     pub fn is_expected(&self, validator: ValidatorIndex, roles: &Roles) -> bool {
         roles.active.contains(validator) && !self.failures.is_down(validator)
@@ -115,7 +122,9 @@ impl Context {
     pub fn select_pull_peer(&self, attempt: u32) -> ValidatorIndex {
         let (roles, Config { index, shard, region, .. }) = (self.get_current_roles(), &*self.config);
         let mut candidates: Vec<_> = match attempt {
-            0..3 if roles.get_aggregator_rank(*index).is_some() => roles.iter_all_aggregators().collect(),
+            0..3 if roles.get_aggregator_rank(*index).is_some() || self.is_isolated() => {
+                roles.iter_all_aggregators().collect()
+            }
             0..3 if roles.is_combiner(*index) => roles.regions[*region].aggregators.clone(),
             0 => roles.iter_combiners(*shard).collect(),
             3 => self.config.topology.regions[*region].clone(),

@@ -68,9 +68,13 @@ impl OwnVotes {
         }
     }
 
-    /// The time since the vote for `statement` was sent.
+    /// The time since the vote for `statement` was sent, unless it had to bypass the overlay.
     pub fn get_elapsed_us(&self, statement: &Statement, context: &Context) -> Option<u64> {
-        self.votes.get(statement)?.transmission.get_elapsed_us(context)
+        self.votes
+            .get(statement)
+            .filter(|vote| vote.transmission.get_attempt() < DIRECT_ATTEMPT)?
+            .transmission
+            .get_elapsed_us(context)
     }
 
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {

@@ -1,7 +1,7 @@
 //! Finds silent candidates when progress is overdue, and measures the delays between regions.
 //!
 //! All hops are probed at once, so a mass failure costs one timeout and not one for each hop. A peer is silent only
-//! in comparison with another of its region that has answered.
+//! in comparison with another that has answered, and is no nearer.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use crate::message::Message;
 
 struct Probe {
     sent_at_us: u64,
-    /// Set by the first answer from the same region.
+    /// Set by the first answer of a peer that is no nearer.
     deadline_us: Option<u64>,
 }
 
@@ -20,31 +20,47 @@ struct Probe {
 pub struct Prober {
     /// The unanswered probes.
     probes: BTreeMap<ValidatorIndex, Probe>,
+    /// The shortest of the recent round trips, and when it was measured.
+    round_trip: Option<(u64, u64)>,
 }
 
 impl Prober {
+    /// Returns `None` unless a peer has answered recently.
+    pub fn get_round_trip_us(&self, context: &Context) -> Option<u64> {
+        let (round_trip_us, measured_at_us) = self.round_trip?;
+        (context.now.monotonic_us < measured_at_us + context.timeouts.hedge_us).then_some(round_trip_us)
+    }
+
     /// Probes those of `peers` that have no recent probe open.
     pub fn send_probes(&mut self, mut peers: Vec<ValidatorIndex>, context: &Context, outbox: &mut Outbox) {
         let sent_at_us = context.now.monotonic_us;
         self.probes.retain(|_, probe| probe.sent_at_us + 2 * context.timeouts.hedge_us > sent_at_us);
         peers.retain(|peer| *peer != context.config.index && !self.probes.contains_key(peer));
-        self.probes.extend(peers.iter().map(|&peer| (peer, Probe { sent_at_us, deadline_us: None })));
+        for &peer in &peers {
+            let round_trip_us = self
+                .get_round_trip_us(context)
+                .filter(|_| context.config.topology.get_region(peer) == context.config.region);
+            let deadline_us =
+                round_trip_us.map(|round_trip_us| sent_at_us + round_trip_us + context.timeouts.local_us);
+            self.probes.insert(peer, Probe { sent_at_us, deadline_us });
+        }
         outbox.send(peers, Message::Probe { sent_at_us });
     }
 
-    /// Whether a peer that is not known to be down has yet to answer.
-    pub fn is_waiting(&self, context: &Context) -> bool {
-        self.probes.keys().any(|&peer| !context.failures.is_down(peer))
+    pub fn is_waiting_for(&self, peer: ValidatorIndex) -> bool {
+        self.probes.contains_key(&peer)
     }
 
     /// Returns the round trip, if the reply matches a probe.
     pub fn handle_reply(&mut self, peer: ValidatorIndex, sent_at_us: u64, context: &Context) -> Option<u64> {
         self.probes.extract_if(peer..=peer, |_, probe| probe.sent_at_us == sent_at_us).next()?;
         let (topology, round_trip_us) = (&context.config.topology, context.now.monotonic_us - sent_at_us);
-        for (_, probe) in self
-            .probes
-            .iter_mut()
-            .filter(|(other, _)| topology.get_region(**other) == topology.get_region(peer))
+        if self.get_round_trip_us(context).is_none_or(|shortest_us| round_trip_us < shortest_us) {
+            self.round_trip = Some((round_trip_us, context.now.monotonic_us));
+        }
+        let regions = [topology.get_region(peer), context.config.region];
+        for (_, probe) in
+            self.probes.iter_mut().filter(|(other, _)| regions.contains(&topology.get_region(**other)))
         {
             let expected_at_us = probe.sent_at_us.max(sent_at_us) + round_trip_us;
             probe.deadline_us.get_or_insert(expected_at_us + context.timeouts.local_us);

@@ -2,7 +2,10 @@
 
 use tiercert_types::ValidatorIndex;
 
-use super::{context::Context, roles::Roles};
+use super::{
+    context::Context,
+    roles::{Roles, STANDBY_COUNT},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Route {
@@ -24,10 +27,11 @@ pub enum Route {
 }
 
 impl Route {
-    /// Returns the candidates, the same for every sender, and how many of them a sender uses at once.
+    /// Returns the candidates, and how many of them a sender uses at once. Within its region, the sender itself follows
+    /// the standby candidates.
     pub fn list_candidates(self, roles: &Roles, context: &Context) -> (Vec<ValidatorIndex>, usize) {
         let config = &context.config;
-        match self {
+        let (mut candidates, count) = match self {
             Self::Combiner => {
                 (roles.shards[config.shard].combiners.clone(), config.topology.get_combiner_count())
             }
@@ -44,8 +48,24 @@ impl Route {
                 let mergers = &roles.regions[region].mergers;
                 (mergers.iter().copied().cycle().skip(group % mergers.len()).take(mergers.len()).collect(), 1)
             }
-            Self::Coordinator { region } => (roles.regions[region].aggregators.clone(), 1),
+            Self::Coordinator { region } => {
+                // The other working aggregators are the busiest candidates.
+                let mut candidates = roles.regions[region].aggregators.clone();
+                candidates[1..].reverse();
+                let others = roles.regions.iter().enumerate().filter(|(other, _)| *other != region);
+                candidates.extend(others.map(|(_, other)| other.aggregators[0]));
+                return (candidates, 1);
+            }
+        };
+        let rank = candidates.len().min(STANDBY_COUNT + 1);
+        if self != Self::Serial
+            && config.topology.get_region(candidates[0]) == config.region
+            && !candidates[..rank].contains(&config.index)
+        {
+            candidates.retain(|&peer| peer != config.index);
+            candidates.insert(rank, config.index);
         }
+        (candidates, count)
     }
 
     /// Returns the candidates up to the last one that this validator uses, and up to `standby_count` further ones.
@@ -75,7 +95,7 @@ pub fn list_own_routes(roles: &Roles, context: &Context) -> Vec<Route> {
     if is_holder(Route::Combiner) {
         routes.push(Route::Aggregators { region: config.region });
     }
-    if roles.get_aggregator_rank(index).is_some() {
+    if roles.get_aggregator_rank(index).is_some() || context.is_isolated() {
         routes.extend(regions.clone().map(|region| Route::Aggregators { region }));
     }
     if is_holder(Route::Checker) {

@@ -12,9 +12,9 @@ use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, Valid
 use super::{context::Context, outbox::Outbox, routes::Route, transmission::Transmission};
 use crate::{config::Config, keys::Verifier, message::Message};
 
-/// The interval between two sums of a region doubles this often, up to `batch_us`. The first shards of the last
-/// region often complete the quorum.
-const DOUBLING_COUNT: u32 = 3;
+/// A region's sum is sent at once whenever it has grown by this percentage, since the first shards of the last region
+/// often complete the quorum. Smaller additions wait, for a time that grows to `batch_us`.
+const GROWTH_PERCENTAGE: usize = 80;
 
 pub fn build_single_aggregate(config: &Config, signer: ValidatorIndex, signature: Signature) -> Aggregate {
     Aggregate { signers: Bitmap::from_indices(config.validator_count, [signer]), signature }
@@ -46,7 +46,7 @@ struct RegionSum {
     verified: Option<Aggregate>,
     is_changed: bool,
     verify_at_us: u64,
-    sum_count: u32,
+    small_sum_count: u32,
     /// By destination.
     transmissions: BTreeMap<usize, Transmission>,
 }
@@ -138,24 +138,24 @@ impl QuorumTally {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<()> {
-        let sum = self
-            .sums
-            .get_mut(&origin)
-            .filter(|sum| sum.is_changed && outbox.timers.poll(sum.verify_at_us))?;
+        let sum = self.sums.get_mut(&origin).filter(|sum| sum.is_changed)?;
         let sent_count = sum.verified.as_ref().map_or(0, |sum| sum.signers.count());
         sum.is_changed = false;
         let keys = self.select_parts(Some(origin), sent_count + 1, context)?;
         let (sum, parts) =
             (self.sums.get_mut(&origin)?, keys.iter().map(|key| &self.parts[key]).collect::<Vec<_>>());
-        let vote_count = parts.iter().map(|part| part.signers.count()).sum();
-        if !status.is_worth_verifying(vote_count, context.config.topology.regions[origin].len()) {
+        let vote_count: usize = parts.iter().map(|part| part.signers.count()).sum();
+        let is_urgent = !matches!(status.statement, Statement::Store { .. });
+        let has_grown = is_urgent && 100 * (vote_count - sent_count) >= GROWTH_PERCENTAGE * sent_count;
+        if !status.is_worth_verifying(vote_count, context.config.topology.regions[origin].len())
+            || !(has_grown || outbox.timers.poll(sum.verify_at_us))
+        {
             sum.is_changed = true;
             return None;
         }
-        let is_urgent = !matches!(status.statement, Statement::Store { .. });
-        let shift = if is_urgent { DOUBLING_COUNT.saturating_sub(sum.sum_count) } else { 0 };
-        (sum.verify_at_us, sum.sum_count) =
-            (context.get_deadline_us(context.timeouts.batch_us >> shift), sum.sum_count + 1);
+        sum.small_sum_count += u32::from(!has_grown);
+        let shift = if is_urgent { 2_u32.saturating_sub(sum.small_sum_count) } else { 0 };
+        sum.verify_at_us = context.get_deadline_us(context.timeouts.batch_us >> shift);
         let aggregation = verifier.aggregate(&status.statement, &parts);
         if let Some(aggregate) = aggregation.aggregate.filter(|sum| sum.signers.count() > sent_count) {
             sum.verified = Some(aggregate);

@@ -56,7 +56,10 @@ impl Transmission {
     ) -> Vec<ValidatorIndex> {
         if is_timed {
             let (now_us, timeout_us) = (context.now.monotonic_us, context.timeouts.hedge_us);
-            let (_, backoff) = self.timer.get_or_insert((now_us, Backoff::starting_at(now_us + timeout_us)));
+            let (started_at_us, backoff) = self.timer.get_or_insert((now_us, Backoff::default()));
+            if backoff.get_attempt_count() == 0 {
+                backoff.reschedule(*started_at_us + timeout_us);
+            }
             if backoff.poll(timeout_us, &mut outbox.timers).is_some() {
                 outbox.report_overdue();
                 self.mark_changed();

@@ -54,6 +54,8 @@ fn select_holder(block_hash: Hash, attempt: u32, chain: &Chain, context: &Contex
 /// What the validator knows of its current view beyond the chain.
 #[derive(Clone, Copy)]
 pub struct ViewStatus {
+    /// Whether the validator waits for the answers of its start, which bring the latest certificates.
+    pub is_querying: bool,
     pub has_proposal: bool,
     /// Whether the stripes of a proven block are being pulled.
     pub is_assembling: bool,
@@ -66,7 +68,7 @@ pub struct ViewStatus {
 pub struct PendingFetcher {
     /// The peer that last supplied a new certificate. It is asked first, which passes over failed combiners.
     pub source: Option<ValidatorIndex>,
-    view: Pull<(View, bool)>,
+    view: Pull<(View, bool, bool)>,
     proof: Pull<View>,
     certificates: Pull<(Height, Height)>,
     block: Pull<Hash>,
@@ -90,11 +92,17 @@ impl PendingFetcher {
         let (view, timeouts, windows) = (chain.get_view(), context.timeouts, chain.get_windows());
         let first_delay_us = match status.has_proposal {
             true => timeouts.hedge_us,
+            false if context.is_isolated() => 0,
             false => {
                 status.proposal_time_us.saturating_sub(context.now.monotonic_us) + timeouts.pull_us * 3 / 2
             }
         };
-        let view_attempt = self.view.poll(Some((view, status.has_proposal)), first_delay_us, context, outbox);
+        let view_attempt = self.view.poll(
+            (!status.is_querying).then_some((view, status.has_proposal, context.is_isolated())),
+            first_delay_us,
+            context,
+            outbox,
+        );
 
         let missing_proof =
             [chain.get_missing(), status.missing].into_iter().find_map(|missing| match missing {

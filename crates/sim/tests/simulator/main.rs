@@ -7,6 +7,7 @@ mod censorship;
 mod consensus;
 mod disk_sequence;
 mod dissemination;
+mod failover;
 mod faulty_load;
 mod first_release;
 mod floods;

@@ -1,0 +1,103 @@
+//! Role holders fail, leave or change, while every new connection takes its round trips.
+
+use rand::RngExt;
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Violation};
+use tiercert_types::{Level, development::Faults};
+
+use crate::{support::*, trials::*};
+
+const VALIDATOR_COUNT: usize = 100;
+
+/// Its shards are so many that each has one combiner, as in a large set.
+fn start_sharded_cluster(
+    trial: &mut Trial,
+    validator_count: usize,
+    byzantine: &[ProcessId],
+) -> Result<Simulation, Violation> {
+    let mut config = Config {
+        seed: trial.rng.random(),
+        models_connections: true,
+        ..build_config(validator_count, byzantine)
+    };
+    config.parameters.shard_size = 10;
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(7 * SECOND + trial.rng.random_range(0..500 * MILLISECOND))?;
+    Ok(simulation)
+}
+
+fn has_handed_over(simulation: &Simulation, process: ProcessId) -> bool {
+    simulation.get_validator(process).is_some_and(|validator| validator.has_handed_over())
+}
+
+#[test]
+fn f_withholders_leave_normal_rounds_after_10_s() {
+    run_trials(4, |trial| {
+        let faulty = trial.select(0..VALIDATOR_COUNT, 33);
+        let mut simulation = start_sharded_cluster(trial, VALIDATOR_COUNT, &faulty)?;
+        faulty[..2].iter().for_each(|&process| simulation.crash(process));
+        let faults = Faults { withhold: true, ..Faults::default() };
+        faulty[2..].iter().for_each(|&process| simulation.set_faults(process, faults.clone()));
+        simulation.run_for(10 * SECOND)?;
+        let observers = list_others(&simulation, &faulty);
+        let rounds = measure_rounds(&mut simulation, &observers, 8 * SECOND)?;
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 1500);
+        trial.record_figure("missed slots", rounds.missed_slot_count as u64, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn validators_that_hand_over_before_they_stop_cost_no_slot() {
+    run_trials(4, |trial| {
+        let mut simulation = start_sharded_cluster(trial, VALIDATOR_COUNT, &[])?;
+        let (mut stopping, start_us) = (trial.select(0..VALIDATOR_COUNT, 8), simulation.get_time_us());
+        let observers = list_others(&simulation, &stopping);
+        stopping.iter().for_each(|&process| simulation.start_handover(process));
+        for _ in 0..160 {
+            simulation.run_for(50 * MILLISECOND)?;
+            let stopped: Vec<_> =
+                stopping.extract_if(.., |process| has_handed_over(&simulation, *process)).collect();
+            stopped.into_iter().for_each(|process| simulation.crash(process));
+        }
+        assert!(stopping.is_empty(), "{stopping:?} have not handed over after 8 s");
+        let rounds = measure_past_rounds(&mut simulation, &observers, Level::Full, start_us)?;
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 450);
+        trial.record_figure("missed slots", rounds.missed_slot_count as u64, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn handover_ends_early_if_the_chain_stalls() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    (0..4).for_each(|process| simulation.start_handover(process));
+    let is_complete = |simulation: &Simulation| (0..4).all(|process| has_handed_over(simulation, process));
+    simulation.wait_until("all have handed over", 2 * SECOND, is_complete).map(drop)
+}
+
+#[test]
+fn regular_change_of_roles_slows_no_round() {
+    run_trials(1, |trial| {
+        let mut simulation = start_sharded_cluster(trial, 130, &[])?;
+        let (aggregators, all) =
+            (get_diagnostics(&simulation, 0).roles.aggregators, list_others(&simulation, &[]));
+        let rounds = measure_rounds(&mut simulation, &all, 10 * SECOND)?;
+        assert_ne!(get_diagnostics(&simulation, 0).roles.aggregators, aggregators);
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 345);
+        Ok(())
+    });
+}
+
+/// The quorum needs the one validator that is left of the first region.
+#[test]
+fn last_validator_of_a_region_takes_all_its_roles() {
+    run_trials(4, |trial| {
+        let mut simulation = start_sharded_cluster(trial, VALIDATOR_COUNT, &[])?;
+        let silent = trial.select(0..34, 33);
+        silent.iter().for_each(|&process| simulation.pause(process));
+        let observers = list_others(&simulation, &silent);
+        let rounds = measure_rounds(&mut simulation, &observers, 8 * SECOND)?;
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 3000);
+        Ok(())
+    });
+}
