@@ -1,6 +1,7 @@
 //! Cuts a block body into stripes with a systematic Reed-Solomon code over GF(2^8).
 //!
-//! The data stripes come first and hold the body itself. Any `data_count` of all stripes restore it.
+//! The data stripes come first and hold the body itself. A large body has several *segments*, each with its
+//! own parity. A relay can then pass on its stripe of one while the proposer uploads the next.
 
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 
@@ -9,8 +10,9 @@ use bytes::Bytes;
 use reed_solomon_erasure::galois_8::ReedSolomon;
 use tiercert_types::{ByteArray, Hash, Parameters};
 
+/// In one segment.
 pub const MAX_DATA_STRIPE_COUNT: usize = 16;
-/// A region has one relay for each.
+/// Likewise, with the parity. A region has one relay for each.
 pub const MAX_STRIPE_COUNT: usize = MAX_DATA_STRIPE_COUNT + MAX_DATA_STRIPE_COUNT / 2;
 /// A validator gets at least this many stripes, each with the header and from another relay, so that it learns of a
 /// block although relays fail.
@@ -18,14 +20,15 @@ const MIN_STRIPE_COUNT: usize = 3;
 /// A body up to this size is copied, and not cut.
 const MAX_COPIED_BYTES: usize = 1024;
 const MIN_PARITY_COUNT: usize = MAX_STRIPE_COUNT - MAX_DATA_STRIPE_COUNT;
+const MAX_SEGMENT_COUNT: usize = 4;
 
 /// A set of stripe indices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StripeSet(u32);
+pub struct StripeSet(u128);
 
 impl StripeSet {
     pub fn below(end: usize) -> Self {
-        (0..end).collect()
+        Self((1 << end) - 1)
     }
 
     pub fn contains(self, index: usize) -> bool {
@@ -41,7 +44,7 @@ impl StripeSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> {
-        (0..(u32::BITS - self.0.leading_zeros()) as usize).filter(move |&index| self.contains(index))
+        (0..(u128::BITS - self.0.leading_zeros()) as usize).filter(move |&index| self.contains(index))
     }
 }
 
@@ -102,7 +105,10 @@ fn choose_data_count(body_bytes: usize, parameters: &Parameters) -> usize {
     if is_whole || body_bytes <= MAX_COPIED_BYTES.min(parameters.stripe_bytes) {
         return 1;
     }
-    body_bytes.div_ceil(parameters.stripe_bytes).clamp(MIN_STRIPE_COUNT, MAX_DATA_STRIPE_COUNT)
+    // Each message lists the hashes of all stripes, so further segments have stripes of at least twice the size.
+    let stripe_count = body_bytes.div_ceil(parameters.stripe_bytes);
+    let segment_count = (stripe_count / (2 * MAX_DATA_STRIPE_COUNT)).clamp(1, MAX_SEGMENT_COUNT);
+    segment_count * stripe_count.clamp(MIN_STRIPE_COUNT, MAX_DATA_STRIPE_COUNT)
 }
 
 impl StripeLayout {
@@ -120,39 +126,81 @@ impl StripeLayout {
     /// relays, so there is at most one such stripe for each of the `region_size` validators of a region.
     pub fn encode(body: &Bytes, parameters: &Parameters, region_size: usize) -> (Self, Vec<Bytes>) {
         let data_count = choose_data_count(body.len(), parameters);
-        let parity_count = (2 * data_count).clamp(MIN_PARITY_COUNT, MAX_STRIPE_COUNT - data_count);
+        let width = data_count.min(MAX_DATA_STRIPE_COUNT);
+        let parity_count = (2 * width).clamp(MIN_PARITY_COUNT, MAX_STRIPE_COUNT - width);
         if data_count == 1 {
             let copy_count = if body.len() <= MAX_COPIED_BYTES { parity_count } else { MIN_STRIPE_COUNT };
             let stripes = vec![body.clone(); 1 + copy_count.min(region_size)];
             return (Self::new(body, 1, &stripes), stripes);
         }
 
-        let stripe_count = data_count + parity_count.min(region_size);
-        let stripe_bytes = body.len().div_ceil(data_count);
-        let mut buffer = vec![0; stripe_count * stripe_bytes];
+        let (parity_count, stripe_bytes) = (parity_count.min(region_size), body.len().div_ceil(data_count));
+        let mut buffer = vec![0; (data_count + data_count / width * parity_count) * stripe_bytes];
         buffer[..body.len()].copy_from_slice(body);
-        build_codec(data_count, stripe_count)
-            .encode(buffer.chunks_mut(stripe_bytes).collect::<Vec<_>>())
-            .expect("the stripes have one size");
+        let (codec, (data, parity)) =
+            (build_codec(width, width + parity_count), buffer.split_at_mut(data_count * stripe_bytes));
+        for (data, parity) in
+            data.chunks_mut(width * stripe_bytes).zip(parity.chunks_mut(parity_count * stripe_bytes))
+        {
+            let stripes = data.chunks_mut(stripe_bytes).chain(parity.chunks_mut(stripe_bytes));
+            codec.encode(Vec::from_iter(stripes)).expect("the stripes have one size");
+        }
         let buffer = Bytes::from(buffer);
         let stripes: Vec<_> = buffer.chunks(stripe_bytes).map(|stripe| buffer.slice_ref(stripe)).collect();
         (Self::new(body, data_count, &stripes), stripes)
     }
 
     pub fn is_well_formed(&self) -> bool {
+        let segment_count = self.count_segments();
         (1..=self.hashes.len()).contains(&self.get_data_count())
-            && self.hashes.len() <= MAX_STRIPE_COUNT
+            && segment_count <= MAX_SEGMENT_COUNT
+            && (segment_count == 1 || self.get_data_count().is_multiple_of(MAX_DATA_STRIPE_COUNT))
+            && self.hashes.len().is_multiple_of(segment_count)
+            && self.hashes.len() <= segment_count * MAX_STRIPE_COUNT
             && (self.data_count == 1 || self.body_bytes > 0)
     }
 
     /// Whether the stripes are small enough to relay. Correct proposers differ while `stripe_bytes` is being changed.
     pub fn is_relayable(&self, parameters: &Parameters) -> bool {
         self.body_bytes as usize <= MAX_COPIED_BYTES
-            || 3 * self.get_data_count() >= choose_data_count(self.body_bytes as usize, parameters)
+            || 3 * self.get_data_count()
+                >= choose_data_count(self.body_bytes as usize, parameters).min(MAX_DATA_STRIPE_COUNT)
     }
 
     pub fn get_data_count(&self) -> usize {
         self.data_count.into()
+    }
+
+    fn count_segments(&self) -> usize {
+        self.get_data_count().div_ceil(MAX_DATA_STRIPE_COUNT)
+    }
+
+    /// The numbers of data stripes and of parity stripes in one segment.
+    pub fn get_segment_shape(&self) -> (usize, usize) {
+        let (data_count, segment_count) = (self.get_data_count(), self.count_segments());
+        (data_count / segment_count, (self.hashes.len() - data_count) / segment_count)
+    }
+
+    /// The position of stripe `index` in its segment, which decides its relays.
+    pub fn get_position(&self, index: usize) -> usize {
+        let (width, parity_count) = self.get_segment_shape();
+        index.checked_sub(self.get_data_count()).map_or(index % width, |offset| width + offset % parity_count)
+    }
+
+    pub fn iter_segments(&self) -> impl Iterator<Item = StripeSet> {
+        let (width, parity_count) = self.get_segment_shape();
+        let get_range = |start, count| StripeSet::below(start + count) - StripeSet::below(start);
+        (0..self.count_segments()).map(move |segment| {
+            get_range(segment * width, width)
+                | get_range(self.get_data_count() + segment * parity_count, parity_count)
+        })
+    }
+
+    /// The number of stripes that restore the body together with the `held` ones.
+    pub fn count_needed(&self, held: StripeSet) -> usize {
+        self.iter_segments()
+            .map(|segment| self.get_segment_shape().0.saturating_sub((segment & held).count()))
+            .sum()
     }
 
     pub fn get_stripe_bytes(&self) -> usize {
@@ -173,19 +221,24 @@ impl StripeLayout {
         stripe.len() == self.get_stripe_bytes() && Self::hash_stripe(stripe) == self.hashes[index]
     }
 
-    /// Returns the body from at least `data_count` authentic `stripes`. It also fills in the stripes that are spread, as slices
+    /// Returns the body from enough authentic `stripes`. It also fills in the stripes that are spread, as slices
     /// of the body's buffer so that the data is held once.
     pub fn decode(&self, stripes: &mut [Option<Bytes>]) -> Result<Bytes, InconsistentStripes> {
         let (data_count, stripe_bytes) = (self.get_data_count(), self.get_stripe_bytes());
         let missing: Vec<_> = (0..data_count).filter(|&index| stripes[index].is_none()).collect();
-        let mut data: Vec<_> = stripes.iter().flatten().take(data_count).cloned().collect();
-        if data_count > 1 && !missing.is_empty() {
-            let mut restored: Vec<_> =
-                stripes.iter().map(|stripe| stripe.as_deref().map(<[u8]>::to_vec)).collect();
-            build_codec(data_count, stripes.len())
+        let (width, mut data) = (self.get_segment_shape().0, Vec::new());
+        for segment in self.iter_segments() {
+            let held = Vec::from_iter(segment.iter().map(|index| stripes[index].clone()));
+            if width == 1 || held[..width].iter().all(Option::is_some) {
+                data.extend(held.into_iter().flatten().take(width));
+                continue;
+            }
+            let mut restored =
+                Vec::from_iter(held.iter().map(|stripe| stripe.as_deref().map(<[u8]>::to_vec)));
+            build_codec(width, held.len())
                 .reconstruct_data(&mut restored)
                 .expect("enough stripes of one size are held");
-            data = restored.into_iter().take(data_count).flatten().map(Bytes::from).collect();
+            data.extend(restored.into_iter().take(width).flatten().map(Bytes::from));
         }
         if !missing.iter().all(|&index| self.matches_stripe(index, &data[index])) {
             return Err(InconsistentStripes);
@@ -211,7 +264,7 @@ mod tests {
         (0..length).map(|offset| (offset * 31 % 251) as u8).collect()
     }
 
-    fn keep_stripes(stripes: &[Bytes], mask: u32) -> Vec<Option<Bytes>> {
+    fn keep_stripes(stripes: &[Bytes], mask: u128) -> Vec<Option<Bytes>> {
         stripes
             .iter()
             .enumerate()
@@ -227,7 +280,7 @@ mod tests {
             let (layout, stripes) = StripeLayout::encode(&body, &parameters, 4);
             assert!(layout.is_well_formed());
             for mask in
-                (0..1u32 << stripes.len()).filter(|mask| mask.count_ones() == u32::from(layout.data_count))
+                (0..1u128 << stripes.len()).filter(|mask| mask.count_ones() == u32::from(layout.data_count))
             {
                 let mut held = keep_stripes(&stripes, mask);
                 assert_eq!(layout.decode(&mut held).as_ref(), Ok(&body), "{length} bytes, stripes {mask:b}");
@@ -236,6 +289,18 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn each_segment_is_restored_from_its_own_parity() {
+        let (body, parameters) =
+            (build_body(100_001), Parameters { stripe_bytes: 1024, ..Parameters::default() });
+        let (layout, stripes) = StripeLayout::encode(&body, &parameters, 5);
+        assert!(layout.is_well_formed() && layout.count_segments() == 3);
+        let held = StripeSet::from_iter((0..stripes.len()).filter(|&index| layout.get_position(index) >= 5));
+        let moved = (held - StripeSet::from_iter([21])) | StripeSet::from_iter([0]);
+        assert_eq!([held, moved].map(|held| layout.count_needed(held)), [0, 1]);
+        assert_eq!(layout.decode(&mut keep_stripes(&stripes, held.0)), Ok(body));
     }
 
     #[test]

@@ -85,7 +85,7 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             combine_mode: CombineMode::Batch,
-            max_block_bytes: 2 << 20,
+            max_block_bytes: 8 << 20,
             shard_size: 32,
             redundancy: 2,
             stripe_bytes: 16 << 10,

@@ -14,8 +14,8 @@ use crate::{
 };
 
 const MIN_MEASURED_STRIPE_COUNT: usize = 8;
-/// The most stripes that one peer gets on request, in bodies.
-const MAX_SERVED_BODY_COUNT: usize = 2;
+/// The most bodies that one peer gets on request, and that all peers on other hosts get together.
+const MAX_SERVED_BODY_COUNTS: (usize, usize) = (2, 16);
 /// A repairer of a cell announces nothing to it after this many others have.
 const MAX_CELL_ANNOUNCER_COUNT: usize = 2;
 
@@ -92,7 +92,7 @@ impl Assembly {
     }
 
     fn count_needed(&self) -> usize {
-        self.proposal.layout.get_data_count().saturating_sub((self.get_held() & self.usable).count())
+        self.proposal.layout.count_needed(self.get_held() & self.usable)
     }
 
     /// Whether enough stripes are held to restore the body.
@@ -179,6 +179,7 @@ impl Assembly {
         announced: StripeSet,
         outbox: &mut Outbox,
     ) {
+        // Only an answer goes to none but requesters.
         let is_repair = !((stripes | announced) - self.timely).is_empty()
             || recipients.iter().all(|peer| self.served_counts.contains_key(peer));
         let stripes = stripes.iter().filter_map(|index| Some((index as u8, self.get_stripe(index)?.clone())));
@@ -260,24 +261,11 @@ impl Assembly {
 
     fn relay_in_cell(&mut self, tree: &Tree, outbox: &mut Outbox) {
         let pending = tree.get_cell_stripes(tree.context.config.index) - self.relayed_in_cell;
-        let ready = pending & self.get_held();
-        if ready.is_empty() || (tree.is_bundled() && ready != pending) {
-            return;
-        }
-        self.relayed_in_cell |= ready;
-        self.send_stripes(&tree.list_members(), ready, tree, outbox);
-    }
-
-    fn send_stripes(
-        &mut self,
-        recipients: &[ValidatorIndex],
-        stripes: StripeSet,
-        tree: &Tree,
-        outbox: &mut Outbox,
-    ) {
-        let indices = Vec::from_iter(stripes.iter().take(self.proposal.layout.get_data_count()));
-        for bundle in indices.chunks(if tree.is_bundled() { self.stripes.len() } else { 1 }) {
-            self.send(recipients, bundle.iter().copied().collect(), StripeSet::default(), outbox);
+        for stripes in tree.split_into_messages(pending) {
+            if (stripes - self.get_held()).is_empty() {
+                self.relayed_in_cell |= stripes;
+                self.send(&tree.list_members(), stripes, StripeSet::default(), outbox);
+            }
         }
     }
 
@@ -295,10 +283,17 @@ impl Assembly {
         if is_query {
             return self.announce_held(vec![sender], context, outbox);
         }
+        let (tree, data_count) = (Tree::new(&self.proposal, context), self.proposal.layout.get_data_count());
+        let served = self.served_counts.iter().filter(|(peer, _)| !tree.shares_host(**peer));
+        let total_count: usize = served.map(|(_, count)| count).sum();
         let served_count = self.served_counts.entry(sender).or_default();
-        if *served_count + stripes.count() <= MAX_SERVED_BODY_COUNT * self.proposal.layout.get_data_count() {
+        if *served_count + stripes.count() <= MAX_SERVED_BODY_COUNTS.0 * data_count
+            && total_count < MAX_SERVED_BODY_COUNTS.1 * data_count
+        {
             *served_count += stripes.count();
-            self.send_stripes(&[sender], stripes, &Tree::new(&self.proposal, context), outbox);
+            for stripes in tree.split_into_messages(stripes) {
+                self.send(&[sender], stripes, StripeSet::default(), outbox);
+            }
         }
     }
 
@@ -327,6 +322,9 @@ impl Assembly {
         if self.block.is_none() || self.upload.is_some() || (self.is_announced && is_cell_served) {
             return;
         }
+        if !self.proposal.layout.is_relayable(&context.config.parameters) {
+            return;
+        }
         let tree = Tree::new(&self.proposal, context);
         if !std::mem::replace(&mut self.is_announced, true) {
             self.announce_held(tree.list_dependents(), context, outbox);
@@ -342,9 +340,9 @@ impl Assembly {
     /// Requests as many stripes as are still needed, once they are overdue.
     pub fn pull_missing(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.is_complete() {
-            let needed = (self.usable - self.get_held(), self.count_needed());
+            let stripes = (self.usable & self.get_held(), self.usable - self.get_held());
             self.pulls.poll(
-                needed,
+                stripes,
                 !self.cell_announcers.is_empty(),
                 &Tree::new(&self.proposal, context),
                 outbox,

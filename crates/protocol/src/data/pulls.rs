@@ -75,13 +75,13 @@ impl Pulls {
             + quarter_count * tree.context.timeouts.local_us / 4
     }
 
-    /// Requests `needed_count` of the `missing` stripes once they are overdue.
+    /// Requests as many `missing` stripes as complete the `held` ones, once they are overdue.
     ///
     /// Those on which others wait go first: the region's repairers, and a relay that lacks a stripe for its cell.
     /// The cell's repairers follow one by one, until one has announced that the body `is_in_cell`. Likewise across regions.
     pub fn poll(
         &mut self,
-        (missing, needed_count): (StripeSet, usize),
+        (held, missing): (StripeSet, StripeSet),
         is_in_cell: bool,
         tree: &Tree,
         outbox: &mut Outbox,
@@ -96,15 +96,14 @@ impl Pulls {
         if !self.is_overdue {
             return;
         }
-        let local = self.request_stripes(true, (missing, needed_count), tree, outbox);
+        let local = self.request_stripes(true, (held, missing), tree, outbox);
         let remote_at_us = self.get_overdue_us(6 * (rank.unwrap_or(0) + 1), tree);
-        if local.count() >= needed_count || !outbox.timers.poll(remote_at_us) {
+        if tree.proposal.layout.count_needed(held | local) == 0 || !outbox.timers.poll(remote_at_us) {
             return;
         }
-        let remote =
-            self.request_stripes(false, (missing - local, needed_count - local.count()), tree, outbox);
+        let remote = self.request_stripes(false, (held | local, missing - local), tree, outbox);
         let timeout_us = tree.context.timeouts.pull_us;
-        if (local | remote).count() < needed_count
+        if tree.proposal.layout.count_needed(held | local | remote) > 0
             && outbox.timers.poll(remote_at_us + timeout_us)
             && let Some(attempt) = self.query_backoff.poll(timeout_us, &mut outbox.timers)
         {
@@ -122,7 +121,7 @@ impl Pulls {
     fn request_stripes(
         &mut self,
         is_local: bool,
-        (missing, needed_count): (StripeSet, usize),
+        (held, missing): (StripeSet, StripeSet),
         tree: &Tree,
         outbox: &mut Outbox,
     ) -> StripeSet {
@@ -164,7 +163,12 @@ impl Pulls {
         };
         let mut choices = Vec::from_iter((missing - previous).iter().filter_map(choose_source));
         choices.sort_unstable();
-        choices.truncate(needed_count.saturating_sub(previous.count()));
+        let (layout, mut expected) = (&tree.proposal.layout, held | previous);
+        choices.retain(|(_, index, _)| {
+            let needed_count = layout.count_needed(expected);
+            expected |= StripeSet::from_iter([*index]);
+            layout.count_needed(expected) < needed_count
+        });
         choices.sort_by_key(|(_, _, position)| *position);
         for group in choices.chunk_by(|first, second| first.2 == second.2) {
             let (source, stripes) = (&mut sources[group[0].2], group.iter().map(|choice| choice.1).collect());

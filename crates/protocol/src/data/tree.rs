@@ -17,9 +17,6 @@ use crate::{
     overlay::{context::Context, roles::Roles},
 };
 
-/// A cell's relay sends its stripes in one message unless they are larger, and then each as soon as it has it.
-const MAX_BUNDLED_STRIPE_BYTES: usize = 32 << 10;
-
 /// Returns the regions that this validator reaches sooner through another one, which must have active validators.
 pub fn plan_transits(context: &Context) -> Vec<Transit> {
     let (config, roles) = (&context.config, context.get_current_roles());
@@ -57,6 +54,7 @@ impl<'a> Tree<'a> {
 
     /// The next of `relays` replaces one that refuses connections, which is the only failure that all peers see alike.
     fn select_relay(&self, relays: &[ValidatorIndex], index: usize) -> ValidatorIndex {
+        let index = self.proposal.layout.get_position(index);
         let mut candidates = (index..index + relays.len()).map(|position| relays[position % relays.len()]);
         candidates
             .find(|&relay| !self.context.failures.is_unreachable(relay))
@@ -79,9 +77,24 @@ impl<'a> Tree<'a> {
         indices.filter(|&index| self.get_relay_of_cell(self.cell, index) == Some(relay)).collect()
     }
 
-    /// Whether each relay of this validator's cell sends all its stripes in one message.
-    pub fn is_bundled(&self) -> bool {
-        self.proposal.layout.get_stripe_bytes() <= MAX_BUNDLED_STRIPE_BYTES
+    /// Splits `stripes` into those of single messages. On a crowded host, a message has all that are of one segment.
+    pub fn split_into_messages(&self, stripes: StripeSet) -> Vec<StripeSet> {
+        let has_relays = self.roles.relays.get_cell_relays(self.cell).is_some();
+        if !(has_relays && self.context.config.topology.is_host_cell(self.cell)) {
+            return stripes.iter().map(|index| StripeSet::from_iter([index])).collect();
+        }
+        self.proposal
+            .layout
+            .iter_segments()
+            .map(|segment| segment & stripes)
+            .filter(|part| !part.is_empty())
+            .collect()
+    }
+
+    /// Whether `peer` is in this validator's cell, and that is on one host.
+    pub fn shares_host(&self, peer: ValidatorIndex) -> bool {
+        let topology = &self.context.config.topology;
+        topology.get_cell(peer) == self.cell && topology.is_host_cell(self.cell)
     }
 
     /// The other members of this validator's cell that need the block. Its repairers come first, so that a relay with
@@ -102,8 +115,8 @@ impl<'a> Tree<'a> {
     pub fn list_next_relays(&self, index: usize) -> Vec<ValidatorIndex> {
         let (config, relays) = (&self.context.config, &self.roles.relays);
         let VerifiedProposal { header, layout, .. } = &*self.proposal;
-        let parity_count = layout.hashes.len() - layout.get_data_count();
-        let takes_detour = index < layout.get_data_count() + parity_count.div_ceil(3);
+        let (width, parity_count) = layout.get_segment_shape();
+        let takes_detour = layout.get_position(index) < width + parity_count.div_ceil(3);
         let origin = config.topology.get_region(header.get_proposer());
         let get_upstream =
             |region| self.proposal.find_transit(region).filter(|_| takes_detour).unwrap_or(origin);

@@ -77,7 +77,7 @@ mod tests {
 
     #[test]
     fn acknowledgements_and_timeouts_move_the_window() {
-        let (layout, _) = StripeLayout::encode(&vec![1; 1 << 20].into(), &Parameters::default(), 100);
+        let (layout, _) = StripeLayout::encode(&vec![1; 4 << 20].into(), &Parameters::default(), 100);
         let (mut upload, mut timers) = (Upload::new(&layout), Timers::new(Time::default()));
         let mut release = |acknowledged: &[usize], now_us| {
             upload.acknowledge(acknowledged.iter().copied().collect());
