@@ -46,6 +46,7 @@ fn down_validators_the_margin_a_lost_quorum_and_its_return_are_logged_and_export
     wait_for_down_validators(&cluster, &[]);
     cluster.processes.kill(&[3]);
     wait_for_down_validators(&cluster, &[3]);
+    cluster.wait_for_log_line("the quorum margin is 0");
     cluster.processes.kill(&[2]);
     wait_for_down_validators(&cluster, &[2, 3]);
     cluster.wait_for_log_line("the quorum is lost");

@@ -91,6 +91,9 @@ impl Gatherer {
                     outbox,
                 );
             }
+            // The requester gets the calls that have just left.
+            RequestKind::Tree if now_us + MIN_INTERVAL_US < self.next_tree_at_us + environment.timeout_us => {
+            }
             RequestKind::Tree => {
                 let requested = self.requested.get_or_insert(options);
                 requested.timeout_us = requested.timeout_us.max(options.timeout_us);

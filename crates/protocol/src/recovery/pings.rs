@@ -43,12 +43,13 @@ impl Pings {
             answered_at_us: 0,
             backoff: Backoff::default(),
             round_trips_us: VecDeque::new(),
-            round_trip_us: (config.validator_count == 1).then_some(0),
+            round_trip_us: None,
         }
     }
 
+    /// Whether a round trip was measured without a handshake.
     pub fn has_measurement(&self) -> bool {
-        self.round_trip_us.is_some()
+        self.witnesses.is_empty() || self.round_trips_us.len() > 1
     }
 
     /// The timeout for a round trip within the shard: 120 ms if that takes 40 ms.
@@ -101,11 +102,13 @@ impl Pings {
         let start = self.request_count % candidates.len();
         let mut recipients = Vec::from_iter(candidates.iter().copied().cycle().skip(start).take(fan_out));
         self.request_count += fan_out;
-        recipients.extend(self.responder.filter(|&peer| attempt == 0 && !config.is_shard_member(peer)));
+        let is_kept = |&peer: &ValidatorIndex| !self.has_measurement() || !config.is_shard_member(peer);
+        recipients.extend(self.responder.filter(|_| attempt == 0).filter(is_kept));
         if attempt % OUTSIDER_PERIOD == OUTSIDER_PERIOD / 2 {
             let position = config.index.as_usize() + self.request_count / OUTSIDER_PERIOD as usize;
             recipients.push(config.topology.proposer_order[position % config.validator_count]);
         }
+        recipients.retain(|&recipient| recipient != config.index);
         outbox.send(
             recipients,
             Message::ClockRequest { nonce: self.key.issue_nonce(context.now.monotonic_us) },

@@ -195,7 +195,8 @@ impl Requester {
         }
         self.update_probe(is_stalled && cluster.has_started, environment, outbox);
 
-        let needs_bound = self.clock.is_looser_than(4 * context.timeouts.delay_us, now);
+        let needs_bound =
+            cluster.has_recent_progress && self.clock.is_looser_than(4 * context.timeouts.delay_us, now);
         let urgency = if needs_answers || !self.clock.has_bound() {
             Some(Urgency::Required)
         } else if self.probe.is_some() || (needs_bound && !cluster.is_ready) {

@@ -107,7 +107,7 @@ impl Requests {
         let Environment { context, timeout_us, .. } = environment;
         let period_us = get_period_us(context);
         if let Some(result_at_us) = self.result_at_us {
-            let pause_us = (3 * timeout_us) << self.backoff.get_attempt_count().saturating_sub(1).min(8);
+            let pause_us = timeout_us << (2 * self.backoff.get_attempt_count().saturating_sub(1).min(8));
             self.backoff.reschedule(result_at_us + pause_us.min(period_us + 3 * timeout_us));
         } else if let Some(called_at_us) = self.called_at_us {
             self.backoff.reschedule(called_at_us + 2 * context.timeouts.connect_us + 6 * timeout_us);

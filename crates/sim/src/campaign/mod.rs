@@ -1,5 +1,6 @@
 //! Derives a cluster and a fault schedule from a seed, and requires progress once the faults have ended.
 
+mod clocks;
 mod dissemination;
 mod episodes;
 mod faults;
@@ -213,6 +214,7 @@ impl Campaign {
                 println!("{time_us} {process} -> {recipients:?} {message:?}");
             }));
         }
+        self.run_clock_episode()?;
         self.configure_processes();
         self.inject_faults()?;
         if !self.exceeds_fault_bound {

@@ -7,6 +7,7 @@ mod proposals;
 mod readiness;
 mod recovery;
 mod relaying;
+mod surveys;
 mod votes;
 mod work;
 
@@ -62,6 +63,9 @@ pub struct Checker {
     caused_work: BTreeMap<ProcessId, CausedWork>,
     restorations: BTreeMap<ValidatorIndex, Restoration>,
     starts: BTreeMap<ValidatorIndex, Start>,
+    survey_log: surveys::SurveyLog,
+    /// Whether the clock of any correct validator has been wrong.
+    has_wrong_clocks: bool,
     /// When the votes that were sent last completed a quorum of prepare or skip votes.
     last_quorum_us: u64,
     /// For each level, when the highest height that a correct validator has delivered rose, and to what.
@@ -106,6 +110,8 @@ impl Checker {
             caused_work: BTreeMap::new(),
             restorations: BTreeMap::new(),
             starts: BTreeMap::new(),
+            survey_log: Default::default(),
+            has_wrong_clocks: false,
             last_quorum_us: 0,
             first_deliveries: Default::default(),
             final_hashes: BTreeMap::new(),

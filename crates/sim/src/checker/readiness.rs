@@ -1,6 +1,6 @@
 //! Checks what the HTTP API takes for granted while a validator is `ready`.
 
-use tiercert_types::{Height, Level, TransactionIndex};
+use tiercert_types::{Health, Height, Level, NotReadyReason, TransactionIndex};
 
 use super::{Checker, Property};
 use crate::{MILLISECOND, ProcessId, SECOND};
@@ -11,6 +11,9 @@ const RETENTION_MS: u64 = 60_000;
 const MAX_CLOCK_LAG_US: u64 = SECOND;
 /// The most by which the chain's time can be ahead of the true time in a simulation.
 const MAX_CHAIN_LEAD_US: u64 = SECOND;
+
+/// A clock that is closer to the true time is correct.
+const MAX_CLOCK_ERROR_US: u64 = 50 * MILLISECOND;
 
 /// What a `ready` validator shows to its clients.
 pub struct ReadyState {
@@ -35,6 +38,20 @@ impl Checker {
             if let Some(block) = self.chain.get(height.0 as usize - 1).filter(|_| level == Level::Full) {
                 self.memory_budget.record_full_block(block);
             }
+        }
+    }
+
+    /// No delay, load or faulty peer may make a validator blame its clock while all correct clocks have been right.
+    pub fn check_clock_error(&mut self, process: ProcessId, wall_us: u64, health: &Health) {
+        let true_time_us = self.keys.genesis.genesis_time_ms * MILLISECOND + self.now_us;
+        self.has_wrong_clocks |= wall_us.abs_diff(true_time_us) > MAX_CLOCK_ERROR_US;
+        let is_blamed =
+            health.not_ready_reason == Some(NotReadyReason::WrongClock) || health.clock_error_ms != 0;
+        if is_blamed && !self.has_wrong_clocks {
+            self.report(
+                Property::Clock,
+                format!("process {process} has a correct clock, and reports {health:?}"),
+            );
         }
     }
 

@@ -49,6 +49,7 @@ fn get_proved_view(disk: &Disk) -> View {
 
 impl Checker {
     pub fn check_record(&mut self, index: ValidatorIndex, record: &Record, wall_us: u64) {
+        self.check_answers(index, record);
         match record {
             Record::Floor(view) => self.check_floor(index, *view),
             Record::Proof(proof) => self.check_verified(index, proof.statement, &proof.aggregate),
@@ -95,6 +96,9 @@ impl Checker {
         disk: &Disk,
         message: &Message,
     ) {
+        if let Message::Survey { step, .. } = message {
+            self.check_survey_step(sender, step);
+        }
         let is_correct = !self.byzantine.contains(sender);
         for (statement, aggregate @ Aggregate { signers, signature }) in list_aggregates(message) {
             self.check_verified(sender, statement, aggregate);

@@ -387,6 +387,7 @@ impl Simulation {
         let wall_us = self.get_clocks(process).wall_us;
         let Some(instance) = &mut self.processes[process].instance else { return };
         self.checker.check_heap(process, instance.heap.current_bytes);
+        self.checker.check_clock_error(process, wall_us, instance.validator.get_health());
         let was_ready = instance.is_ready;
         instance.is_ready = instance.validator.get_state() == State::Ready;
         let heights = instance.heights;
