@@ -4,7 +4,7 @@
 //! certificates do not show that: a peer can deliver old ones late. But t validators vote for a block only after its
 //! slot. So a validator is ready while the slots of its latest blocks are certain to be recent in the cluster's time.
 
-use tiercert_types::{Bitmap, Health, Height, NotReadyReason, ValidatorIndex, development::Statistics};
+use tiercert_types::{Bitmap, Health, Height, NotReadyReason, Slot, ValidatorIndex, development::Statistics};
 
 use crate::{
     chain::Chain,
@@ -16,6 +16,10 @@ use crate::{
 /// The most by which the wall clock may be behind the chain, and ahead of the cluster's time.
 const MAX_CLOCK_LAG_US: i64 = 1_000_000;
 const MAX_CLOCK_LEAD_US: i64 = 2_500_000;
+/// A prepared block with more descendants is too old to matter.
+const MAX_CHILD_DEPTH: usize = 16;
+/// A margin of 0 is logged again only after it has had other values for this long.
+const MARGIN_LOG_INTERVAL_US: u64 = 60_000_000;
 
 pub struct Readiness {
     /// When the proof of a new view last arrived.
@@ -33,15 +37,27 @@ pub struct Readiness {
     quorum_recovery_count: u64,
 }
 
-/// A margin of 0 is logged again only after it has had other values for this long.
-const MARGIN_LOG_INTERVAL_US: u64 = 60_000_000;
+/// A slot before which no block above `height` became final, and after which t validators voted.
+///
+/// That is the slot of a prepared child, if there is one. The views before it were skipped, and any quorum of a later
+/// view includes a correct validator that prepared the child first.
+fn find_fresh_slot(height: Height, chain: &Chain) -> Option<Slot> {
+    let tree = chain.get_tree();
+    let find_prepared_child = || {
+        let mut branch = tree.iter_branch(tree.get_latest_block().hash).take(MAX_CHILD_DEPTH);
+        branch.find(|block| block.header.get_height() == height + 1).map(|block| &block.header)
+    };
+    let header = chain.get_delivered_header(height).filter(|_| height > Height::ZERO)?;
+    Some(chain.get_delivered_header(height + 1).or_else(find_prepared_child).unwrap_or(header).slot)
+}
 
-/// The monotonic time until which the slots of the latest preliminary and saved block are recent.
+/// The monotonic time until which the preliminary and the saved height are within the promised staleness.
 fn get_expiry_us(clock: &ClusterClock, saved_at_us: u64, chain: &Chain, context: &Context) -> u64 {
     let (timeouts, now) = (&context.timeouts, context.now);
     let get_level_expiry_us = |height: Height, lifetime_us: u64| {
-        chain.get_delivered_header(height).filter(|_| height > Height::ZERO).map_or(0, |header| {
-            let wall_us = context.config.slots.get_time_ms(header.slot).saturating_mul(1000) + lifetime_us;
+        find_fresh_slot(height, chain).map_or(0, |slot| {
+            let wall_us =
+                context.config.slots.get_time_ms(slot).saturating_mul(1000).saturating_add(lifetime_us);
             // Loose bounds can hide a clock that is ahead, by which the API judges expiry times.
             let own_expiry_us = now.to_monotonic_us(wall_us.saturating_add_signed(MAX_CLOCK_LAG_US) / 1000);
             clock.get_expiry_us(wall_us, timeouts, now).min(own_expiry_us)
@@ -49,11 +65,8 @@ fn get_expiry_us(clock: &ClusterClock, saved_at_us: u64, chain: &Chain, context:
     };
     // The `serial` baseline falls behind without bound, so only its preliminary level counts.
     let saved_expiry_us = match chain.get_windows().has_backpressure() {
-        true => get_level_expiry_us(
-            chain.get_saved_height(),
-            timeouts.freshness_us + 8 * timeouts.delay_us + 300_000,
-        )
-        .min(saved_at_us + timeouts.freshness_us),
+        true => get_level_expiry_us(chain.get_saved_height(), timeouts.freshness_us + 8 * timeouts.delay_us)
+            .min(saved_at_us + timeouts.freshness_us),
         false => u64::MAX,
     };
     get_level_expiry_us(chain.get_preliminary_height(), timeouts.freshness_us).min(saved_expiry_us)

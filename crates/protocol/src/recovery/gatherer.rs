@@ -18,6 +18,8 @@ use crate::{
 
 /// Between the beginnings of two surveys of one origin.
 const MIN_INTERVAL_US: u64 = 500_000;
+/// The duration of a slow survey, in timeouts for a round trip.
+const PAUSE_TIMEOUT_COUNT: u64 = 4;
 /// The most gatherings for callers, for each region. The oldest one then gives way.
 const MAX_GATHERINGS_PER_REGION: usize = 16;
 
@@ -27,6 +29,8 @@ pub struct Gatherer {
     gatherings: Vec<Gathering>,
     /// The next survey of this origin. It serves all requests that arrive until it begins.
     requested: Option<SurveyOptions>,
+    /// When any survey last called this validator.
+    called_at_us: Option<u64>,
     /// When a request was last passed on to each origin.
     forwarded_at_us: BTreeMap<ValidatorIndex, u64>,
     /// The earliest times of the next survey of this origin, and of its next flat one.
@@ -40,6 +44,7 @@ impl Gatherer {
             rng: ChaCha8Rng::seed_from_u64(seed),
             gatherings: Vec::new(),
             requested: None,
+            called_at_us: None,
             forwarded_at_us: BTreeMap::new(),
             next_tree_at_us: 0,
             next_flat_at_us: 0,
@@ -52,6 +57,21 @@ impl Gatherer {
 
     pub fn find_by_path(&mut self, sender: ValidatorIndex, path: &NoncePath) -> Option<&mut Gathering> {
         self.gatherings.iter_mut().find(|gathering| gathering.is_addressed(sender, path))
+    }
+
+    /// On slow hosts, an origin lets the last survey of any origin finish first. Otherwise it does not wait.
+    fn get_pause_end_us(&self, environment: Environment) -> u64 {
+        let excess_us = environment.timeout_us.saturating_sub(environment.context.timeouts.delay_us);
+        self.called_at_us.map_or(0, |time_us| time_us + PAUSE_TIMEOUT_COUNT * excess_us)
+    }
+
+    /// Notes that a survey has called this validator. It also serves a request that waits for the end of a pause.
+    pub fn record_call(&mut self, environment: Environment) {
+        let now_us = environment.context.now.monotonic_us;
+        if now_us < self.get_pause_end_us(environment) {
+            self.requested = None;
+        }
+        self.called_at_us = Some(now_us);
     }
 
     fn is_gathering(&self, level: Level) -> bool {
@@ -136,10 +156,9 @@ impl Gatherer {
             gathering.poll(environment, outbox);
             !gathering.is_finished()
         });
+        let due_at_us = self.next_tree_at_us.max(self.get_pause_end_us(environment));
         let is_busy = self.is_gathering(Level::Cluster);
-        if let Some(options) =
-            self.requested.take_if(|_| !is_busy && outbox.timers.poll(self.next_tree_at_us))
-        {
+        if let Some(options) = self.requested.take_if(|_| !is_busy && outbox.timers.poll(due_at_us)) {
             self.next_tree_at_us = environment.context.get_deadline_us(MIN_INTERVAL_US);
             self.begin_gathering(Level::Cluster, None, options, environment, outbox);
         }

@@ -143,6 +143,7 @@ impl Surveys {
                 gatherer.handle_request(kind, options, environment, outbox)
             }
             SurveyStep::Call { id, scope: Scope::Validator, .. } => {
+                gatherer.record_call(environment);
                 let (nonce, needs_result) =
                     (key.issue_nonce(now.monotonic_us), requester.handle_call(context));
                 environment.send_step([sender], SurveyStep::Nonce { id, nonce, needs_result }, outbox);

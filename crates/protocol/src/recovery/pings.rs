@@ -52,9 +52,10 @@ impl Pings {
         self.witnesses.is_empty() || self.round_trips_us.len() > 1
     }
 
-    /// The timeout for a round trip within the shard: 120 ms if that takes 40 ms.
+    /// The timeout for a round trip within the shard: 120 ms if that takes 40 ms. Without any response, a round trip
+    /// takes at least as long as this process has run.
     pub fn get_timeout_us(&self, context: &Context) -> u64 {
-        3 * self.round_trip_us.unwrap_or(0).max(context.timeouts.local_us)
+        3 * self.round_trip_us.unwrap_or(context.now.monotonic_us).max(context.timeouts.local_us)
     }
 
     /// Returns the time of the request, unless the response is not awaited.

@@ -9,7 +9,7 @@ use super::{
     answers::{StateGroup, get_credible_count},
     clock::{ClusterClock, Reading},
     environment::Environment,
-    requests::{Requests, Urgency},
+    requests::{PERIODIC_TERM_PERIOD, Requests, Urgency},
     restart::Restart,
     tree::get_period_us,
 };
@@ -164,7 +164,7 @@ impl Requester {
             responsive: None,
             period_started_at_us: now_us,
         });
-        let period_us = 2 * get_period_us(context) + 12 * environment.timeout_us;
+        let period_us = PERIODIC_TERM_PERIOD * get_period_us(context) + 12 * environment.timeout_us;
         if outbox.timers.poll(probe.period_started_at_us + period_us) {
             (probe.responsive, probe.period_started_at_us) =
                 (Some(std::mem::replace(&mut probe.answered, nobody)), now_us);

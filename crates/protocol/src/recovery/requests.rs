@@ -16,9 +16,10 @@ const FORWARDER_COUNT: usize = 2;
 /// After this many attempts, faulty gatherers may be the cause, and a flat survey is requested too.
 const TREE_ATTEMPT_COUNT: u32 = 4;
 /// A survey that is not required is also requested as a flat one in one of this many terms.
-const FLAT_TERM_PERIOD: u64 = 11;
-/// An optional survey is requested in one of this many terms.
-const OPTIONAL_TERM_PERIOD: u64 = 4;
+const FLAT_TERM_PERIOD: u64 = 14;
+/// A periodic and an optional survey are requested in one of this many terms.
+pub const PERIODIC_TERM_PERIOD: u64 = 2;
+const OPTIONAL_TERM_PERIOD: u64 = 8;
 
 /// How much this validator depends on the next survey.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub enum Urgency {
 #[derive(Default)]
 pub struct Requests {
     backoff: Backoff,
+    rotation: u32,
+    sent_at_us: Option<u64>,
     /// The first call and the first result since the last attempt. Later ones postpone nothing, since a faulty
     /// peer can send them.
     called_at_us: Option<u64>,
@@ -51,23 +54,27 @@ impl Requests {
         self.result_at_us.get_or_insert(now_us);
     }
 
-    /// `cluster_time_us` selects the term. Validators that began at different times agree on it, and share a survey.
+    /// Validators that began at different times agree on the term, and so share a survey. Every other required
+    /// request takes it from `peer_time_us`, because either clock may be wrong.
     pub fn poll(
         &mut self,
         urgency: Urgency,
-        cluster_time_us: u64,
+        peer_time_us: u64,
         environment: Environment,
         outbox: &mut Outbox,
     ) {
         let Environment { context, timeout_us, .. } = environment;
         let period_us = get_period_us(context);
-        let (term, elapsed_us) = (cluster_time_us / period_us, cluster_time_us % period_us);
+        let uses_peer_time = urgency == Urgency::Required && self.backoff.get_attempt_count() % 2 == 1;
+        let wall_us = if uses_peer_time { peer_time_us } else { context.now.wall_us };
+        let (term, elapsed_us) = (wall_us / period_us, wall_us % period_us);
         let (rotation, timeout_factor, is_flat) = if urgency == Urgency::Required {
+            let was_omitted = self.called_at_us.is_some() && self.result_at_us.is_none();
             let Some(attempt) = self.poll_attempt(environment, outbox) else { return };
             let is_late = attempt >= TREE_ATTEMPT_COUNT;
-            let is_too_slow = attempt > 0 && timeout_us > 2 * get_max_requested_timeout_us(context);
+            let is_too_slow = was_omitted && timeout_us > 2 * get_max_requested_timeout_us(context);
             (
-                if is_late { term as u32 } else { attempt },
+                if is_late { term as u32 } else { self.rotation },
                 attempt.clamp(1, TREE_ATTEMPT_COUNT),
                 is_late || is_too_slow,
             )
@@ -75,10 +82,10 @@ impl Requests {
             // However often slow blocks renew the need, requests fall only into the first third of a term. The first one
             // is exempt, since it replaces the bound from a crowded start.
             outbox.timers.start(period_us - elapsed_us);
+            let term_period =
+                if urgency == Urgency::Periodic { PERIODIC_TERM_PERIOD } else { OPTIONAL_TERM_PERIOD };
             let is_due = self.term.is_none_or(|last_term| {
-                !(last_term.saturating_sub(1)..=last_term).contains(&term)
-                    && elapsed_us < period_us / 3
-                    && (urgency == Urgency::Periodic || term.is_multiple_of(OPTIONAL_TERM_PERIOD))
+                last_term != term && elapsed_us < period_us / 3 && term.is_multiple_of(term_period)
             });
             if !is_due {
                 return;
@@ -103,6 +110,7 @@ impl Requests {
         environment.send_step(flat_origin, SurveyStep::Request { kind: RequestKind::Flat, options }, outbox);
     }
 
+    /// The deadline is computed anew each time, so that it follows the measured timeout.
     fn poll_attempt(&mut self, environment: Environment, outbox: &mut Outbox) -> Option<u32> {
         let Environment { context, timeout_us, .. } = environment;
         let period_us = get_period_us(context);
@@ -111,9 +119,15 @@ impl Requests {
             self.backoff.reschedule(result_at_us + pause_us.min(period_us + 3 * timeout_us));
         } else if let Some(called_at_us) = self.called_at_us {
             self.backoff.reschedule(called_at_us + 2 * context.timeouts.connect_us + 6 * timeout_us);
+        } else if let Some(sent_at_us) = self.sent_at_us {
+            let factor = u64::from(self.backoff.get_attempt_count().min(TREE_ATTEMPT_COUNT));
+            self.backoff.reschedule(sent_at_us + 4 * factor * timeout_us);
         }
-        let attempt = self.backoff.poll((4 * timeout_us).min(period_us / 3), &mut outbox.timers)?;
-        (self.called_at_us, self.result_at_us) = (None, None);
+        let attempt = self.backoff.poll(timeout_us, &mut outbox.timers)?;
+        // An origin that has called is running, and gets a second chance.
+        self.rotation += u32::from(attempt > 0 && (self.called_at_us.is_none() || attempt % 2 == 0));
+        (self.sent_at_us, self.called_at_us, self.result_at_us) =
+            (Some(context.now.monotonic_us), None, None);
         Some(attempt)
     }
 }

@@ -1,5 +1,7 @@
 //! The shape of a survey: who gathers for whom, and how long each level waits.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tiercert_types::ValidatorIndex;
 
 use crate::{
@@ -49,7 +51,8 @@ pub fn get_max_requested_timeout_us(context: &Context) -> u64 {
 }
 
 pub fn get_flat_origin(term: u64, config: &Config) -> ValidatorIndex {
-    config.topology.proposer_order[(term % config.validator_count as u64) as usize]
+    // Requests that are made in every k-th term must reach every validator.
+    ValidatorIndex::from_usize(ChaCha8Rng::seed_from_u64(term).random_range(0..config.validator_count))
 }
 
 pub fn select_origin(rotation: u32, context: &Context) -> Vec<ValidatorIndex> {
@@ -76,9 +79,9 @@ impl Level {
         let max_us = if self == Self::Flat { 10 * connect_us } else { get_max_requested_timeout_us(context) };
         let unit_us = options.timeout_us.min(max_us).max(measured_us);
         let (call_us, nonces_us, depth) = match self {
-            Self::Shard => (unit_us, unit_us, 1),
-            Self::Region => (2 * unit_us, 10 * unit_us, 2),
-            Self::Cluster => (2 * delay_us + 4 * unit_us, 2 * connect_us + 12 * unit_us, 3),
+            Self::Shard => (unit_us, 2 * unit_us, 1),
+            Self::Region => (3 * unit_us, 12 * unit_us, 2),
+            Self::Cluster => (2 * delay_us + 5 * unit_us, 2 * connect_us + 14 * unit_us, 3),
             Self::Flat => (connect_us + unit_us, connect_us + unit_us, 1),
         };
         LevelTimeouts { call_us, nonces_us, answers_us: depth * (connect_us + 2 * unit_us) }
