@@ -120,6 +120,9 @@ impl Subset {
         let holder_count = holders.iter().filter(|&&holder| roles.active.contains(holder)).count();
         let rotated_count = if holder_count == 0 { candidates.len() } else { holder_count };
         candidates[..rotated_count].rotate_left(start % rotated_count);
-        context.select(&candidates, 0, count)
+        // Lateness does not count: validators differ on it, and each further origin is a further survey.
+        candidates.sort_by_key(|&candidate| context.failures.is_unreachable(candidate));
+        candidates.truncate(count);
+        candidates
     }
 }
