@@ -205,6 +205,12 @@ impl Assembly {
         self.announce(recipients, self.get_held() & self.usable, context, outbox);
     }
 
+    pub fn poll_upload(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.upload.is_some() {
+            self.continue_upload(&Tree::new(&self.proposal, context), outbox);
+        }
+    }
+
     fn continue_upload(&mut self, tree: &Tree, outbox: &mut Outbox) {
         let (Some(mut upload), Context { config, now, timeouts, failures, .. }) =
             (self.upload.take(), tree.context)

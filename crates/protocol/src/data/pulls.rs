@@ -90,9 +90,13 @@ impl Pulls {
             (tree.find_rank(tree.get_repairers()), tree.find_rank(tree.get_cell_repairers()));
         let is_awaited =
             rank.is_some() || !(tree.get_cell_stripes(tree.context.config.index) & missing).is_empty();
-        let quarter_count = cell_rank.map_or(4, |rank| if is_in_cell { (2 + rank).min(4) } else { 2 + rank });
-        let local_at_us = self.get_overdue_us(if is_awaited { 2 } else { quarter_count }, tree);
-        self.is_overdue = outbox.timers.poll(local_at_us);
+        let quarter_count = match cell_rank {
+            _ if is_in_cell && self.arrivals_us.is_empty() => 1,
+            _ if is_awaited => 2,
+            Some(rank) if !is_in_cell => 2 + rank,
+            _ => 4,
+        };
+        self.is_overdue = outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
         if !self.is_overdue {
             return;
         }

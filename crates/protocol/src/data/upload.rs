@@ -51,11 +51,12 @@ impl Upload {
         self.released_count == self.stripe_count
     }
 
-    /// Returns the stripes to send now. After `timeout_us` without any, the unacknowledged ones leave the window.
+    /// Returns the stripes to send now. After `timeout_us` without any, the unacknowledged ones leave the window,
+    /// and it doubles.
     pub fn release_stripes(&mut self, timeout_us: u64, now_us: u64, timers: &mut Timers) -> StripeSet {
         let previous = self.get_released();
-        if self.progress_at_us + timeout_us <= now_us {
-            self.settled = previous;
+        if !previous.is_empty() && self.progress_at_us + timeout_us <= now_us {
+            (self.settled, self.window_count) = (previous, 2 * self.window_count);
         }
         self.released_count = (self.settled.count() + self.window_count).min(self.stripe_count);
         if self.get_released() != previous {
@@ -86,6 +87,6 @@ mod tests {
         assert_eq!(release(&[], 0), [0, 1, 2, 3]);
         assert_eq!(release(&[2, 20], 10), [4]);
         assert!(release(&[2], 109).is_empty());
-        assert_eq!(release(&[], 110), [5, 6, 7, 8]);
+        assert_eq!(release(&[], 110), Vec::from_iter(5..13));
     }
 }

@@ -157,3 +157,23 @@ fn rounds_stay_short_while_a_third_of_the_validators_relay_nothing() {
         Ok(())
     });
 }
+
+#[test]
+fn block_is_prepared_although_its_proposer_gets_no_acknowledgement() -> TestResult {
+    let mut simulation = start_cluster(Config::new(48))?;
+    let first_view = simulation.get_chain().last().unwrap().header.view + 3;
+    // The proposer's first window is lost.
+    simulation.network.filter = Some(Box::new(move |message| match message {
+        Message::Stripes { proposal, stripes, is_repair: false, .. }
+            if proposal.header.view >= first_view =>
+        {
+            stripes.iter().all(|(index, _)| *index >= 4)
+        }
+        _ => true,
+    }));
+    let start_us = simulation.get_time_us();
+    run_load(&mut simulation, 10_000, 8)?;
+    let rounds = measure_past_rounds(&mut simulation, &Vec::from_iter(0..48), Level::Full, start_us)?;
+    assert!(rounds.max_latency_ms <= 500, "{rounds:?}");
+    Ok(())
+}
