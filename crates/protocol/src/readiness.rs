@@ -18,12 +18,16 @@ const MAX_CLOCK_LAG_US: i64 = 1_000_000;
 const MAX_CLOCK_LEAD_US: i64 = 2_500_000;
 /// A prepared block with more descendants is too old to matter.
 const MAX_CHILD_DEPTH: usize = 16;
+/// A longer view is a stall, however long the last ones were.
+const MAX_SLOW_VIEW_US: u64 = 30_000_000;
 /// A margin of 0 is logged again only after it has had other values for this long.
 const MARGIN_LOG_INTERVAL_US: u64 = 60_000_000;
 
 pub struct Readiness {
     /// When the proof of a new view last arrived.
     progress_at_us: Option<u64>,
+    /// The last times between two such proofs.
+    gaps_us: [u64; 2],
     /// The saved height, and when it was reached.
     saved: (Height, u64),
     up_validators: Bitmap,
@@ -76,6 +80,7 @@ impl Readiness {
     pub fn new() -> Self {
         Self {
             progress_at_us: None,
+            gaps_us: [0; 2],
             saved: (Height::ZERO, 0),
             up_validators: Bitmap::default(),
             health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
@@ -98,7 +103,13 @@ impl Readiness {
 
     /// Notes the proof of a new view.
     pub fn record_proof(&mut self, context: &Context) {
-        self.progress_at_us = Some(context.now.monotonic_us);
+        let now_us = context.now.monotonic_us;
+        self.gaps_us = [now_us - self.progress_at_us.replace(now_us).unwrap_or(now_us), self.gaps_us[0]];
+    }
+
+    /// The monotonic time from which the current view is too long for a cluster that is only slow.
+    pub fn get_long_view_time_us(&self) -> u64 {
+        self.get_progress_expiry_us((3 * self.gaps_us[0].max(self.gaps_us[1])).min(MAX_SLOW_VIEW_US))
     }
 
     /// The monotonic time `timeout_us` after the last new proof, however old that proof is, or 0 without one.

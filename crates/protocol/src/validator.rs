@@ -635,7 +635,8 @@ impl Validator {
         let stalled_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us);
         let cluster = ClusterStatus {
             has_recent_progress: !self.outbox.timers.poll(stalled_at_us),
-            has_started: self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
+            has_long_view: self.outbox.timers.poll(self.readiness.get_long_view_time_us())
+                && self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
             is_ready: self.get_state() == State::Ready,
         };
         let recovery = self.agreement.get_voter().get_recovery();

@@ -79,9 +79,9 @@ impl ClusterClock {
     }
 
     /// Returns whether to use the response `wall_us` to a ping. One beyond the bound of the surveys is ignored, so
-    /// that the next witness is asked. If no other has come when the pings expire, that bound is dropped instead.
-    pub fn check_ping(&mut self, wall_us: u64, timeouts: &Timeouts, now: Time) -> bool {
-        if self.pings[0].is_none_or(|ping| ping.at_us + timeouts.freshness_us <= now.monotonic_us) {
+    /// that the next witness is asked. If `has_asked_many` of them in vain, that bound is dropped instead.
+    pub fn check_ping(&mut self, wall_us: u64, has_asked_many: bool, now: Time) -> bool {
+        if has_asked_many {
             self.check_survey(wall_us, now);
         }
         self.is_plausible(wall_us, now)
@@ -130,6 +130,13 @@ impl ClusterClock {
         let ping_lead_us = self.pings[0].map_or(0, |ping| ping.get_lead_us(now));
         let max_lead_us = ping_lead_us.max(0) + duration_us as i64 + TOLERANCE_US;
         !self.is_alone && self.survey.is_none_or(|survey| survey.get_lead_us(now) > max_lead_us)
+    }
+
+    /// Whether the latest block was still fresh at its delivery, on the clock of the latest peer that responded.
+    pub fn is_slot_timely(&self, timeouts: &Timeouts, now: Time) -> bool {
+        self.slot.zip(self.pings[0]).is_some_and(|(slot, ping)| {
+            ping.get_lead_us(now) < slot.get_lead_us(now) + timeouts.freshness_us as i64
+        })
     }
 
     /// The time on the clock of the latest peer that responded, or else on the wall clock.

@@ -93,7 +93,7 @@ impl Surveys {
         context: &Context,
     ) {
         let clock = &mut self.requester.clock;
-        if clock.check_ping(wall_us, &context.timeouts, context.now)
+        if clock.check_ping(wall_us, self.pings.has_asked_many(), context.now)
             && let Some(at_us) = self.pings.handle_response(sender, nonce, context)
         {
             clock.record_ping(Reading { wall_us, at_us });
@@ -207,7 +207,7 @@ impl Surveys {
         if root.height > 0 {
             requester.clock.record_slot(context.config.slots.get_time_ms(root.slot), context.now);
         }
-        pings.poll(context, outbox);
+        pings.poll(chain.get_view(), requester.is_survey_required(), context, outbox);
         let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
         gatherer.poll(environment, outbox);
         requester.poll(recovery, (cluster, pings.has_measurement()), environment, outbox)

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tiercert_types::{Hash, ValidatorIndex};
+use tiercert_types::{Hash, ValidatorIndex, View};
 
 use super::{nonce::NonceKey, witnesses::list_witnesses};
 use crate::{
@@ -28,6 +28,8 @@ pub struct Pings {
     /// Only the first response to the requests since this time counts.
     answered_at_us: u64,
     backoff: Backoff,
+    /// The view of the last request.
+    view: View,
     /// The latest first.
     round_trips_us: VecDeque<u64>,
     round_trip_us: Option<u64>,
@@ -42,6 +44,7 @@ impl Pings {
             responder: None,
             answered_at_us: 0,
             backoff: Backoff::default(),
+            view: View::ZERO,
             round_trips_us: VecDeque::new(),
             round_trip_us: None,
         }
@@ -50,6 +53,11 @@ impl Pings {
     /// Whether a round trip was measured without a handshake.
     pub fn has_measurement(&self) -> bool {
         self.witnesses.is_empty() || self.round_trips_us.len() > 1
+    }
+
+    /// Whether the present ping has gone to a dozen witnesses.
+    pub fn has_asked_many(&self) -> bool {
+        self.backoff.get_attempt_count() as usize >= FAN_OUTS.len()
     }
 
     /// The timeout for a round trip within the shard: 120 ms if that takes 40 ms. Without any response, a round trip
@@ -82,16 +90,21 @@ impl Pings {
         Some(asked_at_us)
     }
 
-    pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.witnesses.is_empty() {
+    /// A new ping waits for a new `view`, without which the validator stays unready anyway, unless it `is_urgent`.
+    pub fn poll(&mut self, view: View, is_urgent: bool, context: &Context, outbox: &mut Outbox) {
+        let is_idle = self.backoff.get_attempt_count() == 0 && view == self.view && !is_urgent;
+        if self.witnesses.is_empty() || is_idle {
             return;
         }
         let (config, timeouts) = (&context.config, &context.timeouts);
         let timeout_us = match self.round_trip_us {
-            Some(_) => self.get_timeout_us(context).min(timeouts.freshness_us / 4),
+            Some(round_trip_us) => {
+                self.get_timeout_us(context).min(timeouts.freshness_us / 4).max(2 * round_trip_us)
+            }
             None => timeouts.hedge_us,
         };
         let Some(attempt) = self.backoff.poll(timeout_us, &mut outbox.timers) else { return };
+        self.view = view;
         let (member_count, roles) = (config.get_shard_members().len() - 1, context.get_current_roles());
         // The shard is connected already. A peer outside it is asked again as long as it responds first.
         let mut candidates = self.witnesses[..member_count].to_vec();

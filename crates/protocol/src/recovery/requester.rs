@@ -24,8 +24,8 @@ use crate::{
 pub struct ClusterStatus {
     /// Whether the proof of a new view arrived within the quorum timeout.
     pub has_recent_progress: bool,
-    /// Whether the genesis time has passed.
-    pub has_started: bool,
+    /// Whether the genesis time has passed, and the current view has lasted much longer than the last ones.
+    pub has_long_view: bool,
     pub is_ready: bool,
 }
 
@@ -71,6 +71,10 @@ impl Requester {
     /// The peers that have answered lately, during a stall.
     pub fn get_responsive_peers(&self) -> Option<&Bitmap> {
         self.probe.as_ref()?.responsive.as_ref()
+    }
+
+    pub fn is_survey_required(&self) -> bool {
+        self.urgency == Some(Urgency::Required)
     }
 
     /// Returns whether this validator needs the result of the survey that calls it.
@@ -193,10 +197,12 @@ impl Requester {
             self.restart = needs_answers.then(|| Restart::new(self.rng.random(), &context.config));
             (self.restart_started_at_us, self.requests) = (now.monotonic_us, Requests::default());
         }
-        self.update_probe(is_stalled && cluster.has_started, environment, outbox);
+        self.update_probe(is_stalled && cluster.has_long_view, environment, outbox);
 
-        let needs_bound =
-            cluster.has_recent_progress && self.clock.is_looser_than(4 * context.timeouts.delay_us, now);
+        // No bound makes a validator ready whose blocks are too late.
+        let needs_bound = cluster.has_recent_progress
+            && self.clock.is_slot_timely(&context.timeouts, now)
+            && self.clock.is_looser_than(4 * context.timeouts.delay_us, now);
         let urgency = if needs_answers || !self.clock.has_bound() {
             Some(Urgency::Required)
         } else if self.probe.is_some() || (needs_bound && !cluster.is_ready) {
