@@ -134,8 +134,6 @@ pub struct Network {
 #[derive(Clone, Default)]
 pub struct Uplink {
     pub bytes_per_second: Option<u64>,
-    pub sent_bytes: u64,
-    pub sent_count: u64,
     control_sent_at_us: u64,
     all_sent_at_us: u64,
 }
@@ -143,15 +141,10 @@ pub struct Uplink {
 impl Uplink {
     /// Returns the time at which the last byte of `packet` has left.
     fn reserve(&mut self, Packet { bytes, message }: &Packet, now_us: u64) -> u64 {
-        self.reserve_bytes(bytes.len() as u64, message.is_bulk(), now_us)
-    }
-
-    pub fn reserve_bytes(&mut self, byte_count: u64, is_bulk: bool, now_us: u64) -> u64 {
-        (self.sent_bytes, self.sent_count) = (self.sent_bytes + byte_count, self.sent_count + 1);
         let Some(rate) = self.bytes_per_second else { return now_us };
-        let transfer_us = byte_count * SECOND / rate;
+        let transfer_us = bytes.len() as u64 * SECOND / rate;
         self.all_sent_at_us = self.all_sent_at_us.max(now_us) + transfer_us;
-        if is_bulk {
+        if message.is_bulk() {
             return self.all_sent_at_us;
         }
         self.control_sent_at_us = self.control_sent_at_us.max(now_us) + transfer_us;
