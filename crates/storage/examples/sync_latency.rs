@@ -23,7 +23,6 @@ use rustix::{
     fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate},
     time::{ClockId, clock_gettime},
 };
-use tiercert_storage::{Limits, open_with_limits};
 use tiercert_types::Record;
 
 const BLOCK_INTERVAL_MS: u64 = 500;
@@ -37,7 +36,7 @@ const PAGE_BYTES: usize = 4096;
 
 #[derive(Parser)]
 struct Arguments {
-    /// `log`, `log-growing` (without zero fill), or a `+`-separated list of: grow, direct, dsync, aligned, sector, slack, zero, chunk, fallocate,
+    /// `log`, or a `+`-separated list of: grow, direct, dsync, aligned, sector, slack, zero, chunk, fallocate,
     /// overwrite, dontneed.
     #[arg(default_value = "log")]
     layouts: Vec<String>,
@@ -181,7 +180,7 @@ fn measure_layout(arguments: &Arguments, layout: &str, blocks: &[[Vec<Record>; 4
             let delay = Duration::from_millis(200 + REGION_TIMES_MS[index % 3]);
             *start.get_or_init(Instant::now) + delay + Duration::from_micros(index as u64 * 7 % 3000)
         };
-        if !layout.starts_with("log") {
+        if layout != "log" {
             let memory =
                 vec![1; lengths[0] + if layout.contains("chunk") { CHUNK_BYTES } else { 0 } + (96 << 10)];
             let source = &memory[memory.as_ptr().align_offset(PAGE_BYTES)..];
@@ -191,11 +190,7 @@ fn measure_layout(arguments: &Arguments, layout: &str, blocks: &[[Vec<Record>; 4
             return measure_validator(wait_for_start(), arguments.blocks, write_batch);
         }
         tiercert_storage::initialize(&directory, CHAIN_ID, VALIDATOR_INDEX).unwrap();
-        let mut limits = Limits::default();
-        if layout == "log-growing" {
-            limits.max_zero_fill_bytes = 0;
-        }
-        let (mut writer, ..) = open_with_limits(&directory, CHAIN_ID, VALIDATOR_INDEX, limits).unwrap();
+        let (mut writer, ..) = tiercert_storage::open(&directory, CHAIN_ID, VALIDATOR_INDEX).unwrap();
         measure_validator(wait_for_start(), arguments.blocks, |block, phase| {
             writer.append(&blocks[block][phase]).unwrap();
             if phase < 3 {

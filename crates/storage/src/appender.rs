@@ -1,11 +1,11 @@
 //! Appends frames to one segment.
 //!
 //! Writes are whole pages and bypass the page cache. The last, partial page is written again with the same
-//! bytes and the new ones. Zeros are written ahead of the end, so that the sync of a vote allocates no disk
+//! bytes and the new ones. Disk space is reserved ahead of the end, so that the sync of a vote allocates no disk
 //! block. `journal/storage-layout.md` has the measurements.
 
 use borsh::BorshSerialize;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 
 use crate::{
     MAX_PAYLOAD_BYTES,
@@ -20,6 +20,9 @@ const ALLOCATION: &str = "allocate the write buffer of";
 const PAGE_BYTES: usize = 4096;
 /// The zeros after a write that extends the file. The small records of one height fit in them.
 const SLACK_BYTES: usize = 2 * PAGE_BYTES;
+/// One reservation is for up to this many writes of the size of the one that needs it.
+const RESERVED_WRITE_COUNT: usize = 128;
+const MAX_RESERVED_BYTES: usize = 16 << 20;
 /// The most that stays buffered after an append.
 const MAX_BUFFER_BYTES: usize = 3 << 19;
 
@@ -34,6 +37,8 @@ pub struct Appender {
     written_offset: u32,
     synced_offset: u32,
     file_length: usize,
+    /// The end of the reserved space, which is not part of `file_length`.
+    reserved_offset: usize,
 }
 
 impl Appender {
@@ -51,6 +56,7 @@ impl Appender {
             written_offset: 0,
             synced_offset: 0,
             file_length: 0,
+            reserved_offset: 0,
         })
     }
 
@@ -104,21 +110,39 @@ impl Appender {
     }
 
     pub fn flush_if_full(&mut self) -> Result<()> {
-        if self.buffer.get_length() > MAX_BUFFER_BYTES { self.flush(0) } else { Ok(()) }
+        if self.buffer.get_length() > MAX_BUFFER_BYTES { self.flush() } else { Ok(()) }
     }
 
-    /// Writes the buffered frames, which makes them readable, and ensures `zero_bytes` of zeros after them.
-    pub fn flush(&mut self, zero_bytes: usize) -> Result<()> {
+    /// Ensures space for the buffer. It is only an optimization: if the disk is full, the write reports that.
+    fn reserve_space(&mut self) {
+        let (offset, length) = (self.buffer_offset, self.buffer.get_length());
+        if offset + length > self.reserved_offset {
+            let max_bytes = MAX_RESERVED_BYTES.min(RESERVED_WRITE_COUNT * length);
+            // Validators store the same blocks. A random size keeps them from reserving at the same height.
+            let byte_count = length + rand::random_range(max_bytes / 4..=max_bytes);
+            let _ = fallocate(&self.file.file, FallocateFlags::KEEP_SIZE, offset as u64, byte_count as u64);
+            self.reserved_offset = offset + byte_count;
+        }
+    }
+
+    /// Syncs a segment that gets no further frame, and releases its reserved space.
+    pub fn seal(&mut self) -> Result<()> {
+        self.sync()?;
+        self.file.set_length(self.file_length as u64)
+    }
+
+    /// Writes the buffered frames, which makes them readable.
+    pub fn flush(&mut self) -> Result<()> {
         let (end, length) = (self.get_end(), self.buffer.get_length());
         if self.written_offset == end {
             return Ok(());
         }
-        let is_extending = end as usize + zero_bytes > self.file_length;
-        let padding = if is_extending { zero_bytes + SLACK_BYTES } else { 0 };
+        let padding = if end as usize > self.file_length { SLACK_BYTES } else { 0 };
         self.buffer
             .extend_to((length + padding).next_multiple_of(PAGE_BYTES))
             .add_context(ALLOCATION, &self.file.path)?;
         self.file_length = self.file_length.max(self.buffer_offset + self.buffer.get_length());
+        self.reserve_space();
         self.file.write_at(self.buffer_offset as u64, self.buffer.get_bytes())?;
         let partial_length = length % PAGE_BYTES;
         self.buffer.retain_range(length - partial_length..length).add_context(ALLOCATION, &self.file.path)?;
@@ -128,7 +152,7 @@ impl Appender {
 
     pub fn sync(&mut self) -> Result<()> {
         if self.synced_offset < self.get_end() {
-            self.flush(0)?;
+            self.flush()?;
             self.file.sync()?;
             self.synced_offset = self.get_end();
         }

@@ -17,16 +17,11 @@ pub struct Limits {
     pub max_segment_bytes: u32,
     /// The number of frames at which a segment is full. It bounds the work of a restart.
     pub max_segment_frames: usize,
-    /// After a final block of up to this size, the space for the next one is filled with zeros.
-    ///
-    /// That shortens the syncs before votes but doubles the bytes written, so it stops for large blocks, and
-    /// 0 suits a disk that is short of bandwidth. See `journal/storage-layout.md`.
-    pub max_zero_fill_bytes: u32,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_segment_bytes: 64 << 20, max_segment_frames: 4096, max_zero_fill_bytes: 256 << 10 }
+        Self { max_segment_bytes: 64 << 20, max_segment_frames: 4096 }
     }
 }
 
@@ -102,7 +97,7 @@ impl Writer {
         self.appender.flush_if_full()?;
         // A new segment costs several syncs, so it starts after a final block, when no vote is waiting.
         if self.exceeds_limits(if matches!(record, Record::Final(_)) { 1 } else { 2 }) {
-            self.appender.sync()?;
+            self.appender.seal()?;
             let SegmentHeader { identity, number, .. } = self.appender.header;
             self.appender = self.checkpoint.start_segment(
                 &self.directory,
@@ -136,11 +131,7 @@ impl Writer {
             full: full.clone(),
         };
         let extent = self.appender.push(Entry::Final { height, view: block.header.get_view() }, &payload)?;
-        // In catch-up no block is logged before it is final, and no vote waits for a sync.
-        let block_length = logged_extent
-            .map(|extent| extent.length)
-            .filter(|length| *length <= self.limits.max_zero_fill_bytes);
-        self.appender.flush(block_length.map_or(0, |length| (length + length / 8) as usize))?;
+        self.appender.flush()?;
         let mut catalog = self.reader.0.catalog.lock();
         catalog.recent.insert(height, extent);
         catalog.damaged.remove(height.0..height.0 + 1);
@@ -152,7 +143,7 @@ impl Writer {
 impl Drop for Writer {
     /// Writes what is buffered. An error is ignored, since only a sync promises anything.
     fn drop(&mut self) {
-        let _ = self.run_or_poison(|writer| writer.appender.flush(0));
+        let _ = self.run_or_poison(|writer| writer.appender.flush());
     }
 }
 

@@ -6,4 +6,5 @@ mod fixtures;
 mod impossible_values;
 mod operation;
 mod read_errors;
+mod space;
 mod test_log;
