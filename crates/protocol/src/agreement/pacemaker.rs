@@ -9,9 +9,6 @@ use crate::{
     overlay::context::Context,
 };
 
-/// Votes fail over once after a failure, so only this many views after the root leave time for that.
-const FAILOVER_VIEW_COUNT: u64 = 2;
-
 #[derive(Default)]
 pub struct Pacemaker {
     view: View,
@@ -86,15 +83,14 @@ impl Pacemaker {
     /// The monotonic time at which the current view times out.
     pub fn get_deadline_us(&self, proposals: &Proposals, chain: &Chain, context: &Context) -> u64 {
         let (timeouts, proposal_time_us) = (&context.timeouts, self.get_proposal_time_us(chain, context));
-        let root_distance = self.view.distance_from(chain.get_tree().get_root().header.get_view());
         let arrival = proposals.get_arrival(self.view);
         let timeout_us = match arrival {
             Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
                 timeouts.punctual_proposal_us
             }
             Arrival::Nothing => timeouts.proposal_us,
-            Arrival::Complete if root_distance <= FAILOVER_VIEW_COUNT => timeouts.view_us,
-            Arrival::Partial | Arrival::Complete => timeouts.body_us,
+            Arrival::Complete => timeouts.view_us,
+            Arrival::Partial => timeouts.body_us,
         };
         let slack_us = self.slowness.get_slack_us(timeout_us);
         if arrival != Arrival::Nothing || !self.is_proposer_absent(proposals, chain, context) {

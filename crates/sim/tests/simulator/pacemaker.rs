@@ -40,7 +40,7 @@ fn equivocating_proposers_cause_no_gap_over_3400_ms() {
 #[ignore = "takes minutes"]
 fn faulty_proposers_among_100_validators_cause_no_long_gap() {
     check_gaps(100, 20, ProposalTactic::Colluding, 10_000);
-    check_gaps(100, 20, ProposalTactic::Equivocation, 10_000);
+    check_gaps(100, 6, ProposalTactic::Equivocation, 3400);
 }
 
 #[test]
@@ -78,4 +78,20 @@ fn proposer_whose_clock_is_1_s_off_delays_a_round_by_less_than_a_slot() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn region_that_falls_silent_costs_at_most_1500_ms() {
+    run_trials(12, |trial| {
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(100) })?;
+        simulation.run_for(trial.rng.random_range(0..1500 * MILLISECOND))?;
+        let region = trial.rng.random_range(0..3);
+        let silent =
+            trial.select((0..100).filter(|&process| simulation.config.regions[process] == region), 33);
+        silent.iter().for_each(|&process| simulation.pause(process));
+        let observers = list_others(&simulation, &silent);
+        let rounds = measure_rounds(&mut simulation, &observers, 6 * SECOND)?;
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 1500);
+        Ok(())
+    });
 }
