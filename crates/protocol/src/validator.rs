@@ -568,6 +568,9 @@ impl Validator {
     }
 
     fn advance_agreement(&mut self) {
+        if self.surveys.is_starting() {
+            return;
+        }
         let Self { chain, context, outbox, overlay, traces, .. } = self;
         self.agreement.poll(&self.proposals, chain, &mut self.log, context, outbox);
         if let Some(block) = self.agreement.get_valid_block(chain) {

@@ -69,6 +69,11 @@ impl Surveys {
         self.requester.get_responsive_peers()
     }
 
+    /// See [`Requester::is_starting`].
+    pub fn is_starting(&self) -> bool {
+        self.requester.is_starting()
+    }
+
     pub fn get_clock(&self) -> &ClusterClock {
         &self.requester.clock
     }

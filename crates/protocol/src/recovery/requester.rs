@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, Recovery, RecoveryEvent};
-use tiercert_types::{Bitmap, Hash};
+use tiercert_types::{Bitmap, Hash, Height};
 
 use super::{
     answers::{StateGroup, get_credible_count},
@@ -18,6 +18,9 @@ use crate::{
     message::{AnswerGroup, Condition, Fact},
     overlay::{context::Context, outbox::Outbox},
 };
+
+/// This many final blocks since its start show a validator that the cluster is running.
+const RUNNING_BLOCK_COUNT: u64 = 4;
 
 /// What the rest of the validator knows of the cluster.
 #[derive(Clone, Copy)]
@@ -48,6 +51,9 @@ pub struct Requester {
     /// `None` if no survey is needed.
     urgency: Option<Urgency>,
     requests: Requests,
+    /// See [`Requester::is_starting`].
+    is_starting: bool,
+    first_height: Option<Height>,
     phase: Phase,
     phase_started_at_us: u64,
 }
@@ -62,6 +68,8 @@ impl Requester {
             probe: None,
             urgency: Some(Urgency::Required),
             requests: Requests::default(),
+            is_starting: true,
+            first_height: None,
             phase: Phase::Querying,
             phase_started_at_us: 0,
             rng,
@@ -71,6 +79,12 @@ impl Requester {
     /// The peers that have answered lately, during a stall.
     pub fn get_responsive_peers(&self) -> Option<&Bitmap> {
         self.probe.as_ref()?.responsive.as_ref()
+    }
+
+    /// Whether the first surveys of this process are in progress. Its logged votes wait meanwhile: if all validators
+    /// are starting, no recipient would respond in time, and the repetitions would delay the surveys.
+    pub fn is_starting(&self) -> bool {
+        self.is_starting
     }
 
     pub fn is_survey_required(&self) -> bool {
@@ -185,6 +199,15 @@ impl Requester {
     ) -> Option<RecoveryEvent> {
         let (context, now) = (environment.context, environment.context.now);
         self.update_phase(recovery, now.monotonic_us);
+        let height = environment.chain.get_preliminary_height();
+        let is_over = self.phase != Phase::Querying
+            || recovery.is_log_lost()
+            || self.requests.is_late()
+            || height >= *self.first_height.get_or_insert(height) + RUNNING_BLOCK_COUNT
+            || self.restart.as_ref().is_some_and(Restart::has_answers);
+        if is_over && std::mem::take(&mut self.is_starting) {
+            outbox.timers.start(0);
+        }
         let is_stalled = !cluster.has_recent_progress
             && outbox.timers.poll(self.phase_started_at_us + context.timeouts.quorum_us);
         let needs_answers = match self.phase {

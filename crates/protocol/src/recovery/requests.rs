@@ -46,6 +46,10 @@ pub struct Requests {
 }
 
 impl Requests {
+    pub fn is_late(&self) -> bool {
+        self.backoff.get_attempt_count() > TREE_ATTEMPT_COUNT
+    }
+
     pub fn record_call(&mut self, now_us: u64) {
         self.called_at_us.get_or_insert(now_us);
     }
@@ -71,7 +75,7 @@ impl Requests {
         let (rotation, timeout_factor, is_flat) = if urgency == Urgency::Required {
             let was_omitted = self.called_at_us.is_some() && self.result_at_us.is_none();
             let Some(attempt) = self.poll_attempt(environment, outbox) else { return };
-            let is_late = attempt >= TREE_ATTEMPT_COUNT;
+            let is_late = self.is_late();
             let is_too_slow = was_omitted && timeout_us > 2 * get_max_requested_timeout_us(context);
             (
                 if is_late { term as u32 } else { self.rotation },

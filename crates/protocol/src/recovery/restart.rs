@@ -37,6 +37,11 @@ impl Restart {
         }
     }
 
+    /// Whether t-1 peers have answered.
+    pub fn has_answers(&self) -> bool {
+        self.answered_since_us.is_some()
+    }
+
     pub fn insert_result(&mut self, groups: Vec<StateGroup>) {
         groups.iter().for_each(|group| self.answered.union_with(&group.peers));
         self.answers.insert_result(groups);
