@@ -211,6 +211,18 @@ impl Adversary {
             }
         }
         self.surveys.observe_message(message);
+        if let &Message::ClockRequest { nonce } = message
+            && self.tactics.falsifies_recovery
+        {
+            // It overtakes every correct response, also on a slow link.
+            let (message, responder) = (Message::ClockResponse { nonce, wall_us: 0 }, self.draw_sender());
+            self.injections.push(Injection {
+                sender: responder,
+                recipients: vec![sender],
+                delay_us: 1,
+                message,
+            });
+        }
         if self.tactics.flood_count > 0 {
             self.record_message(message);
         }

@@ -74,7 +74,7 @@ impl Checker {
     }
 
     /// A floor needs t fresh answers of voters. A vote of rule 2 or 4 needs those, or t-1 fresh answers with one root.
-    pub(super) fn check_answers(&mut self, index: ValidatorIndex, record: &Record) {
+    pub fn check_answers(&mut self, index: ValidatorIndex, record: &Record) {
         let Some((started_at_us, has_voted)) = self.survey_log.starts.get_mut(&index) else { return };
         let is_floor = matches!(record, Record::Floor(_));
         let is_vote =

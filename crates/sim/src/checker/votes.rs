@@ -49,7 +49,6 @@ fn get_proved_view(disk: &Disk) -> View {
 
 impl Checker {
     pub fn check_record(&mut self, index: ValidatorIndex, record: &Record, wall_us: u64) {
-        self.check_answers(index, record);
         match record {
             Record::Floor(view) => self.check_floor(index, *view),
             Record::Proof(proof) => self.check_verified(index, proof.statement, &proof.aggregate),

@@ -71,6 +71,7 @@ impl Simulation {
             }
             Output::Append(record) => {
                 let record = self.checker.copy_record(record);
+                self.checker.check_answers(*index, &record);
                 self.checker.check_record(*index, &record, instance.max_wall_us);
                 if let Record::Block(block) | Record::Final(FinalBlock { block, .. }) = &record {
                     instance.unsynced_bytes += block.body.len() as u64;
