@@ -45,4 +45,38 @@ clock. The first 150 ms of the difference are ignored, which the promised 3 s co
 **Cost.** No message for each block, and one query every 15 to 30 minutes. That one cannot go: an oscillator that is slow makes both clocks slow, and
 a delay that grows at the same rate hides it from every local signal. The bound grows by 100 ppm meanwhile, so a validator whose queries fail refuses in the end.
 
-The tests are `readiness.rs` and `slow_clock.rs` in `crates/sim/tests/simulator`.
+## Bounds instead of rules
+
+Three faults remained in 0.2.0. Random seeds now find each there: 13, 2 and 1 of the first 500.
+
+| Fault | Cause |
+|---|---|
+| All clocks start 8 s behind, all but one are corrected, and that validator's inbound delay rises. It stays `ready` | The bound assumed that peers' clocks are never set. A slow answer could not raise it either |
+| Slow disks make correct clocks report `wrong_clock` | Old blocks that kept arriving were taken for a clock that is ahead |
+| A clock 2 s ahead refuses at times, with an error of 0 | Its lead counted against each block's 2.8 s |
+
+If the other clocks and the delay rise together, blocks keep arriving every 500 ms with plausible slots. Only a round trip can show that.
+
+| Option | Result, by reasoning unless stated |
+|---|---|
+| A survey every second, as a lease | Needs no clock. But it adds a signature and a verification a second everywhere, and one withholding gatherer makes a region refuse |
+| Signers promise not to vote ahead of their reading | A restart forgets the promise, and Linux slews the monotonic clock too |
+| Count heights instead of slots | Each missed slot uses up 500 ms of the bound, just when validators fail |
+| Drop the bound when a slot exceeds it | Kept, but not enough: this is the mutant `ready-without-pings`, which seed 11 finds |
+| **That, and one ping that expires** | Chosen. 0.7 messages a block, no signature |
+
+The survey's bound holds against f faulty peers, and the ping's against clocks that are set. **Both at once remain uncovered:** more than f
+clocks are corrected, no block arrives on time afterwards, and a faulty or uncorrected witness answers promptly.
+
+The estimate of the last quorum, its bursts and the slot of resumption are gone: a recent slot implies them. The clock error is reported only
+outside the interval between the last slot and the survey's bound, and delays only widen that interval.
+
+The age counts from the root's prepared child, if there is one. No higher block was final before that slot, and it is one view younger, which
+matters when views take over a second.
+
+**What failed.** The ping that goes beyond the witnesses sometimes chose the validator itself, which confirmed its own clock in 7 of 1,000 seeds.
+With delays of 1 s, the bound from a survey of the own region was too loose, because its nonces wait for a whole round trip. A validator now also
+takes the other regions' surveys while its bound is loose. Pings by the second were 6.1 messages a block on a host ten times slower, and
+are 1.8 with at most one in each view.
+
+The tests are `readiness.rs`, `clock_bounds.rs` and `slow_clock.rs` in `crates/sim/tests/simulator`.

@@ -24,7 +24,8 @@ fault bound. It then resumes in a view that ended long ago. The model finds two 
 
 Each answer now carries a random incarnation, and each round of requests a new nonce. A process that answered before a round and again in it was
 running when that round began, and the second path needs t-1 of those for one round. That costs one more round trip. Rounds start on a timer: if t-1
-answers started one, fast faulty peers would starve slow correct ones. The first path needs none of this.
+answers started one, fast faulty peers would starve slow correct ones. The first path needs none of this. (Surveys later replaced the rounds: see
+`surveys.md`.)
 
 ## A floor is recorded only once passed
 
