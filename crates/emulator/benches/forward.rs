@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_emulator::{Emulator, LOCAL_ADDRESS, Path, Topology, enter_namespace, get_peer_address};
+use tiercert_emulator::{
+    Emulator, ExcessPolicy, LOCAL_ADDRESS, Path, Topology, enter_namespace, get_peer_address,
+};
 
 const ENDPOINT_COUNT: usize = 32;
 const SENDER_COUNT: usize = 8;
@@ -35,9 +37,9 @@ fn main() -> anyhow::Result<()> {
     let (delay, jitter) = (Duration::from_millis(80), Duration::from_millis(2));
     let mut emulator = Emulator::start(Topology {
         node_regions: vec![0; ENDPOINT_COUNT],
-        paths: vec![vec![Path { delay, jitter, loss_probability: 0.001, mbit_s: None }]],
-        node_mbit_s: Some(10_000.0),
-        queue_duration: Duration::from_millis(50),
+        paths: vec![vec![Path { delay, jitter, loss_probability: 0.001, ..Path::default() }]],
+        node_mbit_s: vec![Some(10_000.0)],
+        excess_policy: ExcessPolicy::Queue(Duration::from_millis(50)),
         mtu: 1500,
         congestion_control: "cubic".into(),
     })?;

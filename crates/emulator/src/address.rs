@@ -6,6 +6,8 @@
 
 use std::net::Ipv4Addr;
 
+use crate::links::{Stage, Transit};
+
 /// The address on which every node listens.
 pub const LOCAL_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 pub const MAX_NODE_COUNT: usize = 0x1000;
@@ -20,9 +22,9 @@ pub fn get_peer_address(source: usize, destination: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(((FIRST_PREFIX + source) << 16 | destination) as u32)
 }
 
-/// Rewrites a sent packet into the one that its destination receives, and returns its source and destination nodes.
+/// Rewrites a sent packet into the one that its destination receives.
 /// Returns `None` unless it is TCP or UDP over IPv4 between two of `node_count` nodes.
-pub(crate) fn translate_packet(packet: &mut [u8], node_count: usize) -> Option<(usize, usize)> {
+pub(crate) fn translate_packet(packet: &mut [u8], node_count: usize) -> Option<Transit> {
     let header: &mut [u8; 20] = packet.first_chunk_mut()?;
     let read_word = |offset: usize| usize::from(u16::from_be_bytes([header[offset], header[offset + 1]]));
     let (source, destination) = (read_word(16).checked_sub(FIRST_PREFIX)?, read_word(18));
@@ -32,5 +34,6 @@ pub(crate) fn translate_packet(packet: &mut [u8], node_count: usize) -> Option<(
     }
     header[12..16].copy_from_slice(&get_peer_address(destination, source).octets());
     header[16..20].copy_from_slice(&LOCAL_ADDRESS.octets());
-    Some((source, destination))
+    let is_udp = header[9] == UDP_PROTOCOL;
+    Some(Transit { stage: Stage::Uplink, source, destination, byte_count: packet.len(), is_udp })
 }

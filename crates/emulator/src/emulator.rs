@@ -7,6 +7,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::{self, JoinHandle},
+    time::Instant,
 };
 
 use anyhow::{Context, anyhow, ensure};
@@ -59,6 +60,12 @@ impl Emulator {
             emulator.threads.push(builder.spawn(move || Forwarder::run(shared, index))?);
         }
         Ok(emulator)
+    }
+
+    /// Replaces the paths and rates by those of each topology from its time on. Times must ascend, and only the
+    /// first call has an effect.
+    pub fn schedule_changes(&self, changes: Vec<(Instant, Topology)>) {
+        self.shared.links.changes.get_or_init(|| changes);
     }
 
     /// Returns the statistics since the last call. Fails if a forwarder has failed.

@@ -4,7 +4,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::BinaryHeap,
     io,
     sync::{
         Arc,
@@ -15,7 +15,6 @@ use std::{
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use rand::RngExt;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -24,7 +23,7 @@ use tun_rs::SyncDevice;
 
 use crate::{
     address::translate_packet,
-    links::{Links, RateLimiter},
+    links::{DropCause, Links, Stage, Transit},
 };
 
 /// The most packets that a thread reads, or advances, before it turns to the other job.
@@ -42,9 +41,9 @@ pub struct Statistics {
     pub byte_count: u64,
     /// Packets that got onto a path between two regions.
     pub cross_region_packet_count: u64,
-    /// Packets that a path's `loss_probability` dropped.
+    /// Packets that a path's `loss_probability` or `udp_mtu` dropped.
     pub random_drop_count: u64,
-    /// Packets that the full queue of an emulated link dropped.
+    /// Packets that the full queue or the policer of an emulated link dropped.
     pub queue_drop_count: u64,
     /// Packets that were dropped only because the emulator could not keep up.
     pub overrun_drop_count: u64,
@@ -86,23 +85,12 @@ pub(crate) struct Shared {
     pub is_stopped: AtomicBool,
 }
 
-/// What a packet enters next.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    Uplink,
-    Path,
-    Downlink,
-    Destination,
-}
-
 /// Ordered by the first two fields.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Packet {
     due_time: Instant,
     sequence_number: u64,
-    stage: Stage,
-    source: usize,
-    destination: usize,
+    transit: Transit,
     /// The time from `empty_time` until the packet was read, which bounds its wait in the device.
     read_lateness: Duration,
     bytes: Box<[u8]>,
@@ -114,8 +102,6 @@ pub(crate) struct Forwarder<'a> {
     held_packets: BinaryHeap<Reverse<Packet>>,
     held_bytes: usize,
     sequence_number: u64,
-    /// For each pair of nodes with jitter, when its last packet leaves the path.
-    last_arrival_times: HashMap<(usize, usize), Instant>,
     /// When the device was last found empty, or a wait for it ended.
     empty_time: Instant,
     buffer: Vec<u8>,
@@ -132,7 +118,6 @@ impl Forwarder<'_> {
             held_packets: BinaryHeap::new(),
             held_bytes: 0,
             sequence_number: 0,
-            last_arrival_times: HashMap::new(),
             empty_time: Instant::now(),
             buffer: vec![0; usize::from(shared.links.topology.mtu)],
         };
@@ -175,7 +160,7 @@ impl Forwarder<'_> {
             };
             let (due_time, bytes) = (Instant::now(), &mut self.buffer[..length]);
             let read_lateness = due_time - self.empty_time;
-            let Some((source, destination)) = translate_packet(bytes, node_count) else { continue };
+            let Some(transit) = translate_packet(bytes, node_count) else { continue };
             statistics.packet_count += 1;
             statistics.byte_count += length as u64;
             if self.held_bytes > MAX_HELD_BYTES {
@@ -183,9 +168,8 @@ impl Forwarder<'_> {
                 continue;
             }
             self.sequence_number += 1;
-            let (sequence_number, stage, bytes) = (self.sequence_number, Stage::Uplink, Box::from(&*bytes));
-            let packet =
-                Packet { due_time, sequence_number, stage, source, destination, read_lateness, bytes };
+            let (sequence_number, bytes) = (self.sequence_number, Box::from(&*bytes));
+            let packet = Packet { due_time, sequence_number, transit, read_lateness, bytes };
             if let Some(packet) = self.advance_packet(packet, due_time, statistics) {
                 self.hold_packet(packet);
             }
@@ -213,55 +197,35 @@ impl Forwarder<'_> {
     }
 
     /// Passes `packet` through its stages until one takes time, and returns it unless it was dropped or delivered.
-    /// Each link must see packets in the order of their arrival, so no stage is computed ahead of its time.
     fn advance_packet(
         &mut self,
         mut packet: Packet,
         now: Instant,
         statistics: &mut Statistics,
     ) -> Option<Packet> {
-        let Packet { due_time: time, source, destination, .. } = packet;
-        let (Shared { links, devices, .. }, byte_count) = (self.shared, packet.bytes.len());
-        let pass_link = |limiter: Option<&RateLimiter>, statistics: &mut Statistics| {
-            let end_time = limiter.map_or(Some(time), |limiter| limiter.enqueue_packet(time, byte_count));
-            statistics.queue_drop_count += u64::from(end_time.is_none());
-            end_time
-        };
+        let Packet { due_time: time, transit: Transit { source, destination, .. }, .. } = packet;
+        let Shared { links, devices, .. } = self.shared;
+        let is_cross_region = links.topology.node_regions[source] != links.topology.node_regions[destination];
         while packet.due_time == time {
-            (packet.stage, packet.due_time) = match packet.stage {
-                Stage::Uplink => (Stage::Path, pass_link(links.uplinks.get(source), statistics)?),
-                Stage::Path => {
-                    let (path, limiter) = links.get_path(source, destination);
-                    let mut arrival_time = pass_link(limiter, statistics)? + path.delay;
-                    let regions = &links.topology.node_regions;
-                    statistics.cross_region_packet_count +=
-                        u64::from(regions[source] != regions[destination]);
-                    if rand::rng().random_bool(path.loss_probability) {
-                        statistics.random_drop_count += 1;
-                        return None;
+            let stage = packet.transit.stage;
+            if stage == Stage::Destination {
+                // The route back to the source leads to this device, as reverse path filtering demands.
+                match devices[destination % devices.len()].send(&packet.bytes) {
+                    Ok(_) => {
+                        let lateness = now - time + packet.read_lateness;
+                        statistics.lateness_us.saturating_record(lateness.as_micros() as u64);
                     }
-                    if !path.jitter.is_zero() {
-                        let last_time = self.last_arrival_times.entry((source, destination)).or_insert(time);
-                        arrival_time = (arrival_time + path.jitter.mul_f64(rand::random())).max(*last_time);
-                        *last_time = arrival_time;
-                    }
-                    (Stage::Downlink, arrival_time)
+                    Err(_) => statistics.overrun_drop_count += 1,
                 }
-                Stage::Downlink => {
-                    (Stage::Destination, pass_link(links.downlinks.get(destination), statistics)?)
-                }
-                Stage::Destination => {
-                    // The route back to the source leads to this device, as reverse path filtering demands.
-                    match devices[destination % devices.len()].send(&packet.bytes) {
-                        Ok(_) => {
-                            let lateness = now - time + packet.read_lateness;
-                            statistics.lateness_us.saturating_record(lateness.as_micros() as u64);
-                        }
-                        Err(_) => statistics.overrun_drop_count += 1,
-                    }
-                    return None;
-                }
-            };
+                return None;
+            }
+            let result = links.pass_stage(&mut packet.transit, time, &mut rand::rng());
+            let is_excess = result == Err(DropCause::Excess);
+            statistics.queue_drop_count += u64::from(is_excess);
+            statistics.random_drop_count += u64::from(result == Err(DropCause::Loss));
+            statistics.cross_region_packet_count +=
+                u64::from(is_cross_region && stage == Stage::Path && !is_excess);
+            packet.due_time = result.ok()?;
         }
         Some(packet)
     }

@@ -19,5 +19,5 @@ mod netlink;
 pub use address::{LOCAL_ADDRESS, MAX_NODE_COUNT, get_peer_address};
 pub use emulator::Emulator;
 pub use forwarder::Statistics;
-pub use links::{Path, Topology};
+pub use links::{DropCause, ExcessPolicy, Links, Path, Stage, Topology, Transit};
 pub use namespace::enter_namespace;

@@ -14,7 +14,7 @@ use rustix::{
     net::sockopt::{self, Ipv4PathMtuDiscovery},
 };
 use tiercert_emulator::{
-    Emulator, LOCAL_ADDRESS, Path, Statistics, Topology, enter_namespace, get_peer_address,
+    Emulator, ExcessPolicy, LOCAL_ADDRESS, Path, Statistics, Topology, enter_namespace, get_peer_address,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,8 +28,8 @@ fn create_topology(path: Path) -> Topology {
     Topology {
         node_regions: vec![0, 0, 1, 1],
         paths: vec![vec![Path::default(), path], vec![path, Path::default()]],
-        node_mbit_s: None,
-        queue_duration: Duration::from_secs(1),
+        node_mbit_s: vec![None; 2],
+        excess_policy: ExcessPolicy::Queue(Duration::from_secs(1)),
         mtu: 1500,
         congestion_control: "cubic".into(),
     }
@@ -132,7 +132,7 @@ fn datagram_above_the_mtu_is_fragmented_or_refused() {
 }
 
 fn flows_share_the_rate_of_an_uplink_a_downlink_and_a_path() {
-    let node_limited = Topology { node_mbit_s: MBIT_S, ..create_topology(Path::default()) };
+    let node_limited = Topology { node_mbit_s: vec![MBIT_S; 2], ..create_topology(Path::default()) };
     let path_limited = create_topology(Path { mbit_s: MBIT_S, ..Path::default() });
     for (topology, flows) in [
         (&node_limited, [(0, 1), (0, 2)]),
@@ -149,8 +149,8 @@ fn flows_share_the_rate_of_an_uplink_a_downlink_and_a_path() {
 }
 
 fn full_queue_drops_the_excess() {
-    let (queue_duration, topology) = (10 * PACKET_TIME, create_topology(Path::default()));
-    let mut network = Network::start(Topology { node_mbit_s: MBIT_S, queue_duration, ..topology });
+    let (excess_policy, topology) = (ExcessPolicy::Queue(10 * PACKET_TIME), create_topology(Path::default()));
+    let mut network = Network::start(Topology { node_mbit_s: vec![MBIT_S; 2], excess_policy, ..topology });
     network.send_datagrams(0, 2, 250, PAYLOAD_BYTES);
     // The first ten fit. All would fit only if the burst took over 2.4 s.
     let drop_count = network.wait_for_packets(250).queue_drop_count;
@@ -182,6 +182,17 @@ fn tcp_recovers_from_loss_with_the_chosen_congestion_control() {
     }
 }
 
+fn a_scheduled_change_applies_from_its_time_on() {
+    let [lossless, lossy] =
+        [0.0, 1.0].map(|loss_probability| create_topology(Path { loss_probability, ..Path::default() }));
+    let mut network = Network::start(lossless.clone());
+    network
+        .emulator
+        .schedule_changes(vec![(Instant::now(), lossy), (Instant::now() + 2 * TIMEOUT, lossless)]);
+    network.send_datagrams(0, 2, 5, 10);
+    assert_eq!(network.wait_for_packets(5).random_drop_count, 5);
+}
+
 fn unknown_congestion_control_is_refused() {
     let topology = Topology { congestion_control: "missing".into(), ..create_topology(Path::default()) };
     assert!(Emulator::start(topology).err().unwrap().to_string().contains("congestion control \"missing\""));
@@ -210,6 +221,7 @@ fn main() {
         flows_share_the_rate_of_an_uplink_a_downlink_and_a_path
         full_queue_drops_the_excess
         tcp_recovers_from_loss_with_the_chosen_congestion_control
+        a_scheduled_change_applies_from_its_time_on
         unknown_congestion_control_is_refused
     );
     // A namespace holds one emulator at a time.

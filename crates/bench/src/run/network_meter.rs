@@ -3,33 +3,33 @@
 use std::{fs, net::SocketAddr};
 
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
-use tiercert_emulator::Emulator;
 
-use super::emulation::summarize_statistics;
+use super::emulation::{Emulation, summarize_statistics};
 use crate::history::{KernelCounters, NetworkUsage};
 
 pub(super) struct NetworkMeter {
     /// For each route that the validators use, the address of a validator's TCP listener at its end.
     peer_addresses: Vec<SocketAddr>,
-    emulator: Option<Emulator>,
+    emulator: Option<Emulation>,
     first_counters: [u64; 3],
 }
 
 impl NetworkMeter {
-    pub fn new(peer_addresses: Vec<SocketAddr>, emulator: Option<Emulator>) -> Self {
+    pub fn new(peer_addresses: Vec<SocketAddr>, emulator: Option<Emulation>) -> Self {
         Self { peer_addresses, emulator, first_counters: [0; 3] }
     }
 
     pub fn start_measuring(&mut self) -> anyhow::Result<()> {
         self.first_counters = read_counters();
-        self.emulator.as_mut().map(Emulator::take_statistics).transpose().map(drop)
+        self.emulator.iter_mut().for_each(Emulation::start_changes);
+        self.emulator.as_mut().map(Emulation::take_statistics).transpose().map(drop)
     }
 
     pub fn stop_measuring(&mut self) -> anyhow::Result<NetworkUsage> {
         let counters = read_counters();
         let [tcp_segment_count, tcp_retransmission_count, udp_overflow_count] =
             [0, 1, 2].map(|index| counters[index].saturating_sub(self.first_counters[index]));
-        let statistics = self.emulator.as_mut().map(Emulator::take_statistics).transpose()?;
+        let statistics = self.emulator.as_mut().map(Emulation::take_statistics).transpose()?;
         Ok(NetworkUsage {
             mtu: self.peer_addresses.iter().filter_map(|&address| read_route_mtu(address)).min(),
             congestion_control: self

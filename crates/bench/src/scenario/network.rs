@@ -25,9 +25,48 @@ pub struct Network {
     /// The time in which a link with a rate sends its full queue.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub queue_ms: Option<f64>,
+    /// Replaces the queue of each link with a rate by a token bucket of this size.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policer_bucket_bytes: Option<usize>,
+    /// The mean number of consecutive packets that `loss_percent` drops together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loss_burst_packets: Option<f64>,
+    /// The upper bound of a uniform extra delay of each packet between regions, which reorders them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reorder_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<NetworkChange>,
     /// Whatever else a reader of the verdict must know about the network.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub description: Option<String>,
+}
+
+/// One `[[network.changes]]` entry. Where active entries set the same key, the last one applies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkChange {
+    /// Counted from the end of the warm-up. `None` stands for the cluster's start.
+    pub at_s: Option<f64>,
+    /// `None` makes the change last.
+    pub duration_s: Option<f64>,
+    /// Limits the change to this region's validators, and to the paths to and from it.
+    pub region: Option<String>,
+    pub validator_mbit_s: Option<f64>,
+    pub extra_delay_ms: Option<f64>,
+    pub loss_percent: Option<f64>,
+    pub udp_delay_ms: Option<f64>,
+    pub udp_mtu: Option<u16>,
+}
+
+impl NetworkChange {
+    pub fn get_end_s(&self) -> Option<f64> {
+        Some(self.at_s? + self.duration_s?)
+    }
+
+    /// `time_s` is `None` before the end of the warm-up.
+    pub fn is_active_at(&self, time_s: Option<f64>) -> bool {
+        self.at_s <= time_s && self.get_end_s().is_none_or(|end_s| time_s < Some(end_s))
+    }
 }
 
 pub(super) fn is_link_between(link: &Link, first: &str, second: &str) -> bool {
@@ -49,6 +88,10 @@ impl Default for Network {
             loss_percent: None,
             congestion_control: None,
             queue_ms: None,
+            policer_bucket_bytes: None,
+            loss_burst_packets: None,
+            reorder_ms: None,
+            changes: Vec::new(),
             description: None,
         }
     }

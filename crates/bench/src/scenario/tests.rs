@@ -45,6 +45,14 @@ fn errors_name_the_key_and_the_line() {
             "`network.loss_percent`: needs `network.emulate_packets",
         ),
         ("validators = 4\nnetwork = { emulate_packets = true, mtu = 100 }", "must be from 576 to 65535"),
+        (
+            "validators = 4\nnetwork.changes = [{ udp_mtu = 0 }]",
+            "`network.changes`: needs `network.emulate_packets",
+        ),
+        (
+            "validators = 4\nnetwork = { emulate_packets = true, changes = [{ region = 'x' }] }",
+            "`network.changes[0].region`: no region",
+        ),
         ("validators = 4\nexpect.max_p99_ratio = 1.15", "needs a fault or a burst"),
         ("validators = 4\nexpect.min_throughput_fraction = 0.9", "needs a burst within the warm-up"),
         ("validators = 4\nexpect.min_completed_sender_fraction.light = 1", "names no entry"),

@@ -61,6 +61,7 @@ impl Scenario {
         check_range("combine.share_width", self.combine.share_width.map(|width| width as f64), 1.0..=64.0)?;
         for (key, count) in [
             ("faults", self.faults.iter().map(|fault| fault.get_occurrence_count().max(1)).sum()),
+            ("network.changes", self.network.changes.len()),
             ("load.bursts", self.load.bursts.len()),
             ("load.named_senders", self.load.named_senders.len()),
         ] {
@@ -72,6 +73,7 @@ impl Scenario {
         }
         self.validate_network()?;
         self.validate_packets()?;
+        self.validate_network_changes()?;
         self.validate_load()?;
         self.validate_expect()?;
         let mut faults = self.faults.iter().enumerate();
@@ -127,6 +129,13 @@ impl Scenario {
         check_range("network.mtu", network.mtu.map(f64::from), 576.0..=65_535.0)?;
         check_range("network.loss_percent", network.loss_percent, 0.0..=100.0)?;
         check_range("network.queue_ms", network.queue_ms, 0.0..=MAX_DELAY_MS)?;
+        check_range("network.reorder_ms", network.reorder_ms, 0.0..=MAX_DELAY_MS)?;
+        check_range("network.loss_burst_packets", network.loss_burst_packets, 1.0..=1e4)?;
+        let has_loss_rate = network.loss_burst_packets.is_none() || network.loss_percent.is_some();
+        require(has_loss_rate, "network.loss_burst_packets", "needs `network.loss_percent`")?;
+        let (key, bucket_bytes) = ("network.policer_bucket_bytes", network.policer_bucket_bytes);
+        check_range(key, bucket_bytes.map(|bytes| bytes as f64), 0.0..=1e9)?;
+        require(bucket_bytes.and(network.queue_ms).is_none(), key, "excludes `network.queue_ms`")?;
         let is_name = |name: &String| {
             (1..16).contains(&name.len())
                 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
@@ -138,6 +147,8 @@ impl Scenario {
             ("network.loss_percent".into(), network.loss_percent.is_some()),
             ("network.congestion_control".into(), network.congestion_control.is_some()),
             ("network.queue_ms".into(), network.queue_ms.is_some()),
+            ("network.reorder_ms".into(), network.reorder_ms.is_some()),
+            (key.into(), bucket_bytes.is_some()),
         ];
         for (index, link) in network.links.iter().enumerate() {
             let key = format!("network.links[{index}].mbit_s");
@@ -148,6 +159,32 @@ impl Scenario {
         let message =
             "needs `network.emulate_packets = true`, or `network.inject = false` for a real network";
         packet_keys.iter().try_for_each(|(key, is_set)| require(has_packets || !is_set, key, message))
+    }
+
+    fn validate_network_changes(&self) -> Result<(), KeyError> {
+        for (index, change) in self.network.changes.iter().enumerate() {
+            require(self.network.is_emulated(), "network.changes", "needs `network.emulate_packets = true`")?;
+            let format_key = |name: &str| format!("network.changes[{index}].{name}");
+            for (name, value, range) in [
+                ("at_s", change.at_s, 0.0..=self.duration_s),
+                ("duration_s", change.duration_s, 0.0..=MAX_DURATION_S),
+                ("validator_mbit_s", change.validator_mbit_s, MBIT_S_RANGE),
+                ("extra_delay_ms", change.extra_delay_ms, 0.0..=MAX_DELAY_MS),
+                ("loss_percent", change.loss_percent, 0.0..=100.0),
+                ("udp_delay_ms", change.udp_delay_ms, 0.0..=MAX_DELAY_MS),
+            ] {
+                check_range(&format_key(name), value, range)?;
+            }
+            require(
+                change.duration_s.is_none() || change.at_s.is_some(),
+                &format_key("duration_s"),
+                "needs `at_s`",
+            )?;
+            if let Some(name) = &change.region {
+                self.check_region(&format_key("region"), name)?;
+            }
+        }
+        Ok(())
     }
 
     fn validate_expect(&self) -> Result<(), KeyError> {
