@@ -121,8 +121,9 @@ impl Topology {
         (4 * self.validator_count as u64).max(256)
     }
 
+    /// A quorum that can do without three whole shards needs only half the redundancy in each.
     pub fn get_combiner_count(&self) -> usize {
-        self.redundancy
+        if self.shards.len() > 9 { self.redundancy.div_ceil(2) } else { self.redundancy }
     }
 
     pub fn get_shard(&self, validator: ValidatorIndex) -> usize {

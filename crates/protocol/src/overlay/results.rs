@@ -114,7 +114,7 @@ impl Results {
             .expectations
             .extract_if(.., |_, deadline_us| deadline_us.is_some_and(|us| outbox.timers.poll(us)));
         for ((_, peer), _) in overdue.collect::<Vec<_>>() {
-            tracing::debug!(%peer, "no certificate returned through this peer");
+            outbox.report_failure(peer, Failure::Withholding);
         }
     }
 }

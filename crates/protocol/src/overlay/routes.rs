@@ -42,8 +42,8 @@ impl Route {
                 let count = if is_standby { candidates.len() } else { config.topology.redundancy };
                 (candidates, count)
             }
-            Self::Serial => (roles.active.iter_validators().take(1).collect(), config.topology.redundancy),
-            Self::Checker => (roles.get_checkers(config.index), config.topology.redundancy),
+            Self::Serial => (roles.active.iter_validators().take(1).collect(), 1),
+            Self::Checker => (roles.get_checkers(config.index), 1),
             Self::Merger { region, group } => {
                 let mergers = &roles.regions[region].mergers;
                 (mergers.iter().copied().cycle().skip(group % mergers.len()).take(mergers.len()).collect(), 1)
@@ -54,7 +54,7 @@ impl Route {
                 candidates[1..].reverse();
                 let others = roles.regions.iter().enumerate().filter(|(other, _)| *other != region);
                 candidates.extend(others.map(|(_, other)| other.aggregators[0]));
-                return (candidates, config.topology.redundancy);
+                return (candidates, 1);
             }
         };
         let rank = candidates.len().min(STANDBY_COUNT + 1);
