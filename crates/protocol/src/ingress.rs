@@ -86,7 +86,7 @@ impl Ingress<'_> {
                 self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, context);
             }
             if let Some(goal) = Goal::for_result(&message) {
-                self.results.record_delivery(sender, goal, context, outbox);
+                self.results.record_delivery(sender, goal, outbox);
             }
             Ok((self.verify(message)?, account))
         });

@@ -13,10 +13,9 @@ pub const SUSPICION_US: u64 = 4_000_000;
 /// The longest wait for the others to take over, before an exit.
 pub const HANDOVER_US: u64 = 10_000_000;
 
-/// Faulty role holders can delay certificates, but not this validator's syncs. So `hedge_us` is at most these
-/// multiples of its least value and of the time of a sync, added up.
-const MAX_HEDGE_FACTORS: (u64, u64) = (3, 8);
-
+/// Faulty role holders can delay certificates, and must not raise the timeout that replaces them. So `hedge_us`
+/// exceeds 1.5 times its least value only by this multiple of the time of a sync, or while nearly all views are slow.
+const MAX_SYNC_COUNT: u64 = 8;
 /// On a shared disk, one sync may take this many times as long as the next.
 const MAX_SYNC_RATIO: u64 = 16;
 
@@ -74,6 +73,8 @@ pub struct Timeouts {
     pub inclusion_us: u64,
     certificate_samples: Samples,
     sync_samples: Samples,
+    /// What the pacemaker adds to the timeout of a view.
+    pub view_slack_us: u64,
 }
 
 fn get_base_hedge_us(delay_us: u64) -> u64 {
@@ -103,6 +104,7 @@ impl Timeouts {
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
             certificate_samples: Samples::default(),
             sync_samples: Samples::default(),
+            view_slack_us: 0,
         };
         timeouts.apply_samples();
         timeouts
@@ -135,7 +137,7 @@ impl Timeouts {
 
     fn apply_samples(&mut self) {
         let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
-        let max_us = MAX_HEDGE_FACTORS.0 * base_us + MAX_HEDGE_FACTORS.1 * sync_us;
+        let max_us = base_us * 3 / 2 + MAX_SYNC_COUNT * sync_us + (self.view_slack_us / 2).min(4 * base_us);
         let certificate_us = self.certificate_samples.get_high_us();
         self.hedge_us = (certificate_us * 3 / 2).clamp(base_us + 2 * sync_us, max_us);
         self.pull_us = self.delay_us * self.hedge_us / base_us;

@@ -512,6 +512,7 @@ impl Validator {
             self.readiness.record_proof(&self.context);
         }
         if let Some(elapsed_us) = self.overlay.get_elapsed_us(&statement, &self.context) {
+            self.context.timeouts.view_slack_us = self.agreement.get_slack_us(&self.context);
             self.context.timeouts.observe_certificate(elapsed_us);
         }
         self.overlay.forward_certificate(certificate, sender, &self.chain, &self.context, &mut self.outbox);

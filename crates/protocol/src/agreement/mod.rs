@@ -115,6 +115,11 @@ impl Agreement {
         self.pacemaker.get_proposal_time_us(chain, context)
     }
 
+    /// By how much the measured views exceed the expected ones.
+    pub fn get_slack_us(&self, context: &Context) -> u64 {
+        self.pacemaker.get_slack_us(context)
+    }
+
     pub fn get_timeout_count(&self) -> u64 {
         self.pacemaker.timeout_count
     }

@@ -41,6 +41,10 @@ impl Pacemaker {
         is_new
     }
 
+    pub fn get_slack_us(&self, context: &Context) -> u64 {
+        self.slowness.get_slack_us(context.timeouts.view_us)
+    }
+
     pub fn restart_view(&mut self, now_us: u64) {
         (self.started_at_us, self.measured_from_us) = (now_us, None);
     }

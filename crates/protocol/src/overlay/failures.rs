@@ -11,7 +11,7 @@ use crate::{config::Config, timeouts::FAILURE_US};
 pub enum Failure {
     /// It did not do in time what other holders of its role did.
     Late,
-    /// A certificate did not return through it. The next one that does ends this.
+    /// A certificate did not return through it. This ends if that certificate was only slow.
     Withholding,
     /// It passed on invalid data. Its input is verified before any use.
     Invalid,

@@ -220,7 +220,7 @@ impl Overlay {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
-        self.results.poll(outbox);
+        self.results.poll(context, outbox);
         self.own_votes.poll(chain, context, outbox);
         if outbox.has_output() {
             return None;

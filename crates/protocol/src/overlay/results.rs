@@ -28,6 +28,8 @@ pub struct Results {
     subscriptions: BTreeMap<(GoalKind, ValidatorIndex), u64>,
     /// The recipients that owe a certificate, with a deadline once that has arrived.
     expectations: BTreeMap<(Goal, ValidatorIndex), Option<u64>>,
+    /// The first certificate that each withholding peer has not delivered.
+    withheld: BTreeMap<ValidatorIndex, Goal>,
 }
 
 /// Returns the progress of a peer that lacks only `goal`.
@@ -86,23 +88,15 @@ impl Results {
     }
 
     /// Notes that `peer` sent the certificate of `goal`, be it the first copy or not.
-    pub fn record_delivery(
-        &mut self,
-        peer: ValidatorIndex,
-        goal: Goal,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
+    pub fn record_delivery(&mut self, peer: ValidatorIndex, goal: Goal, outbox: &mut Outbox) {
         let owed = (Goal { number: 0, ..goal }, ValidatorIndex(0))..=(goal, peer);
         self.expectations.extract_if(owed, |(_, other), _| *other == peer).for_each(drop);
-        if goal.number >= self.reached[goal.kind as usize]
-            && context.failures.contains(peer, Failure::Withholding)
-        {
+        if self.withheld.extract_if(peer..=peer, |_, withheld| *withheld == goal).next().is_some() {
             outbox.report_recovery(peer, Failure::Withholding);
         }
     }
 
-    pub fn poll(&mut self, outbox: &mut Outbox) {
+    pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) {
         for (goal, peer) in outbox.take_contributions() {
             if goal.number > self.reached[goal.kind as usize]
                 && self.expectations.len() < MAX_EXPECTATION_COUNT
@@ -113,7 +107,10 @@ impl Results {
         let overdue = self
             .expectations
             .extract_if(.., |_, deadline_us| deadline_us.is_some_and(|us| outbox.timers.poll(us)));
-        for ((_, peer), _) in overdue.collect::<Vec<_>>() {
+        for ((goal, peer), _) in overdue.collect::<Vec<_>>() {
+            if !context.failures.contains(peer, Failure::Withholding) {
+                self.withheld.insert(peer, goal);
+            }
             outbox.report_failure(peer, Failure::Withholding);
         }
     }

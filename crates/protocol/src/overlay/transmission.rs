@@ -109,7 +109,7 @@ mod tests {
     #[test]
     fn repetition_replaces_the_candidate_of_the_last_attempt() {
         let (mut context, mut transmission) =
-            (Context::new(Config::for_test(30), 0), Transmission::default());
+            (Context::new(Config::for_test(400), 0), Transmission::default());
         let timeout_us = context.timeouts.hedge_us;
         let ranks =
             [0, 1, 2, 3, 4, 5].map(|count| poll_ranks(&mut transmission, &mut context, count * timeout_us));
@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn failed_recipient_is_replaced_before_the_timeout() {
         let (mut context, mut transmission) =
-            (Context::new(Config::for_test(30), 0), Transmission::default());
+            (Context::new(Config::for_test(400), 0), Transmission::default());
         assert_eq!(poll_ranks(&mut transmission, &mut context, 0), [0]);
         context.failures.insert(transmission.recipients[0], Failure::Silent, 1000);
         assert_eq!(poll_ranks(&mut transmission, &mut context, 1), [1]);

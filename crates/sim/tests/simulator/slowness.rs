@@ -10,7 +10,10 @@ const VALIDATOR_COUNT: usize = 100;
 const CORE_COUNT: usize = 4;
 const DISK_SLOWDOWN: f64 = 10.0;
 const MEASURED_BLOCK_COUNT: usize = 20;
-const MAX_WORK_RATIO: f64 = 1.3;
+/// The ratio to a healthy block's counts, and the added handshakes for each validator and block.
+const LIMITS: (f64, f64) = (1.3, 0.5);
+/// The measured blocks include those in which the timeouts grow tenfold.
+const TENFOLD_LIMITS: (f64, f64) = (2.5, 2.5);
 const MAX_NORMAL_LATENCY_MS: u64 = 600;
 
 fn set_slowdown(simulation: &mut Simulation, (cpu_factor, disk_factor): (f64, f64)) {
@@ -36,7 +39,7 @@ fn start_on_host(slowdown: (f64, f64), timeout_us: u64) -> Result<Simulation, Vi
 }
 
 /// Compares `usage` with that on a host that is ten times faster than needed.
-fn assert_healthy_work(usage: &Usage) {
+fn assert_healthy_work(usage: &Usage, (max_ratio, max_added_handshakes): (f64, f64)) {
     static HEALTHY: std::sync::LazyLock<Usage> = std::sync::LazyLock::new(|| {
         let mut simulation = start_on_host((0.1, 0.1), 10 * SECOND).unwrap();
         simulation.run_for(5 * SECOND).unwrap();
@@ -54,12 +57,12 @@ fn assert_healthy_work(usage: &Usage) {
     };
     let mut counts = list_counts(usage.total).into_iter().zip(list_counts(HEALTHY.total));
     let is_bounded = counts.all(|(count, healthy_count)| {
-        usage.compute_mean(count) <= MAX_WORK_RATIO * HEALTHY.compute_mean(healthy_count)
+        usage.compute_mean(count) <= max_ratio * HEALTHY.compute_mean(healthy_count)
     });
     // A healthy block needs almost no handshake, so their ratio would be noise.
     let added_handshakes =
         usage.compute_mean(usage.total.handshakes) - HEALTHY.compute_mean(HEALTHY.total.handshakes);
-    assert!(is_bounded && added_handshakes <= 0.5, "slow:\n{usage}\nhealthy:\n{}", *HEALTHY);
+    assert!(is_bounded && added_handshakes <= max_added_handshakes, "slow:\n{usage}\nhealthy:\n{}", *HEALTHY);
 }
 
 fn assert_normal_within_10_s(simulation: &mut Simulation) -> TestResult {
@@ -70,12 +73,12 @@ fn assert_normal_within_10_s(simulation: &mut Simulation) -> TestResult {
 }
 
 /// The cluster starts with `slowdown`, runs without it, and gets it again.
-fn assert_slowdown_makes_no_work(slowdown: (f64, f64)) -> TestResult {
+fn assert_slowdown_makes_no_work(slowdown: (f64, f64), limits: (f64, f64)) -> TestResult {
     let timeout_us = slowdown.0.max(slowdown.1) as u64 * 10 * SECOND;
     let mut simulation = start_on_host(slowdown, timeout_us)?;
     for _ in 0..2 {
         set_slowdown(&mut simulation, slowdown);
-        assert_healthy_work(&measure_blocks(&mut simulation, timeout_us)?);
+        assert_healthy_work(&measure_blocks(&mut simulation, timeout_us)?, limits);
         set_slowdown(&mut simulation, (1.0, 1.0));
         assert_normal_within_10_s(&mut simulation)?;
     }
@@ -92,24 +95,24 @@ fn assert_stall_makes_no_work(stall_until: fn(&mut Host, u64)) -> TestResult {
         simulation.take_usage();
         simulation.run_for(5 * SECOND)?;
         assert_normal_within_10_s(&mut simulation)?;
-        assert_healthy_work(&simulation.take_usage());
+        assert_healthy_work(&simulation.take_usage(), LIMITS);
     }
     Ok(())
 }
 
 #[test]
 fn host_that_is_2_times_slower_makes_no_work() -> TestResult {
-    assert_slowdown_makes_no_work((2.0, 1.0))
+    assert_slowdown_makes_no_work((2.0, 1.0), LIMITS)
 }
 
 #[test]
 fn host_that_is_4_times_slower_makes_no_work() -> TestResult {
-    assert_slowdown_makes_no_work((4.0, 1.0))
+    assert_slowdown_makes_no_work((4.0, 1.0), LIMITS)
 }
 
 #[test]
 fn disk_that_is_2_times_slower_makes_no_work() -> TestResult {
-    assert_slowdown_makes_no_work((1.0, 2.0))
+    assert_slowdown_makes_no_work((1.0, 2.0), LIMITS)
 }
 
 #[test]
@@ -120,4 +123,14 @@ fn host_that_stalls_for_5_s_makes_no_work() -> TestResult {
 #[test]
 fn disk_that_stalls_for_5_s_makes_no_work() -> TestResult {
     assert_stall_makes_no_work(|host, until_us| host.disk_stalled_until_us = until_us)
+}
+
+#[test]
+fn host_that_is_10_times_slower_makes_no_work() -> TestResult {
+    assert_slowdown_makes_no_work((10.0, 1.0), TENFOLD_LIMITS)
+}
+
+#[test]
+fn disk_that_is_10_times_slower_makes_no_work() -> TestResult {
+    assert_slowdown_makes_no_work((1.0, 10.0), TENFOLD_LIMITS)
 }
