@@ -105,9 +105,9 @@ fn choose_data_count(body_bytes: usize, parameters: &Parameters) -> usize {
     if is_whole || body_bytes <= MAX_COPIED_BYTES.min(parameters.stripe_bytes) {
         return 1;
     }
-    // Each message lists the hashes of all stripes, so further segments have stripes of at least twice the size.
+    // Each message lists the hashes of all stripes, so further segments have stripes of at least three times the size.
     let stripe_count = body_bytes.div_ceil(parameters.stripe_bytes);
-    let segment_count = (stripe_count / (2 * MAX_DATA_STRIPE_COUNT)).clamp(1, MAX_SEGMENT_COUNT);
+    let segment_count = (stripe_count / (3 * MAX_DATA_STRIPE_COUNT)).clamp(1, MAX_SEGMENT_COUNT);
     segment_count * stripe_count.clamp(MIN_STRIPE_COUNT, MAX_DATA_STRIPE_COUNT)
 }
 
@@ -294,7 +294,7 @@ mod tests {
     #[test]
     fn each_segment_is_restored_from_its_own_parity() {
         let (body, parameters) =
-            (build_body(100_001), Parameters { stripe_bytes: 1024, ..Parameters::default() });
+            (build_body(150_001), Parameters { stripe_bytes: 1024, ..Parameters::default() });
         let (layout, stripes) = StripeLayout::encode(&body, &parameters, 5);
         assert!(layout.is_well_formed() && layout.count_segments() == 3);
         let held = StripeSet::from_iter((0..stripes.len()).filter(|&index| layout.get_position(index) >= 5));

@@ -71,7 +71,8 @@ pub struct Parameters {
     pub shard_size: usize,
     /// The number of combiners per shard, and of aggregators per region, that work without a hedge.
     pub redundancy: usize,
-    /// The body size per stripe of a proposal. A value of `max_block_bytes` sends whole blocks.
+    /// The body size per stripe of a proposal. A value of `max_block_bytes` sends whole blocks. The default
+    /// keeps a stripe's message within the first window of an idle TCP connection.
     pub stripe_bytes: usize,
     /// Merges once, under one coordinator, instead of mirroring the shares to every region. That saves 40% of the
     /// traffic between regions, and is off because it adds about 200 ms to the full certificate. Turn it on if
@@ -88,7 +89,7 @@ impl Default for Parameters {
             max_block_bytes: 8 << 20,
             shard_size: 32,
             redundancy: 2,
-            stripe_bytes: 16 << 10,
+            stripe_bytes: 12 << 10,
             global_merge: false,
             max_delay_ms: 150,
         }

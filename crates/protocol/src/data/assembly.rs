@@ -18,6 +18,8 @@ const MIN_MEASURED_STRIPE_COUNT: usize = 8;
 const MAX_SERVED_BODY_COUNTS: (usize, usize) = (2, 16);
 /// A repairer of a cell announces nothing to it after this many others have.
 const MAX_CELL_ANNOUNCER_COUNT: usize = 2;
+/// From this many failed relays of data stripes on, the next region may get too few stripes.
+const MASS_LOSS_STRIPE_COUNT: usize = 2;
 
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
@@ -144,10 +146,8 @@ impl Assembly {
             StripeSet::from_iter(announced.iter().filter(|&index| tree.get_relay(index) == sender));
         let in_cell = received & tree.get_cell_stripes(sender);
         let data = StripeSet::below(self.proposal.layout.get_data_count());
-        if !is_repair
-            && !(((in_region - self.relayed_in_region) | (in_cell - self.relayed_in_cell)) & data).is_empty()
-        {
-            self.pulls.record_progress(context.now.monotonic_us);
+        if !is_repair {
+            self.pulls.record_arrival((in_region | received) & data, context.now.monotonic_us);
         }
         self.relayed_in_region |= in_region;
         self.relayed_in_cell |= in_cell;
@@ -268,9 +268,12 @@ impl Assembly {
     fn relay_in_cell(&mut self, tree: &Tree, outbox: &mut Outbox) {
         let pending = tree.get_cell_stripes(tree.context.config.index) - self.relayed_in_cell;
         for stripes in tree.split_into_messages(pending) {
-            if (stripes - self.get_held()).is_empty() {
-                self.relayed_in_cell |= stripes;
-                self.send(&tree.list_members(), stripes, StripeSet::default(), outbox);
+            // Members that get no part of a block soon vote to skip its view.
+            let held = stripes & self.get_held();
+            if held == stripes || (!held.is_empty() && outbox.timers.poll(self.pulls.get_overdue_us(4, tree)))
+            {
+                self.relayed_in_cell |= held;
+                self.send(&tree.list_members(), held, StripeSet::default(), outbox);
             }
         }
     }
@@ -334,6 +337,12 @@ impl Assembly {
         let tree = Tree::new(&self.proposal, context);
         if !std::mem::replace(&mut self.is_announced, true) {
             self.announce_held(tree.list_dependents(), context, outbox);
+            let data = StripeSet::below(self.proposal.layout.get_data_count());
+            if tree.is_repair_cheap()
+                && (self.pulls.get_unrelayed(&tree) - self.timely).count() >= MASS_LOSS_STRIPE_COUNT
+            {
+                self.send(&tree.list_next_repairers(), data, data, outbox);
+            }
         }
         if let Some(rank) = tree.find_rank(tree.get_cell_repairers()).filter(|_| !is_cell_served)
             && outbox.timers.poll(self.pulls.get_overdue_us(4 + rank, &tree))
@@ -347,12 +356,9 @@ impl Assembly {
     pub fn pull_missing(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.is_complete() {
             let stripes = (self.usable & self.get_held(), self.usable - self.get_held());
-            self.pulls.poll(
-                stripes,
-                !self.cell_announcers.is_empty(),
-                &Tree::new(&self.proposal, context),
-                outbox,
-            );
+            let tree = Tree::new(&self.proposal, context);
+            self.relay_held(&tree, outbox);
+            self.pulls.poll(stripes, !self.cell_announcers.is_empty(), &tree, outbox);
         }
     }
 }

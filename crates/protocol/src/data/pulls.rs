@@ -24,6 +24,7 @@ pub struct Pulls {
     started_at_us: u64,
     /// Each time from then at which a relay delivered or announced a new data stripe.
     arrivals_us: Vec<u64>,
+    arrived: StripeSet,
     /// In the order of their first announcements, so the nearest of the remote ones comes first.
     sources: Vec<Source>,
     /// The timeouts of the requests to other regions, and of those within this one.
@@ -39,6 +40,7 @@ impl Pulls {
         Self {
             started_at_us: now_us,
             arrivals_us: Vec::new(),
+            arrived: StripeSet::default(),
             sources,
             answer_backoffs,
             query_backoff,
@@ -46,8 +48,16 @@ impl Pulls {
         }
     }
 
-    pub fn record_progress(&mut self, now_us: u64) {
-        self.arrivals_us.push(now_us - self.started_at_us);
+    /// Takes data `stripes` that have come along their trees, here or to their relays in this region.
+    pub fn record_arrival(&mut self, stripes: StripeSet, now_us: u64) {
+        if !(stripes - self.arrived).is_empty() {
+            self.arrivals_us.push(now_us - self.started_at_us);
+        }
+        self.arrived |= stripes;
+    }
+
+    pub fn get_unrelayed(&self, tree: &Tree) -> StripeSet {
+        StripeSet::below(tree.proposal.layout.get_data_count()) - self.arrived
     }
 
     pub fn record_announcement(&mut self, peer: ValidatorIndex, announced: StripeSet, tree: &Tree) {
@@ -96,7 +106,11 @@ impl Pulls {
             Some(rank) if !is_in_cell => 2 + rank,
             _ => 4,
         };
-        self.is_overdue = outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
+        // One stalled host would otherwise delay its whole region.
+        let is_urgent = is_awaited && tree.is_repair_cheap() && !self.get_unrelayed(tree).is_empty();
+        let urgent_us = self.started_at_us + self.get_spread_us() + tree.context.timeouts.local_us / 8;
+        self.is_overdue = (is_urgent && outbox.timers.poll(urgent_us))
+            || outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
         if !self.is_overdue {
             return;
         }

@@ -7,7 +7,7 @@
 //!
 //! A validator's own role decides what it passes on, and no message does. Parity stripes end at the regions' relays.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tiercert_types::ValidatorIndex;
 
@@ -16,6 +16,8 @@ use crate::{
     message::{Transit, VerifiedProposal},
     overlay::{context::Context, roles::Roles},
 };
+
+const MAX_CHEAP_BODY_BYTES: u32 = 256 << 10;
 
 /// Returns the regions that this validator reaches sooner through another one, which must have active validators.
 pub fn plan_transits(context: &Context) -> Vec<Transit> {
@@ -109,27 +111,50 @@ impl<'a> Tree<'a> {
         members
     }
 
+    /// The regions that get the block from this one, along the detours if `takes_detour`.
+    fn iter_next_regions(&self, takes_detour: bool) -> impl Iterator<Item = usize> {
+        let config = &self.context.config;
+        let origin = config.topology.get_region(self.proposal.header.get_proposer());
+        (0..config.topology.region_count).filter(move |&region| {
+            let upstream = self.proposal.find_transit(region).filter(|_| takes_detour).unwrap_or(origin);
+            ![origin, config.region].contains(&region) && upstream == config.region
+        })
+    }
+
     /// Returns the relays to which this region's relay passes stripe `index`, those of other regions first.
     ///
-    /// Two thirds of the parity take no detour, so that a region does not depend on its transit region.
+    /// A third of the parity takes the detours with the data. The rest goes directly, and so does all of it if that
+    /// restores the body without the transit region.
     pub fn list_next_relays(&self, index: usize) -> Vec<ValidatorIndex> {
         let (config, relays) = (&self.context.config, &self.roles.relays);
         let VerifiedProposal { header, layout, .. } = &*self.proposal;
-        let (width, parity_count) = layout.get_segment_shape();
-        let takes_detour = layout.get_position(index) < width + parity_count.div_ceil(3);
-        let origin = config.topology.get_region(header.get_proposer());
-        let get_upstream =
-            |region| self.proposal.find_transit(region).filter(|_| takes_detour).unwrap_or(origin);
-        let mut regions = Vec::from_iter(0..config.topology.region_count);
-        regions.retain(|&region| {
-            ![origin, config.region].contains(&region) && get_upstream(region) == config.region
-        });
+        let ((width, parity_count), position) = (layout.get_segment_shape(), layout.get_position(index));
+        let mut regions =
+            BTreeSet::from_iter(self.iter_next_regions(position < width + parity_count.div_ceil(3)));
+        regions.extend(self.iter_next_regions(false).filter(|_| position >= width && parity_count >= width));
         let remote = regions
             .into_iter()
             .map(|region| self.select_relay(&relays.list_relays(region, header.get_view()), index));
         let local =
             relays.get_cells(config.region).iter().filter_map(|&cell| self.get_relay_of_cell(cell, index));
         remote.chain(local).filter(|relay| ![config.index, header.get_proposer()].contains(relay)).collect()
+    }
+
+    /// Whether a few more copies of the body add little to what its region sends anyway, so that a repair need not
+    /// wait until a relay has certainly failed.
+    pub fn is_repair_cheap(&self) -> bool {
+        self.roles.relays.get_cell_relays(self.cell).is_some()
+            && self.proposal.layout.body_bytes <= MAX_CHEAP_BODY_BYTES
+    }
+
+    /// One repairer of each region that gets the block from this one, if this validator is a repairer.
+    pub fn list_next_repairers(&self) -> Vec<ValidatorIndex> {
+        let Some(rank) = self.find_rank(self.get_repairers()) else { return Vec::new() };
+        let select_repairer = |region| {
+            let repairers = self.roles.relays.get_repairers(region);
+            repairers[(rank.wrapping_add(self.proposal.header.view) % repairers.len() as u64) as usize]
+        };
+        self.iter_next_regions(true).map(select_repairer).collect()
     }
 
     pub fn get_repairers(&self) -> &[ValidatorIndex] {
