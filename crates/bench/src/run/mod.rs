@@ -177,7 +177,8 @@ impl PreparedRun {
             build: Some(session.build.clone()),
             startup,
         };
-        let expects_blocks = self.expects_blocks();
+        // With a fixed start time, nothing has confirmed that the chain runs.
+        let requires_stored_block = startup.is_none() && self.expects_blocks();
         let (recorder, writer) = Recorder::start(options.output_directory, &header)?;
         let context = Arc::new(Context {
             plan,
@@ -201,7 +202,7 @@ impl PreparedRun {
         drop(context);
         let tip_height = writer.join().expect("the writer does not panic").and(result)?;
         ensure!(
-            tip_height > 0 || !expects_blocks,
+            tip_height > 0 || !requires_stored_block,
             "no validator of this host has stored a block: the cluster did not start, or this host cannot reach it \
              (--keep-data keeps the logs)"
         );
