@@ -3,6 +3,7 @@
 //! Reading refuses a `rounds.csv` that disagrees with its `summary.json`, so no round can be dropped unnoticed.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
 };
@@ -43,16 +44,26 @@ pub struct RunSet {
 impl RunSet {
     /// Searches each of `directories` recursively. A run that is found twice, even as a copy, counts once.
     pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
-        let mut run_set = Self::default();
+        let (mut run_set, mut run_indices) = (Self::default(), BTreeMap::<_, Vec<usize>>::new());
         for root in directories {
             let mut has_run = false;
             for entry in WalkDir::new(root).sort_by_file_name() {
                 let entry = entry.with_context(|| format!("cannot search {}", root.display()))?;
                 let Some(directory) = entry.path().parent() else { continue };
                 if entry.file_name() == SUMMARY_FILE {
-                    add_unique(&mut run_set.runs, read_run(directory)?);
+                    let run = read_run(directory)?;
+                    let indices = run_indices
+                        .entry((run.validators, run.mode, run.scenario["seed"].as_u64()))
+                        .or_default();
+                    if indices.iter().all(|&index| run_set.runs[index] != run) {
+                        indices.push(run_set.runs.len());
+                        run_set.runs.push(run);
+                    }
                 } else if entry.file_name() == FAILURE_FILE {
-                    add_unique(&mut run_set.failures, read_json(entry.path())?);
+                    let failure = read_json(entry.path())?;
+                    if !run_set.failures.contains(&failure) {
+                        run_set.failures.push(failure);
+                    }
                 } else {
                     continue;
                 }
@@ -65,12 +76,6 @@ impl RunSet {
             );
         }
         Ok(run_set)
-    }
-}
-
-fn add_unique<T: PartialEq>(items: &mut Vec<T>, item: T) {
-    if !items.contains(&item) {
-        items.push(item);
     }
 }
 

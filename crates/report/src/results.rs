@@ -139,10 +139,9 @@ impl Percentiles {
     pub fn compute(samples: impl IntoIterator<Item = Option<f64>>) -> Self {
         let mut sample_count: usize = 0;
         let mut values: Vec<f64> = samples.into_iter().inspect(|_| sample_count += 1).flatten().collect();
-        values.sort_unstable_by(f64::total_cmp);
-        let get_percentile = |percent: usize| {
-            let rank = (sample_count * percent).div_ceil(100);
-            values.get(rank.checked_sub(1)?).copied()
+        let mut get_percentile = |percent: usize| {
+            let index = (sample_count * percent).div_ceil(100).checked_sub(1)?;
+            (index < values.len()).then(|| *values.select_nth_unstable_by(index, f64::total_cmp).1)
         };
         Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
