@@ -54,3 +54,16 @@ With 1,000 validators that never start (`faults.0.target.fraction=1`), alternate
 
 Preparation waits for the disk, and showed no gain. Its "after" also has the new calibration, whose moves between cores wait under such a load.
 At a load average of 50 it took 2.2 s.
+
+## The time of `bench report`
+
+Copies of one real summary with different seeds, alternately, on that shared machine:
+
+| Input | Before (s) | After (s) |
+|---|---|---|
+| 6 runs of 300 rounds | 0.014 | not timed again |
+| 210 runs of 3,000 rounds | 0.69; 0.97; 0.85 | 0.82; 0.82; 0.70 |
+| 2,000 runs of 300 rounds | 14.9; 12.7; 12.4 | 0.83; 1.24; 1.45 |
+
+The search for copies compared every pair of runs, and now only those of one size, mode and seed. This input is its worst case, since real runs differ in an
+early field. Selecting percentiles instead of sorting, which `perf` put at 19% of the second row, showed no gain above the noise.

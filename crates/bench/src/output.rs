@@ -3,6 +3,7 @@
 use tiercert_report::results::{Percentiles, Summary};
 use tiercert_types::Level;
 
+const LAST_ROUND_COUNT: usize = 10;
 const MAX_LISTED_EXITS: usize = 3;
 
 fn format_value(value: Option<f64>, placeholder: &str) -> String {
@@ -119,11 +120,22 @@ fn list_load_lines(summary: &Summary) -> Vec<String> {
             format_value(disturbance.full_p99_before_ms, "timeout"),
             disturbance.start_s,
             format_value(disturbance.full_p99_after_ms, "timeout"),
-            (disturbance.time_to_normal_s)
-                .map_or("not normal again".into(), |time_s| format!("normal again within {time_s:.1} s"))
+            (disturbance.time_to_normal_s).map_or_else(
+                || describe_last_rounds(summary),
+                |time_s| format!("normal again within {time_s:.1} s")
+            )
         )
     }));
     lines
+}
+
+/// Describes the end of a run whose last round is not normal. With fewer validators the floor itself can be higher.
+fn describe_last_rounds(summary: &Summary) -> String {
+    let rounds = summary.round_rows.iter().rev().take(LAST_ROUND_COUNT);
+    let Percentiles { p50, max, .. } =
+        Percentiles::compute(rounds.clone().map(|round| round.latency_ms.full));
+    let [p50, max] = [p50, max].map(|latency_ms| format_value(latency_ms, "timeout"));
+    format!("slower than before at the end: the last {} rounds have p50 {p50}, max {max} ms", rounds.len())
 }
 
 fn list_network_lines(summary: &Summary) -> Vec<String> {
@@ -217,7 +229,7 @@ fn list_fault_lines(summary: &Summary) -> Vec<String> {
         let (verdict, measured) = (if expectation.is_met { "met" } else { "MISSED" }, expectation.measured);
         let (key, limit) = (&expectation.key, expectation.limit);
         let precision = if key.contains("_fraction") || key.ends_with("_ratio") { 3 } else { 1 };
-        let measured = measured.map_or("timeout".into(), |value| format!("{value:.precision$}"));
+        let measured = measured.map_or("a timeout or nothing".into(), |value| format!("{value:.precision$}"));
         lines.push(format!("expect.{key} = {limit}: {verdict}, measured {measured}"));
     }
     lines.extend(

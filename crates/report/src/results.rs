@@ -202,7 +202,8 @@ pub struct Disturbance {
     pub full_p99_after_ms: Option<f64>,
     /// The longest time from the start of a fault or burst until every further round is normal: it has a block, and
     /// takes at most 1.25 times `full_p99_before_ms`. Rounds count until the end of the fault, or for a burst until
-    /// the end of the run. `None` if the last of them is not normal.
+    /// the end of the run. If the last of them is not normal, they count until the next fault or burst begins, and
+    /// it is `None` if that last one is not normal either.
     pub time_to_normal_s: Option<f64>,
 }
 

@@ -53,6 +53,8 @@ fn time_to_normal_lasts_until_the_last_slow_or_missed_round() {
     let limits = evaluate_limits(&create_disturbed_run(&[&slots[..20], &slots[22..]].concat(), &[]));
     assert_eq!(limits["max_time_to_normal_s"], (Some(6.0), true));
     assert_eq!(limits["max_missed_slot_fraction"], (Some(0.05), false));
+    let text = format_summary(&create_disturbed_run(&slots, &[39]).summarize());
+    assert!(text.contains("the last 10 rounds have p50 201.0, max 301.0 ms"), "{text}");
 }
 
 #[test]
