@@ -32,6 +32,8 @@ pub struct Assembly {
     relayed_in_region: StripeSet,
     /// Likewise for the relays of its cell.
     relayed_in_cell: StripeSet,
+    /// The stripes that this validator has passed to other regions, and not yet to its region's cells.
+    pending_in_region: StripeSet,
     /// The repairers of its cell that have announced the body to the cell.
     cell_announcers: Vec<ValidatorIndex>,
     /// Whether the dependents of this validator have been told of the body.
@@ -55,6 +57,7 @@ impl Assembly {
             timely: StripeSet::default(),
             relayed_in_region: StripeSet::default(),
             relayed_in_cell: StripeSet::default(),
+            pending_in_region: StripeSet::default(),
             cell_announcers: Vec::new(),
             is_announced: false,
             pulls: Pulls::new(context.now.monotonic_us),
@@ -205,9 +208,12 @@ impl Assembly {
         self.announce(recipients, self.get_held() & self.usable, context, outbox);
     }
 
-    pub fn poll_upload(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.upload.is_some() {
-            self.continue_upload(&Tree::new(&self.proposal, context), outbox);
+    /// Sends what has waited for a timeout.
+    pub fn poll_sending(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.upload.is_some() || !self.pending_in_region.is_empty() {
+            let tree = Tree::new(&self.proposal, context);
+            self.continue_upload(&tree, outbox);
+            self.relay_to_cells(&tree, outbox);
         }
     }
 
@@ -260,7 +266,22 @@ impl Assembly {
             self.relayed_in_region |= stripe;
             let acknowledged = Vec::from_iter(tree.is_local(proposer).then_some(proposer));
             self.announce(acknowledged, stripe, tree.context, outbox);
-            self.send(&tree.list_next_relays(index), stripe, StripeSet::default(), outbox);
+            self.send(&tree.list_remote_relays(index), stripe, StripeSet::default(), outbox);
+            self.pending_in_region |= stripe;
+        }
+        self.relay_to_cells(tree, outbox);
+    }
+
+    fn relay_to_cells(&mut self, tree: &Tree, outbox: &mut Outbox) {
+        let due_at_us = self.pulls.started_at_us + tree.context.timeouts.local_us;
+        if self.pending_in_region.is_empty()
+            || (tree.competes_with_upload() && !outbox.timers.poll(due_at_us))
+        {
+            return;
+        }
+        for index in std::mem::take(&mut self.pending_in_region).iter() {
+            let stripe = StripeSet::from_iter([index]);
+            self.send(&tree.list_cell_relays(index), stripe, StripeSet::default(), outbox);
             self.announce(tree.list_unserved_repairers(index), stripe, tree.context, outbox);
         }
     }

@@ -184,7 +184,7 @@ impl Proposals {
     /// Announces complete bodies, and pulls the overdue stripes of the current view on and of proven blocks.
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         for (key, assembly) in &mut self.assemblies {
-            assembly.poll_upload(context, outbox);
+            assembly.poll_sending(context, outbox);
             assembly.announce_body(context, outbox);
             if key.0 >= chain.get_view() || assembly.is_missed_by(chain) {
                 assembly.pull_missing(context, outbox);

@@ -21,7 +21,8 @@ struct Source {
 }
 
 pub struct Pulls {
-    started_at_us: u64,
+    /// When the first message of the proposal arrived.
+    pub started_at_us: u64,
     /// Each time from then at which a relay delivered or announced a new data stripe.
     arrivals_us: Vec<u64>,
     arrived: StripeSet,

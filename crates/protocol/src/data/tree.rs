@@ -121,23 +121,41 @@ impl<'a> Tree<'a> {
         })
     }
 
-    /// Returns the relays to which this region's relay passes stripe `index`, those of other regions first.
+    /// Returns the relays of other regions to which this region's relay passes stripe `index`.
     ///
     /// A third of the parity takes the detours with the data. The rest goes directly, and so does all of it if that
     /// restores the body without the transit region.
-    pub fn list_next_relays(&self, index: usize) -> Vec<ValidatorIndex> {
-        let (config, relays) = (&self.context.config, &self.roles.relays);
+    pub fn list_remote_relays(&self, index: usize) -> Vec<ValidatorIndex> {
+        let relays = &self.roles.relays;
         let VerifiedProposal { header, layout, .. } = &*self.proposal;
         let ((width, parity_count), position) = (layout.get_segment_shape(), layout.get_position(index));
         let mut regions =
             BTreeSet::from_iter(self.iter_next_regions(position < width + parity_count.div_ceil(3)));
         regions.extend(self.iter_next_regions(false).filter(|_| position >= width && parity_count >= width));
-        let remote = regions
+        regions
             .into_iter()
-            .map(|region| self.select_relay(&relays.list_relays(region, header.get_view()), index));
-        let local =
-            relays.get_cells(config.region).iter().filter_map(|&cell| self.get_relay_of_cell(cell, index));
-        remote.chain(local).filter(|relay| ![config.index, header.get_proposer()].contains(relay)).collect()
+            .map(|region| self.select_relay(&relays.list_relays(region, header.get_view()), index))
+            .collect()
+    }
+
+    /// Likewise for the relays of this region's cells.
+    pub fn list_cell_relays(&self, index: usize) -> Vec<ValidatorIndex> {
+        let config = &self.context.config;
+        let relays = self
+            .roles
+            .relays
+            .get_cells(config.region)
+            .iter()
+            .filter_map(|&cell| self.get_relay_of_cell(cell, index));
+        relays.filter(|relay| ![config.index, self.proposal.header.get_proposer()].contains(relay)).collect()
+    }
+
+    /// Whether this validator shares its link with the proposer of a large body, for which other regions wait.
+    pub fn competes_with_upload(&self) -> bool {
+        self.shares_host(self.proposal.header.get_proposer())
+            && !self.is_repair_cheap()
+            && self.roles.relays.get_cell_relays(self.cell).is_some()
+            && self.context.config.topology.region_count > 1
     }
 
     /// Whether a few more copies of the body add little to what its region sends anyway, so that a repair need not
