@@ -2,7 +2,7 @@
 
 **Problem.** With MTU 1,500, cubic and 0.1% loss, 1,000 validators had a full p99 of 1,548 ms, against 374 ms at an MTU of 60,000. Nearly empty
 blocks were fast at both, so the cause was the body: a new TCP connection carries 14 KB in its first round trip, and a lost packet costs another.
-This supersedes `dissemination.md`.
+This supersedes `dissemination.md`. `block-relays.md` has the later changes to the tree and the repair.
 
 All figures are full p50 / p99 in ms, with 1,000 validators on 24 machines of 8 cores, share width 6, and 0.1% loss between regions. Each is one
 run of 40 to 180 rounds, so a p99 is the slowest or second slowest round. Runs of one build differ by about 5 ms in the median.
