@@ -170,9 +170,11 @@ impl<'a> Tree<'a> {
         let Some(rank) = self.find_rank(self.get_repairers()) else { return Vec::new() };
         let select_repairer = |region| {
             let repairers = self.roles.relays.get_repairers(region);
-            repairers[(rank.wrapping_add(self.proposal.header.view) % repairers.len() as u64) as usize]
+            // No repairer of a small region gets two copies.
+            let count = repairers.len().max(self.get_repairers().len()) as u64;
+            repairers.get((rank.wrapping_add(self.proposal.header.view) % count) as usize).copied()
         };
-        self.iter_next_regions(true).map(select_repairer).collect()
+        self.iter_next_regions(true).filter_map(select_repairer).collect()
     }
 
     pub fn get_repairers(&self) -> &[ValidatorIndex] {
