@@ -153,6 +153,7 @@ impl Readiness {
         let max_lag = (2_000 / slots.interval_ms).max(4);
         let is_behind =
             tree.get_final_height().max(chain.get_highest_full()) > tree.get_root_height() + max_lag;
+        let is_overdue = timers.poll(self.get_progress_expiry_us(context.timeouts.get_overdue_us()));
         Some(if tree.get_highest_view().0 == 0 && !timers.poll(now.to_monotonic_us(slots.origin_ms)) {
             NotReadyReason::BeforeGenesis
         } else if is_behind {
@@ -164,9 +165,12 @@ impl Readiness {
         } else if clock.get_min_lag_us(now) > MAX_CLOCK_LAG_US || clock.get_error_us(now) > MAX_CLOCK_LEAD_US
         {
             NotReadyReason::WrongClock
+        } else if is_overdue && self.health.not_ready_reason == Some(NotReadyReason::NoQuorum) {
+            // A response to a ping does not show that the quorum has returned.
+            NotReadyReason::NoQuorum
         } else if !timers.poll(self.ready_until_us) {
             return None;
-        } else if timers.poll(self.get_progress_expiry_us(context.timeouts.get_overdue_us())) {
+        } else if is_overdue {
             NotReadyReason::NoQuorum
         } else {
             NotReadyReason::FinalityStalled

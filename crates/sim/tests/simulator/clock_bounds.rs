@@ -98,3 +98,22 @@ fn validators_stay_ready_when_f_others_fall_silent() -> TestResult {
     }
     Ok(())
 }
+
+/// Its ping expires before its last block does, and a peer responds in between.
+#[test]
+fn validator_that_reports_no_quorum_is_not_ready_again_without_a_new_proof() -> TestResult {
+    for delay_ms in (0..1400).step_by(100) {
+        let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
+        simulation.run_for(delay_ms * MILLISECOND)?;
+        (1..4).for_each(|process| simulation.pause(process));
+        simulation.wait_until("a refusal", 3 * SECOND, |simulation| {
+            simulation.get_state(0) == Some(State::NoQuorum)
+        })?;
+        restart_processes(&mut simulation, &[1]);
+        for _ in 0..100 {
+            simulation.run_for(20 * MILLISECOND)?;
+            assert_eq!(simulation.get_state(0), Some(State::NoQuorum), "delay_ms {delay_ms}");
+        }
+    }
+    Ok(())
+}
