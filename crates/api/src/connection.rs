@@ -4,15 +4,7 @@
 //! chunk of a response carries a guard that lives until the chunk is written, which reveals a client that does
 //! not read, whether it stalls TCP or withholds HTTP/2 flow-control credit.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -35,7 +27,7 @@ use crate::{
     budget::{Reservation, attach_guard},
     error::{ApiError, ErrorCode, Result},
     memory::{Account, Charge},
-    socket::MeteredSocket,
+    socket::{EndedRequests, MeteredSocket},
     state::ApiState,
 };
 
@@ -86,7 +78,7 @@ impl Activity {
 pub(crate) struct Connection {
     api: Arc<ApiState>,
     pub account: Arc<Account>,
-    ended_request_count: Arc<AtomicUsize>,
+    pub ended_requests: Arc<EndedRequests>,
     activity: Mutex<Activity>,
 }
 
@@ -94,13 +86,13 @@ pub(crate) struct Connection {
 pub(crate) struct RequestGuard {
     _charge: Charge,
     /// `None` if the HTTP/2 library keeps the stream after the response.
-    ended_request_count: Option<Arc<AtomicUsize>>,
+    ended_requests: Option<Arc<EndedRequests>>,
 }
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        if let Some(count) = &self.ended_request_count {
-            count.fetch_add(1, Relaxed);
+        if let Some(ended_requests) = &self.ended_requests {
+            ended_requests.add_request();
         }
     }
 }
@@ -117,16 +109,16 @@ impl Connection {
             transfer_count: 0,
         };
         let account = Account::new(api.connection_memory.clone());
-        Self { api, account, ended_request_count: Arc::default(), activity: Mutex::new(activity) }
+        Self { api, account, ended_requests: Arc::default(), activity: Mutex::new(activity) }
     }
 
     pub fn meter_socket(&self, socket: TcpStream) -> MeteredSocket {
-        MeteredSocket::new(socket, self.account.clone(), self.ended_request_count.clone())
+        MeteredSocket::new(socket, self.account.clone(), self.ended_requests.clone())
     }
 
     pub fn begin_request(&self, request: &mut Request<Incoming>) -> RequestGuard {
-        let ended_request_count = Some(self.ended_request_count.clone());
-        RequestGuard { _charge: self.account.charge_request(request), ended_request_count }
+        let ended_requests = Some(self.ended_requests.clone());
+        RequestGuard { _charge: self.account.charge_request(request), ended_requests }
     }
 
     /// The tasks of HTTP/2 requests can run before that of their closed connection has ended.
@@ -275,7 +267,7 @@ pub(crate) async fn handle_request(
     let is_body_unread =
         |error: &ApiError| matches!(error.get_code(), ErrorCode::TooLarge | ErrorCode::Timeout);
     if result.as_ref().map_or(true, |(_, request)| request.as_ref().is_err_and(is_body_unread)) {
-        guard.ended_request_count = None;
+        guard.ended_requests = None;
     }
     let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;

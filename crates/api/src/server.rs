@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BinaryHeap, HashMap},
+    future::poll_fn,
     io,
     pin::pin,
     sync::Arc,
@@ -174,7 +175,13 @@ impl Server {
                 let guard = shared.begin_request(&mut request);
                 Box::pin(handle_request(shared.clone(), guard, router.clone(), request))
             });
-            if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
+            let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
+            let serving = poll_fn(|context| {
+                let result = serving.as_mut().poll(context);
+                shared.ended_requests.finish_poll();
+                result
+            });
+            if let Err(error) = serving.await {
                 tracing::trace!(%error, "an API connection failed");
             }
         });

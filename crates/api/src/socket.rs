@@ -8,7 +8,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
 };
@@ -77,12 +77,32 @@ impl FrameCounter {
     }
 }
 
+/// The requests that have ended. The library holds their streams until it has written their last frames.
+#[derive(Default)]
+pub(crate) struct EndedRequests {
+    unwritten_count: AtomicUsize,
+    written_count: AtomicUsize,
+    is_write_pending: AtomicBool,
+}
+
+impl EndedRequests {
+    pub fn add_request(&self) {
+        self.unwritten_count.fetch_add(1, Relaxed);
+    }
+
+    /// Call it after each poll of the connection, which writes until nothing is queued or the socket is full.
+    pub fn finish_poll(&self) {
+        if !self.is_write_pending.load(Relaxed) {
+            self.written_count.fetch_add(self.unwritten_count.swap(0, Relaxed), Relaxed);
+        }
+    }
+}
+
 pub(crate) struct MeteredSocket {
     socket: TcpStream,
     account: Arc<Account>,
     frames: FrameCounter,
-    /// The requests that have ended since the last flush, until which the library may still hold their streams.
-    ended_count: Arc<AtomicUsize>,
+    ended: Arc<EndedRequests>,
     /// The largest size that the tables have had.
     tables: Charge,
     /// Set by a read that filled its buffer. The requests then take their frames before more are read.
@@ -90,9 +110,9 @@ pub(crate) struct MeteredSocket {
 }
 
 impl MeteredSocket {
-    pub fn new(socket: TcpStream, account: Arc<Account>, ended_count: Arc<AtomicUsize>) -> Self {
+    pub fn new(socket: TcpStream, account: Arc<Account>, ended: Arc<EndedRequests>) -> Self {
         let tables = account.charge_bytes(0);
-        Self { socket, account, frames: FrameCounter::default(), ended_count, tables, must_yield: false }
+        Self { socket, account, frames: FrameCounter::default(), ended, tables, must_yield: false }
     }
 }
 
@@ -109,6 +129,8 @@ impl AsyncRead for MeteredSocket {
         let offset = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let data_frame_count = self.frames.count_frames(&buffer.filled()[offset..]);
+        let written_count = self.ended.written_count.swap(0, Relaxed);
+        self.frames.stream_count = self.frames.stream_count.saturating_sub(written_count);
         // One byte of HPACK can name a whole header field.
         let table_bytes = MAX_HEADER_BLOCK_BYTES.min(self.frames.header_block_bytes * HEADER_ENTRY_BYTES)
             + self.frames.stream_count * STREAM_BYTES
@@ -120,8 +142,8 @@ impl AsyncRead for MeteredSocket {
 }
 
 impl AsyncWrite for MeteredSocket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -129,7 +151,9 @@ impl AsyncWrite for MeteredSocket {
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.ended.is_write_pending.store(result.is_pending(), Relaxed);
+        result
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -137,7 +161,6 @@ impl AsyncWrite for MeteredSocket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.frames.stream_count = self.frames.stream_count.saturating_sub(self.ended_count.swap(0, Relaxed));
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
