@@ -7,9 +7,15 @@ use std::{future, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::de::IgnoredAny;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
-use super::{Endpoints, Failure, transport::fetch_json};
+use super::{
+    Endpoints, Failure,
+    transport::{Liveness, fetch_json},
+};
 
 /// The endpoints that are probed in the first round. Each further round triples their total.
 const FIRST_CANDIDATE_COUNT: usize = 4;
@@ -21,6 +27,15 @@ fn select_candidates(indices: impl Iterator<Item = usize>) -> Vec<usize> {
         .enumerate()
         .partition(|(position, _)| *position < FIRST_CANDIDATE_COUNT || position.is_power_of_two());
     first.into_iter().chain(rest).map(|(_, index)| index).take(MAX_CANDIDATE_COUNT).collect()
+}
+
+/// Allows the next probe, also if the runtime of this one shuts down.
+struct ProbeGuard(watch::Sender<Liveness>);
+
+impl Drop for ProbeGuard {
+    fn drop(&mut self) {
+        self.0.send_modify(|liveness| liveness.is_probing = false);
+    }
 }
 
 impl Endpoints {
@@ -101,17 +116,18 @@ impl Endpoints {
         }
         let probe = fetch_json::<IgnoredAny>(self.list[index].get("/v1/status"), self.get_request_timeout());
         let (period, retry_delay) = (self.get_probe_period(), self.options.probe_delay);
+        let guard = ProbeGuard(liveness.clone());
         tokio::spawn(async move {
+            let _guard = guard;
             if let Err(Failure::Timeout | Failure::Connection(_)) = probe.await {
-                sleep(retry_delay).await;
-                return liveness.send_modify(|liveness| liveness.is_probing = false);
+                return sleep(retry_delay).await;
             }
             liveness.send_modify(|liveness| {
                 // The answer at the end of a freeze must not become the usual response time.
                 liveness.response_time =
                     start.elapsed().min(period.saturating_add(2 * liveness.response_time));
                 liveness.last_answer = Some((Instant::now(), start.elapsed()));
-                (liveness.is_probing, liveness.is_suspected, liveness.silent_since) = (false, false, None);
+                (liveness.is_suspected, liveness.silent_since) = (false, None);
             });
         });
     }
