@@ -3,23 +3,17 @@
 //! The dealer is trusted. The group secret exists only inside `tiercert_crypto::deal`. Any t shares determine it, so
 //! they too are erased once they are written.
 
-use std::{
-    path::{Path, PathBuf},
-    thread,
-};
+use std::path::{Path, PathBuf};
 
 use tiercert_crypto::{ShareSecret, deal, deal_from_seed, run_and_erase_stack};
 use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get_threshold};
 
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
-    file::{PUBLIC_MODE, check_absent, create_file, encode_json},
+    file::{PUBLIC_MODE, check_absent, create_file, create_secret_files, encode_json},
     genesis::{check_genesis, check_possession, compute_chain_id},
-    keys::{ShareFile, disable_core_dumps},
+    keys::{ShareFile, disable_core_dumps, encode_secret},
 };
-
-/// Each share file costs two syncs, and the disk merges those that are concurrent.
-const WRITER_COUNT: usize = 32;
 
 /// What the dealer chooses.
 #[derive(Clone, Debug)]
@@ -83,18 +77,12 @@ pub fn write_dealing(directory: &Path, genesis: &Genesis, shares: Vec<ShareSecre
     let (genesis_path, share_directory) = (directory.join(GENESIS_FILE), directory.join("shares"));
     check_absent(&genesis_path)?;
     check_absent(&share_directory)?;
-    let write_share = |(share_secret, index)| {
+    let encode_share = |(share_secret, index)| {
         let file = ShareFile { chain_id: genesis.chain_id, index, is_initialized: false, share_secret };
-        file.write(&share_directory.join(format!("share-{index}.key")))
+        (format!("share-{index}.key"), encode_secret(&file))
     };
-    let chunk_length = shares.len().div_ceil(WRITER_COUNT).max(1);
-    thread::scope(|scope| {
-        let chunks = shares.chunks(chunk_length).zip((0..).step_by(chunk_length));
-        let writers = Vec::from_iter(chunks.map(|(chunk, first_index)| {
-            let write_chunk = move || chunk.iter().cloned().zip(first_index..).try_for_each(write_share);
-            scope.spawn(move || run_and_erase_stack(write_chunk))
-        }));
-        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
+    run_and_erase_stack(|| {
+        create_secret_files(&share_directory, shares.into_iter().zip(0..).map(encode_share))
     })?;
     create_file(&genesis_path, &encode_json(genesis), PUBLIC_MODE)?;
     Ok(share_directory)

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -93,6 +93,24 @@ pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
 /// Creates `path` and its directory. Fails if the file exists, even when another process races to create it.
 pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     write_file(path, text, mode, |file| file.persist_noclobber(path))
+}
+
+/// Creates `directory` and each `(name, text)` of `files` in it, with one sync for all. A crash may truncate any.
+pub(crate) fn create_secret_files(
+    directory: &Path,
+    files: impl Iterator<Item = (String, impl AsRef<str>)>,
+) -> Result<()> {
+    let describe_failure = |cause| Error::Write { path: directory.to_owned(), cause };
+    // `syncfs` reports only the errors that occur after its descriptor was opened.
+    let descriptor =
+        fs::create_dir_all(directory).and_then(|()| File::open(directory)).map_err(describe_failure)?;
+    for (name, text) in files {
+        let path = directory.join(name);
+        let file = File::options().write(true).create_new(true).mode(SECRET_MODE).open(&path);
+        file.and_then(|mut file| file.write_all(text.as_ref().as_bytes()))
+            .map_err(|cause| Error::Write { path, cause })?;
+    }
+    rustix::fs::syncfs(descriptor).map_err(|cause| describe_failure(cause.into()))
 }
 
 /// Fails if `path` exists, so that a command refuses before it has written anything.

@@ -129,7 +129,7 @@ impl ShareFile {
 }
 
 /// Encodes into a buffer that never grows, because a reallocation would leave a copy in the freed block.
-fn encode_secret(content: &impl Serialize) -> Zeroizing<String> {
+pub(crate) fn encode_secret(content: &impl Serialize) -> Zeroizing<String> {
     let mut bytes = Vec::with_capacity(MAX_ENCODED_BYTES);
     serde_json::to_writer_pretty(&mut bytes, content).expect("a key file has only string keys");
     bytes.push(b'\n');
