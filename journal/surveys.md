@@ -43,9 +43,14 @@ delegate in each other shard is no longer asked. Certificates travel with the an
 | 32 cores, at the genesis | 1.6 s | 1.9 s | 2.1 s |
 | 32 cores, after a restart of all | 1.6 s | 2.0 s | 2.2 s |
 | 8 cores, at the genesis | 5.0 s | 5.8 s | 7.2 s |
+| 2,000 instead, on 24 hosts of 8 cores | 1.0 s | 1.3 s | 1.4 s |
+| 4,000 instead, on 48 such hosts | 1.0 s | 1.3 s | 1.5 s |
 
 The simulator omits launching the processes and decoding their keys. Two thirds of the remaining CPU time are the overlay's handshakes.
 With shards of 16, a start costs each validator 49 messages and 3 checks at n = 48, and 51 and 2 at n = 384 (`start.rs`).
+
+One of 100 validators restarts while f others are silent: the next full certificate takes 1.4 to 3.0 s on 10 seeds. If they fall silent at the moment of
+the restart, it takes 1.7 to 4.1 s, and 4 of 8 seeds miss 3 s, because the first gatherers are then still drawn from the silent ones.
 
 ## What failed
 
