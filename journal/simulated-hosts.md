@@ -40,6 +40,23 @@ certificate no timeout can grow: on a host ten times too slow, probes took 85% o
 of 5 s cost 290 probes for each validator. Backing off the rounds within a view fixed both, by itself. The remaining two tests failed
 because each slow view counted as a stall and started a survey: 28 messages a block.
 
+## Timeouts from the validator's own slowness
+
+Once the surveys were paced, and withholders could no longer raise the timeouts, the overlay itself collapsed again. The table has
+messages for a validator and block over 20 blocks, on 2 or 3 seeds, both from a slow start and after a sudden slowdown. Healthy is 32.
+
+| Timeouts follow | CPU 4 times slower | CPU 10 times | Disk 10 times |
+|---|---|---|---|
+| Certificates, and twice the completed syncs | 35 to 55 | 44 to 1,154, and a start takes 35 to 54 s | 64 to 80 |
+| Also 16 times the lateness of timers (chosen) | 31 to 33 | 32 to 36, and a start takes 15 s | 66 to 81 |
+| That, and the view timeout follows it too | 31 to 33 | 32 to 34 | 72 to 83 |
+| That, with all factors doubled | 31 to 33 | 32 to 33, and a start takes 31 s | 71 to 96 |
+| The chosen row, and 8 times the completed syncs | | | 42 to 51 |
+| Also the age of the outstanding sync | | | 36 to 40 |
+| Also no probes while that sync is overdue (chosen) | | | 33 to 36 |
+
+The view timeout was left alone: it gained little for the CPU, and nothing for the disk when it followed the syncs.
+
 ## Speed
 
 A profile at n = 1,000 was flat. Its top entry, 11%, was `memmove`, so the events in the queue are now boxed; that gain was not

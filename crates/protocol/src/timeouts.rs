@@ -1,7 +1,8 @@
 //! The durations of the protocol, in microseconds. Comments give the values at the default parameters.
 //!
 //! `hedge_us` follows the measured time from a vote or share to its certificate. `local_us` follows the part of that
-//! which the network does not explain, and the time of this validator's own syncs.
+//! which the network does not explain. Both also follow the time of this validator's own syncs, and the lateness of its
+//! timers.
 
 use crate::config::Config;
 
@@ -18,6 +19,13 @@ pub const HANDOVER_US: u64 = 10_000_000;
 const MAX_SYNC_COUNT: u64 = 8;
 /// On a shared disk, one sync may take this many times as long as the next.
 const MAX_SYNC_RATIO: u64 = 16;
+
+/// On a busy host every hop waits for a core, as long as this validator's timers are late. `hedge_us` and `local_us`
+/// allow for this many such waits. See `journal/simulated-hosts.md`.
+const HEDGE_WAIT_COUNT: u64 = 16;
+const LOCAL_WAIT_COUNT: u64 = 4;
+/// This validator's own slowness raises `hedge_us` to at most this multiple of its least value.
+const MAX_OWN_SLOWDOWN: u64 = 32;
 
 /// The latest measurements of one duration.
 #[derive(Clone, Copy, Default)]
@@ -73,6 +81,9 @@ pub struct Timeouts {
     pub inclusion_us: u64,
     certificate_samples: Samples,
     sync_samples: Samples,
+    lateness_samples: Samples,
+    /// The age of the outstanding sync if that is overdue, and otherwise 0.
+    syncing_us: u64,
     /// What the pacemaker adds to the timeout of a view.
     pub view_slack_us: u64,
 }
@@ -104,6 +115,8 @@ impl Timeouts {
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
             certificate_samples: Samples::default(),
             sync_samples: Samples::default(),
+            lateness_samples: Samples::default(),
+            syncing_us: 0,
             view_slack_us: 0,
         };
         timeouts.apply_samples();
@@ -131,18 +144,45 @@ impl Timeouts {
         // A stalled validator syncs rarely, so one quick sync must show that the disk has recovered.
         let max_us = (MAX_SYNC_RATIO * elapsed_us).max(self.delay_us).try_into().unwrap_or(u32::MAX);
         self.sync_samples.0 = self.sync_samples.0.map(|sample_us| sample_us.min(max_us));
-        self.sync_samples.insert(elapsed_us.min(self.hedge_us));
+        self.sync_samples.insert(elapsed_us);
         self.apply_samples();
+    }
+
+    /// Takes the time by which a timer fired late.
+    pub fn observe_lateness(&mut self, lateness_us: u64) {
+        self.lateness_samples.insert(lateness_us);
+        self.apply_samples();
+    }
+
+    /// Takes the age of the outstanding sync. A disk that has just become slow has completed no slow sync yet.
+    pub fn set_syncing_us(&mut self, syncing_us: u64) {
+        let syncing_us = if syncing_us > self.delay_us / 4 { syncing_us } else { 0 };
+        if std::mem::replace(&mut self.syncing_us, syncing_us) != syncing_us {
+            self.apply_samples();
+        }
+    }
+
+    /// Whether this validator's own disk may explain a delay.
+    pub fn is_sync_overdue(&self) -> bool {
+        self.syncing_us > 0
     }
 
     fn apply_samples(&mut self) {
         let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
         let max_us = base_us * 3 / 2 + MAX_SYNC_COUNT * sync_us + (self.view_slack_us / 2).min(4 * base_us);
+        let lateness_us = self.lateness_samples.get_high_us();
+        let own_us =
+            (base_us + HEDGE_WAIT_COUNT * lateness_us).max(MAX_SYNC_COUNT * sync_us.max(self.syncing_us));
         let certificate_us = self.certificate_samples.get_high_us();
-        self.hedge_us = (certificate_us * 3 / 2).clamp(base_us + 2 * sync_us, max_us);
+        self.hedge_us = (certificate_us * 3 / 2)
+            .clamp(base_us + 2 * sync_us, max_us)
+            .max(own_us.min(MAX_OWN_SLOWDOWN * base_us));
         self.pull_us = self.delay_us * self.hedge_us / base_us;
-        self.local_us =
-            (self.delay_us / 4).max(30_000).max(2 * sync_us).max(certificate_us.saturating_sub(base_us));
+        self.local_us = (self.delay_us / 4)
+            .max(30_000)
+            .max(2 * sync_us)
+            .max(LOCAL_WAIT_COUNT * lateness_us)
+            .max(certificate_us.saturating_sub(base_us));
         self.batch_us = self.local_us * 3 / 7;
     }
 }

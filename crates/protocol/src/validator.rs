@@ -61,6 +61,8 @@ pub struct Validator {
     traces: Traces,
     handover: Option<Handover>,
     deadline_us: u64,
+    /// `deadline_us`, while the driver waits for it.
+    awaited_at_us: Option<u64>,
     sync_started_at_us: Option<u64>,
     /// The time of the last pass, if it had no effect and no input since then has needed another.
     settled_at: Option<Time>,
@@ -109,6 +111,7 @@ impl Validator {
             readiness: Readiness::new(),
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
+            awaited_at_us: None,
             settled_at: None,
             handover: None,
             sync_started_at_us: None,
@@ -172,6 +175,11 @@ impl Validator {
         }) {
             return false;
         }
+        if let Some(deadline_us) = self.awaited_at_us.take().filter(|&time_us| time_us <= now.monotonic_us) {
+            self.context.timeouts.observe_lateness(now.monotonic_us - deadline_us);
+        }
+        let syncing_us = self.sync_started_at_us.map_or(0, |start_us| now.monotonic_us - start_us);
+        self.context.timeouts.set_syncing_us(syncing_us);
         let revision = self.chain.get_revision();
         self.outbox.timers = Timers::new(now);
         let has_effect = STEPS.iter().any(|step| {
@@ -185,6 +193,7 @@ impl Validator {
         });
         (self.deadline_us, self.settled_at) =
             (self.outbox.timers.get_deadline_us(), (!has_effect).then_some(now));
+        self.awaited_at_us = (!has_effect).then_some(self.deadline_us);
         if self.log.is_syncing() {
             self.sync_started_at_us.get_or_insert(now.monotonic_us);
         }

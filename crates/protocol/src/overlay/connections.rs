@@ -83,7 +83,7 @@ impl Connections {
         }
         let is_open = now_us < round.end_us;
         let mut peers = Vec::new();
-        if outbox.take_overdue() && !is_open {
+        if outbox.take_overdue() && !is_open && !timeouts.is_sync_overdue() {
             let overdue_us = now_us - *self.overdue_since_us.get_or_insert(now_us);
             *round = Round {
                 probed: BTreeSet::new(),
