@@ -96,6 +96,8 @@ impl Timeouts {
     pub fn new(config: &Config) -> Self {
         let delay_us = config.parameters.max_delay_ms.max(50) * 1000;
         let block_interval_us = config.slots.interval_ms * 1000;
+        // A longer interval has larger blocks.
+        let transfer_us = (block_interval_us.saturating_sub(500_000) / 2).min(750_000);
         let mut timeouts = Self {
             delay_us,
             block_interval_us,
@@ -107,8 +109,8 @@ impl Timeouts {
             fallback_term_us: (7 * get_base_hedge_us(delay_us)).max(2_000_000),
             proposal_us: delay_us + 300_000,
             punctual_proposal_us: delay_us + 200_000,
-            body_us: 3 * delay_us + 300_000,
-            view_us: 8 * delay_us + 300_000,
+            body_us: 3 * delay_us + 300_000 + transfer_us,
+            view_us: 8 * delay_us + 300_000 + transfer_us,
             quorum_us: block_interval_us + (8 * delay_us).max(1_700_000),
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
             staleness_us: block_interval_us.max(500_000) + (8 * delay_us + 1_300_000).max(2_500_000),

@@ -166,3 +166,19 @@ fn vote_is_logged_with_the_unstored_root_that_opened_its_view() {
     assert_eq!(node.handle(Event::Timeout(View(2))), [build_skip(2)]);
     assert_eq!(Node::restart(node.log).tree.get_view(), View(2));
 }
+
+#[test]
+fn block_with_too_many_transactions_gets_no_prepare_vote_but_can_be_final() {
+    let build_block = |count: u16| {
+        let build = |nonce: u16| tiercert_types::Transaction {
+            payload: nonce.to_le_bytes().to_vec().into(),
+            ..build_transaction(0)
+        };
+        build_child(&build_genesis(), 1, &Vec::from_iter((0..count).map(build)))
+    };
+    let (mut node, oversized) = (Node::start_voting(), build_block(32_001));
+    assert!(node.validate(&build_block(32_000)).is_ok());
+    assert_eq!(node.validate(&oversized), Err(ProposalError::Invalid));
+    node.advance_root(&oversized);
+    assert_eq!(node.tree.get_root(), &oversized);
+}

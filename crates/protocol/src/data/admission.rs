@@ -26,12 +26,18 @@ impl Backlog {
     }
 }
 
-/// The backlog up to which a transaction is accepted that expires after `lifetime_us`, if a full block has `limit` bytes.
-pub fn compute_window(usage: &Usage, limit: usize, lifetime_us: u64, validator_count: usize) -> usize {
+/// The backlog up to which a transaction is accepted that expires after `lifetime_us`, if a full block has `limit`
+/// bytes and the latest ones have up to `used_bytes`.
+pub fn compute_window(
+    usage: &Usage,
+    (limit, used_bytes): (usize, usize),
+    lifetime_us: u64,
+    validator_count: usize,
+) -> usize {
     let period_us = usage.get_period_us();
     let horizon_us = (lifetime_us * 2 / 3).min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
     // Every validator may claim the unused space at once, and their estimates of `limit` differ.
-    let unused_bytes = limit.saturating_sub(usage.get_peak_bytes(|block| block.body_bytes) * 3 / 2) / 2;
+    let unused_bytes = limit.saturating_sub(used_bytes * 3 / 2) / 2;
     let block_bytes = usage.scale_local_part(limit).max(limit / validator_count).max(unused_bytes);
     (block_bytes as u64 * horizon_us.max(period_us) / period_us) as usize
 }

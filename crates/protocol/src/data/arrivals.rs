@@ -8,7 +8,7 @@ use super::{
     capacity::Delivery,
     proposals::{Arrival, Proposals},
 };
-use crate::{message::VerifiedProposal, overlay::context::Context};
+use crate::{chain::Chain, message::VerifiedProposal, overlay::context::Context};
 
 /// The views that are remembered, and the samples of each [`Samples`].
 const HISTORY_LENGTH: usize = 8;
@@ -79,6 +79,11 @@ pub struct Arrivals {
     slot_ages_us: Samples,
     /// The least of those by the proposer's region, which is the delay from there.
     region_delays_us: BTreeMap<usize, u64>,
+    /// How long after its slot on that clock a block is sealed, if the delay does not explain when blocks arrive. The
+    /// clock is then wrong, or all views are late.
+    pub sealing_offset_us: i64,
+    /// The size of the latest block of which a stripe has arrived, which is the first sign of a burst.
+    pub latest_body_bytes: usize,
 }
 
 impl Arrivals {
@@ -92,9 +97,12 @@ impl Arrivals {
         let (header, now_us) = (&proposal.header, context.now.monotonic_us);
         let train = self.views.entry(header.get_view()).or_default().train.get_or_insert_with(|| {
             let age_us = context.now.get_age_us(context.config.slots.get_time_ms(header.slot));
+            self.latest_body_bytes = proposal.layout.body_bytes as usize;
             self.slot_ages_us.add(age_us);
             let (region, max_us) =
                 (context.config.topology.get_region(header.get_proposer()), context.timeouts.delay_us);
+            let offset_us = self.slot_ages_us.get_percentile(50) - max_us as i64 * 2 / 3;
+            self.sealing_offset_us = if offset_us.unsigned_abs() > max_us { offset_us } else { 0 };
             let delay_us = self.region_delays_us.entry(region).or_insert(max_us);
             *delay_us = (*delay_us + MAX_DELAY_INCREASE_US).min(max_us).min(age_us.max(0) as u64);
             StripeTrain {
@@ -113,15 +121,16 @@ impl Arrivals {
         }
     }
 
-    /// `due_at_us` is the time at which the proposal of the current `view` is due. Returns the measurement of an
+    /// `due_at_us` is the time at which the proposal of the current view is due. Returns the measurement of an
     /// earlier view's block, once for each.
     pub fn take_delivery(
         &mut self,
-        (view, due_at_us): (View, u64),
+        due_at_us: u64,
         proposals: &Proposals,
+        chain: &Chain,
         context: &Context,
     ) -> Option<Delivery> {
-        let now_us = context.now.monotonic_us;
+        let (view, now_us) = (chain.get_view(), context.now.monotonic_us);
         self.views.entry(view).or_default().due_at_us = Some(due_at_us);
         while self.views.first_key_value().is_some_and(|(&first, _)| first + (HISTORY_LENGTH as u64) < view) {
             self.views.pop_first();
@@ -145,6 +154,7 @@ impl Arrivals {
                 duration_us: now_us.saturating_sub(start_us),
                 dispersion_us: train.and_then(|train| train.get_dispersion_us(now_us)),
                 delay_us: train.map_or(0, |train| train.delay_us),
+                is_skipped: chain.get_tree().get_skip_proof(ended).is_some(),
                 is_own: own.is_some() && context.config.validator_count > 1,
             })
         })
@@ -160,12 +170,5 @@ impl Arrivals {
     /// The duration of a round of votes, which carries no payload.
     pub fn get_vote_round_us(&self) -> u64 {
         self.vote_rounds_us.get_percentile(25) as u64
-    }
-
-    /// How long after its slot on this validator's wall clock a block is sealed, if the delay does not explain when
-    /// blocks arrive. That clock is then wrong, or all views are late.
-    pub fn get_sealing_offset_us(&self, max_delay_us: u64) -> i64 {
-        let offset_us = self.slot_ages_us.get_percentile(50) - max_delay_us as i64 * 2 / 3;
-        if offset_us.unsigned_abs() > max_delay_us { offset_us } else { 0 }
     }
 }

@@ -1,7 +1,8 @@
 //! Estimates the largest block that the network delivers within a view.
 //!
-//! The model is `duration = delay + body_bytes / rate`. The delay is that of a round of votes, and each block yields
-//! a sample of the rate. The estimate affects only what this validator proposes, forwards and admits.
+//! The model is `duration = delay + body_bytes / rate`. The delay is that from the proposer and of a round of votes,
+//! and each block yields a sample of the rate. The estimate affects only what this validator proposes, forwards and
+//! admits.
 
 use std::collections::VecDeque;
 
@@ -11,16 +12,20 @@ use crate::{config::Config, timeouts::Timeouts};
 const MIN_BYTES: u64 = 8 << 10;
 /// The rate that is assumed while no block has measured it. Links of 10 Mbit/s reach it.
 const INITIAL_BYTES_PER_MS: u64 = 216;
-/// A sample is extrapolated to at most this multiple of its block's size.
+/// A sample is extrapolated to at most this multiple of its block's size, and at least this fraction.
 const MAX_GROWTH: u64 = 16;
 const MAX_REDUCTION: u64 = 4;
 /// The transfer to a quorum takes at most this multiple of the dispersion at one validator. The rest of a duration is
 /// delay, whatever its cause: a late proposer, a wrong clock, or a slow disk or processor.
 const MAX_DISPERSION_FACTOR: u64 = 8;
-/// This many of the latest samples count in full. Each older one counts half as much as the next.
+/// The part of a slot that the transfer of a full block may take.
+const TRANSFER_PERCENT: u64 = 60;
+/// What this many of the latest blocks prove counts in full, and then halves with each block.
 const RECENT_COUNT: usize = 3;
+/// Each sample multiplies the weights of the earlier ones by this.
 const WEIGHT_DECAY: f64 = 0.7;
 const SAMPLE_COUNT: usize = 12;
+const OWN_LIMIT_BLOCK_COUNT: usize = 256;
 
 /// How one block reached this validator.
 #[derive(Clone, Copy, Debug)]
@@ -33,109 +38,132 @@ pub struct Delivery {
     /// The one-way delay from its proposer, at most `max_delay_ms`.
     pub delay_us: u64,
     pub is_own: bool,
+    pub is_skipped: bool,
 }
 
 impl Delivery {
-    fn get_transfer_us(&self, delay_us: u64) -> u64 {
-        let excess_us = self.duration_us.saturating_sub(delay_us);
-        self.dispersion_us.map_or(excess_us, |dispersion_us| {
-            excess_us.clamp(dispersion_us, MAX_DISPERSION_FACTOR * dispersion_us)
-        })
+    /// The size at which the view would have taken `target_us`, or the transfer `max_transfer_us`.
+    fn scale_body(&self, vote_round_us: u64, target_us: u64, max_transfer_us: u64) -> u64 {
+        let delay_us = self.delay_us + vote_round_us;
+        let max_excess_us =
+            self.dispersion_us.map_or(u64::MAX, |dispersion_us| MAX_DISPERSION_FACTOR * dispersion_us);
+        let excess_us = self.duration_us.saturating_sub(delay_us).min(max_excess_us).max(1);
+        let transfer_us = excess_us.max(self.dispersion_us.unwrap_or(0));
+        (self.body_bytes * (target_us - delay_us) / excess_us)
+            .min(self.body_bytes * max_transfer_us / transfer_us)
+            .clamp(self.body_bytes / MAX_REDUCTION, self.body_bytes * MAX_GROWTH)
     }
 }
 
 struct Sample {
     delivery: Delivery,
-    /// The size at which the block would have used exactly the transfer budget.
+    /// The size at which the block would have been just in time.
     capacity_bytes: u64,
+}
+
+/// The duration of a view with a full block: just under a slot, and more once votes alone are slow.
+fn get_target_us(timeouts: &Timeouts, vote_round_us: u64) -> u64 {
+    let Timeouts { block_interval_us, delay_us, body_us, .. } = *timeouts;
+    let slow_us = (4 * vote_round_us).saturating_sub(2 * delay_us);
+    (block_interval_us * 19 / 20).min(body_us * 4 / 5).max(delay_us * 5 / 2).max(slow_us)
 }
 
 pub struct Capacity {
     timeouts: Timeouts,
+    /// The size of a full block while the rate is unknown.
+    initial_bytes: u64,
     max_block_bytes: u64,
     /// The latest first.
     samples: VecDeque<Sample>,
     estimate_bytes: u64,
-    /// The blocks since the last one that used half of the capacity.
-    unloaded_count: usize,
-    /// What this validator's own uplink has carried, if that is slower than the others'.
-    own_bytes: u64,
+    /// The limit whatever the estimate is. It starts at the initial one, and falls only while most views are late,
+    /// because the samples of small blocks are imprecise.
+    min_bytes: u64,
+    /// What this validator's own uplink has carried, if that is slower than the others', and for how many more
+    /// blocks that applies.
+    own_limit: (u64, usize),
 }
 
 impl Capacity {
     pub fn new(config: &Config) -> Self {
+        let timeouts = Timeouts::new(config);
+        let initial_bytes = get_target_us(&timeouts, 0) * INITIAL_BYTES_PER_MS / 1000;
         Self {
-            timeouts: Timeouts::new(config),
+            timeouts,
+            initial_bytes,
             max_block_bytes: config.parameters.max_block_bytes as u64,
             samples: VecDeque::new(),
             estimate_bytes: 0,
-            unloaded_count: SAMPLE_COUNT,
-            own_bytes: u64::MAX,
+            min_bytes: initial_bytes,
+            own_limit: (0, 0),
         }
-    }
-
-    /// The duration of a view with a full block: just under a slot, and more once votes alone are slow.
-    fn get_target_us(&self, vote_round_us: u64) -> u64 {
-        let Timeouts { block_interval_us, delay_us, body_us, .. } = self.timeouts;
-        let slow_us = (4 * vote_round_us).saturating_sub(2 * delay_us);
-        (block_interval_us.min(body_us) * 19 / 20).max(delay_us * 5 / 2).max(slow_us)
-    }
-
-    /// The size of a full block while the rate is unknown.
-    fn get_initial_limit(&self) -> usize {
-        (self.get_target_us(0) * INITIAL_BYTES_PER_MS / 1000) as usize
     }
 
     /// The size of a full block of any validator.
     pub fn get_limit(&self) -> usize {
-        let min_bytes =
-            if self.unloaded_count < SAMPLE_COUNT { MIN_BYTES } else { self.get_initial_limit() as u64 };
-        self.estimate_bytes.max(min_bytes).min(self.max_block_bytes) as usize
+        self.estimate_bytes.max(self.min_bytes).min(self.max_block_bytes) as usize
     }
 
-    /// The limit that full blocks would reach, if the latest ones have up to `body_bytes`. Blocks far below the limit
-    /// understate the rate.
-    pub fn predict_limit(&self, body_bytes: usize) -> usize {
-        let limit = self.get_limit();
-        let is_tested = body_bytes >= limit / 4 && self.estimate_bytes.max(MIN_BYTES) >= limit as u64;
-        let untested_limit = 2 * limit.max(2 * self.get_initial_limit());
-        if is_tested { limit } else { untested_limit.min(self.max_block_bytes as usize) }
+    /// The limit that full blocks would reach. Blocks far below the limit understate the rate.
+    pub fn predict_limit(&self) -> usize {
+        let limit = self.get_limit() as u64;
+        let tested_bytes = (limit / 4).max(limit.min(self.min_bytes) / 2);
+        let is_tested =
+            self.samples.iter().take(RECENT_COUNT).any(|sample| sample.delivery.body_bytes >= tested_bytes);
+        (if is_tested { limit } else { 2 * limit.max(2 * self.initial_bytes) }).min(self.max_block_bytes)
+            as usize
     }
 
     /// The size of a full block of this validator.
     pub fn get_own_limit(&self) -> usize {
-        self.own_bytes.max(MIN_BYTES).min(self.get_limit() as u64) as usize
+        self.get_limit().min(if self.own_limit.1 > 0 { self.own_limit.0 as usize } else { usize::MAX })
     }
 
     pub fn record_delivery(&mut self, delivery: Delivery, vote_round_us: u64) {
-        let Delivery { body_bytes, duration_us, .. } = delivery;
-        self.unloaded_count = self.unloaded_count.saturating_add(1);
+        let body_bytes = delivery.body_bytes;
+        self.own_limit.1 = self.own_limit.1.saturating_sub(1);
+        let raised_bytes = (2 * self.min_bytes).min(self.initial_bytes);
         if body_bytes < MIN_BYTES / 2 {
+            self.min_bytes = raised_bytes;
             return;
         }
-        let target_us = self.get_target_us(vote_round_us);
+        let target_us = get_target_us(&self.timeouts, vote_round_us);
         if delivery.is_own {
-            // Only the comparison with the blocks of others tells a slow uplink from a delay.
-            let usual_us =
-                self.samples.iter().map(|sample| sample.delivery.duration_us).fold(target_us, u64::max);
-            let scaled_bytes = body_bytes * usual_us / duration_us.max(1);
-            self.own_bytes =
-                if duration_us > usual_us { scaled_bytes } else { self.own_bytes.max(scaled_bytes) };
-            return;
+            return self.record_own_block(delivery, target_us);
         }
-        let delay_us = delivery.delay_us + vote_round_us;
         // The links also carry the parity, the copies beyond a quorum and the next transactions.
-        let budget_us = (target_us - delay_us).min(target_us.max(self.timeouts.block_interval_us) / 2);
-        let capacity_bytes = (body_bytes * budget_us / delivery.get_transfer_us(delay_us).max(1))
-            .clamp(body_bytes / MAX_REDUCTION, body_bytes * MAX_GROWTH);
-        if capacity_bytes < 2 * body_bytes {
-            self.unloaded_count = 0;
+        let max_transfer_us = target_us.max(self.timeouts.block_interval_us) * TRANSFER_PERCENT / 100;
+        let capacity_bytes = delivery.scale_body(vote_round_us, target_us, max_transfer_us);
+        if capacity_bytes >= 2 * body_bytes {
+            self.min_bytes = raised_bytes;
+        } else if delivery.duration_us > target_us {
+            self.min_bytes = (self.min_bytes * 2 / 3).max(MIN_BYTES);
         }
         // No error of measurement explains a larger difference, so those blocks were slow for another reason.
         self.samples.retain(|sample| sample.capacity_bytes * MAX_DISPERSION_FACTOR > capacity_bytes);
         self.samples.truncate(SAMPLE_COUNT - 1);
         self.samples.push_front(Sample { delivery, capacity_bytes });
         self.estimate_bytes = self.compute_mean_bytes().max(self.compute_proven_bytes());
+    }
+
+    /// Only the comparison with the blocks of others tells a slow uplink from a delay.
+    fn record_own_block(
+        &mut self,
+        Delivery { body_bytes, duration_us, is_skipped, .. }: Delivery,
+        target_us: u64,
+    ) {
+        let usual_us =
+            self.samples.iter().map(|sample| sample.delivery.duration_us).fold(target_us, u64::max);
+        let is_usual =
+            self.samples.iter().take(RECENT_COUNT).all(|sample| sample.delivery.duration_us > target_us);
+        let scaled_bytes = if is_skipped && !is_usual {
+            body_bytes / MAX_REDUCTION
+        } else {
+            body_bytes * usual_us / duration_us.max(1)
+        };
+        if scaled_bytes < body_bytes * 3 / 4 {
+            self.own_limit = (scaled_bytes.max(MIN_BYTES), OWN_LIMIT_BLOCK_COUNT);
+        }
     }
 
     /// The harmonic mean, which is that of the time for each byte. As in a least-squares fit, a block's weight is the
@@ -158,5 +186,65 @@ impl Capacity {
                 >> age.saturating_sub(RECENT_COUNT)
         });
         proven.max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOTE_ROUND_US: u64 = 100_000;
+
+    fn deliver_block(
+        capacity: &mut Capacity,
+        body_bytes: usize,
+        bytes_per_us: u64,
+        lateness_us: u64,
+    ) -> usize {
+        let (body_bytes, delay_us) = (body_bytes as u64, 100_000);
+        let transfer_us = body_bytes / bytes_per_us;
+        let delivery = Delivery {
+            body_bytes,
+            duration_us: delay_us + transfer_us + VOTE_ROUND_US + lateness_us,
+            dispersion_us: Some(transfer_us / 2),
+            delay_us,
+            is_own: false,
+            is_skipped: false,
+        };
+        capacity.record_delivery(delivery, VOTE_ROUND_US);
+        capacity.get_limit()
+    }
+
+    fn deliver_full_blocks(
+        capacity: &mut Capacity,
+        count: usize,
+        bytes_per_us: u64,
+        lateness_us: u64,
+    ) -> usize {
+        (0..count)
+            .fold(capacity.get_limit(), |limit, _| deliver_block(capacity, limit, bytes_per_us, lateness_us))
+    }
+
+    #[test]
+    fn limit_follows_the_rate_in_both_directions() {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        for bytes_per_us in [10, 1, 4] {
+            let (limit, expected) =
+                (deliver_full_blocks(&mut capacity, 14, bytes_per_us, 0), 275_000 * bytes_per_us);
+            assert!(expected.abs_diff(limit as u64) < expected / 20, "{limit} at {bytes_per_us} bytes/us");
+        }
+    }
+
+    #[test]
+    fn lateness_without_dispersion_does_not_lower_the_limit() {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        assert!(deliver_full_blocks(&mut capacity, 10, 100, 2_000_000) > 6_000_000);
+    }
+
+    #[test]
+    fn small_slow_blocks_leave_the_limit_above_what_was_just_delivered() {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        deliver_block(&mut capacity, 1_300_000, 50, 0);
+        assert!((0..6).all(|_| deliver_block(&mut capacity, 33_000, 1, 700_000) > 1_300_000));
     }
 }

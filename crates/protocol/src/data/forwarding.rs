@@ -78,7 +78,7 @@ impl Forwarding {
     /// A transaction that waits for `slack_us` misses no block. Returns the entries whose forwarder is this validator.
     pub fn send_due(
         &mut self,
-        (rate, get_slack_us): (BlockRate, impl FnOnce() -> u64),
+        (rate, slack_us): (BlockRate, u64),
         pool: &mut Pool,
         context: &Context,
         outbox: &mut Outbox,
@@ -104,7 +104,7 @@ impl Forwarding {
             self.batcher.send((pool, &entry_ids), (forwarder, Hop::Shard), outbox);
             self.forwarders.extend((!context.failures.is_avoided(forwarder)).then_some(forwarder));
         }
-        self.batcher.finish_batch(rate, get_slack_us(), !self.unsent.is_empty(), &mut outbox.timers);
+        self.batcher.finish_batch(rate, slack_us, !self.unsent.is_empty(), &mut outbox.timers);
         own_entry_ids
     }
 }

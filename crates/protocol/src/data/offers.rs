@@ -72,9 +72,7 @@ fn find_target(forecast: Forecast, chain: &Chain, context: &Context) -> Target {
             (Some(via), get_delay_us(config.region, via) + MIN_INTERVAL_US + get_delay_us(via, region))
         });
         let mut routes = [(None, get_delay_us(config.region, region))].into_iter().chain(indirect);
-        // This validator seals whatever it holds by then.
-        let (transit, delay_us) =
-            routes.find(|(_, delay_us)| *delay_us < remaining_us || proposer == config.index)?;
+        let (transit, delay_us) = routes.find(|(_, delay_us)| *delay_us < remaining_us)?;
         let is_down = context.failures.is_down(proposer);
         passed_count += u64::from(is_down);
         let slack_us = remaining_us.saturating_sub(delay_us);
@@ -161,7 +159,7 @@ impl Offers {
     /// `remote_bytes` of a block, and at least this forwarder's part by the number of validators.
     pub fn send_due(
         &mut self,
-        (rate, remote_bytes, get_forecast): (BlockRate, usize, impl FnOnce() -> Forecast),
+        (rate, remote_bytes, forecast): (BlockRate, usize, Forecast),
         pool: &mut Pool,
         chain: &Chain,
         context: &Context,
@@ -171,7 +169,7 @@ impl Offers {
             return;
         }
         let Some(batch_bytes) = self.batcher.poll(rate, &mut outbox.timers) else { return };
-        let Target { view, proposer, transit, slack_us } = find_target(get_forecast(), chain, context);
+        let Target { view, proposer, transit, slack_us } = find_target(forecast, chain, context);
         let config = &context.config;
         let min_bytes = rate.limit * config.get_shard_members().len()
             / (config.validator_count * config.topology.get_combiner_count());

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use tiercert_consensus::is_includable;
-use tiercert_types::{Block, ClientId, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex};
+use tiercert_types::{
+    Block, ClientId, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex, View,
+};
 
 use super::{
     admission::compute_window,
@@ -39,6 +41,8 @@ pub struct Transactions {
     pub arrivals: Arrivals,
     capacity: Capacity,
     usage: Usage,
+    /// The current view, and the monotonic time at which it was entered.
+    entered: (View, u64),
     forwarding: Forwarding,
     pub offers: Offers,
 }
@@ -50,6 +54,7 @@ impl Transactions {
             arrivals: Arrivals::default(),
             capacity: Capacity::new(&config),
             usage: Usage::new(Timeouts::new(&config)),
+            entered: Default::default(),
             forwarding: Forwarding::default(),
             offers: Offers::default(),
             config,
@@ -60,11 +65,13 @@ impl Transactions {
         self.pool.get_length()
     }
 
-    /// The expected size of the next full blocks, if they consist of transactions of `size` bytes.
-    fn predict_limit(&self, size: usize) -> usize {
-        let limit = self.capacity.predict_limit(self.usage.get_peak_bytes(|block| block.body_bytes));
+    /// The backlog up to which a transaction of `size` bytes is accepted.
+    fn compute_window(&self, size: usize, lifetime_us: u64) -> usize {
+        let used_bytes =
+            self.usage.get_peak_bytes(|block| block.body_bytes).max(self.arrivals.latest_body_bytes);
         let max_bytes = self.config.slots.get_max_transaction_count().saturating_mul(size);
-        limit.min(max_bytes)
+        let limit = self.capacity.predict_limit().min(max_bytes);
+        compute_window(&self.usage, (limit, used_bytes), lifetime_us, self.config.validator_count)
     }
 
     /// Accepts a client's transaction, at a validator that is ready.
@@ -83,14 +90,12 @@ impl Transactions {
         let (config, size, backlog) =
             (&self.config, transaction.get_encoded_size(), self.pool.get_backlog(client));
         let lifetime_us = (-context.now.get_age_us(transaction.expires_at_ms)).max(0) as u64;
-        let window =
-            compute_window(&self.usage, self.predict_limit(size), lifetime_us, config.validator_count);
         // The last block of the memory is for clients with less than an equal part of the backlog.
         let is_heavy = backlog.client_bytes * backlog.client_count >= backlog.total_bytes;
         let max_bytes = (POOL_BLOCK_COUNT - usize::from(is_heavy)) * config.parameters.max_block_bytes;
         if self.pool.get_bytes(config.index) >= max_bytes
             || chain.get_windows().is_backlog_full()
-            || !backlog.has_room(size, window)
+            || !backlog.has_room(size, self.compute_window(size, lifetime_us))
         {
             return Err(Refusal::Overloaded);
         }
@@ -212,41 +217,40 @@ impl Transactions {
         outbox: &mut Outbox,
     ) {
         let (view, now_us, timeouts) = (chain.get_view(), context.now.monotonic_us, &context.timeouts);
-        while let Some(delivery) = self.arrivals.take_delivery((view, due_at_us), proposals, context) {
+        while let Some(delivery) = self.arrivals.take_delivery(due_at_us, proposals, chain, context) {
             self.capacity.record_delivery(delivery, self.arrivals.get_vote_round_us());
         }
         self.record_usage(&chain.get_latest().block, context);
-        let Self { config, pool, arrivals, capacity, usage, forwarding, offers } = self;
+        let Self { config, pool, arrivals, capacity, usage, entered, forwarding, offers } = self;
+        if entered.0 != view {
+            *entered = (view, now_us);
+        }
         if pool.get_length() == 0 && !offers.has_due() {
             return;
         }
         let parent = valid_block.unwrap_or(&chain.get_latest().block);
         let (pending_ids, period_us) = (PendingIds::new(chain, parent.hash), usage.get_period_us());
-        let get_forecast = || {
-            let slot_age_us = context.now.get_age_us(config.slots.get_time_ms(parent.header.slot + 1));
-            // A block that was sealed longer ago would have been seen.
-            let age_us = (slot_age_us - arrivals.get_sealing_offset_us(timeouts.delay_us))
-                .min(timeouts.delay_us as i64);
-            let open_view = view + u64::from(valid_block.is_some());
-            Forecast { open_view, sealed_at_us: now_us.saturating_add_signed(-age_us), period_us }
-        };
+        let slot_age_us = context.now.get_age_us(config.slots.get_time_ms(parent.header.slot + 1));
+        let slot_us = now_us.saturating_add_signed(arrivals.sealing_offset_us - slot_age_us);
+        let open_view = view + u64::from(valid_block.is_some());
+        // A block that was sealed longer ago would have been seen.
+        let sealed_at_us = slot_us.max(now_us.saturating_sub(timeouts.delay_us));
+        let forecast = Forecast { open_view, sealed_at_us, period_us };
         // The network has just delivered those blocks, even if they reached this validator late.
         let limit = capacity.get_limit().max(usage.get_peak_bytes(|block| block.body_bytes));
         let rate = BlockRate { limit, period_us: period_us.min(timeouts.body_us) };
 
         let clock_us = usage.get_inclusion_clock_us(now_us);
         forwarding.queue_repetitions(clock_us, (pool, &pending_ids), context, &mut outbox.timers);
-        for entry_id in
-            forwarding.send_due((rate, || get_forecast().get_slack_us(context)), pool, context, outbox)
-        {
+        for entry_id in forwarding.send_due((rate, forecast.get_slack_us(context)), pool, context, outbox) {
             pool.get_entry_mut(entry_id).into_iter().for_each(|entry| offers.add((entry_id, entry)));
         }
         // The next proposer seals at once if this view is skipped, so it must have the transactions by then.
         let is_overdue = offers.has_offered(view)
             && proposals.get_arrival(view) == Arrival::Nothing
-            && outbox.timers.poll(due_at_us + timeouts.hedge_us * 2 / 3);
-        offers.scan_entries(view + u64::from(valid_block.is_some() || is_overdue), pool, &pending_ids, chain);
+            && outbox.timers.poll(slot_us.max(entered.1) + timeouts.hedge_us * 2 / 3);
+        offers.scan_entries(open_view + u64::from(is_overdue), pool, &pending_ids, chain);
         let remote_bytes = usage.get_peak_bytes(|block| block.body_bytes - block.offered_bytes);
-        offers.send_due((rate, remote_bytes, get_forecast), pool, chain, context, outbox);
+        offers.send_due((rate, remote_bytes, forecast), pool, chain, context, outbox);
     }
 }

@@ -7,8 +7,8 @@ use tiercert_types::Slot;
 use crate::timeouts::Timeouts;
 
 const BLOCK_COUNT: usize = 6;
-/// This validator's part of the blocks is computed as if they held this much more of its own.
-const PRIOR_BYTES: usize = 16 << 10;
+/// Blocks with less than this in all say nothing about this validator's part of a full one.
+const IDLE_BYTES: usize = 16 << 10;
 /// While blocks are full, the inclusion clock runs this many times slower.
 const FULL_BLOCK_SLOWDOWN: u64 = 4;
 
@@ -72,6 +72,6 @@ impl Usage {
     pub fn scale_local_part(&self, limit: usize) -> usize {
         let local_bytes: usize = self.blocks.iter().map(|block| block.local_bytes).sum();
         let body_bytes: usize = self.blocks.iter().map(|block| block.body_bytes).sum();
-        limit * (local_bytes + PRIOR_BYTES) / (body_bytes + PRIOR_BYTES)
+        limit * (local_bytes + IDLE_BYTES.saturating_sub(body_bytes)) / body_bytes.max(IDLE_BYTES)
     }
 }

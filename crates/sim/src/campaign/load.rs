@@ -15,6 +15,8 @@ const PAYLOAD_BYTES: usize = 10_000;
 /// The load fills 30% of the blocks.
 const SUBMISSION_INTERVAL_US: u64 = 16 * MILLISECOND;
 const DURATION_US: u64 = 12 * SECOND;
+/// The load starts at once, so some may be refused until a correct proposer's block has measured the network.
+const MAX_REFUSED_PERCENT: usize = 10;
 const LIFETIME_MS: u64 = 15_000;
 
 /// Returns whether the campaign is one of load, and then gives `config` large blocks and the default slots.
@@ -45,7 +47,7 @@ impl Campaign {
         simulation.wait_for_new_block(&entries, Level::Saved, 60 * SECOND)?;
         simulation.run_for(3 * SECOND)?;
         simulation.set_tactics(tactics);
-        let mut accepted_ids = Vec::new();
+        let (mut accepted_ids, mut refused_count) = (Vec::new(), 0);
         // Against a flood, only the equally shared half of a block is certain, less the Byzantine part of it.
         let payload_bytes = if tactics.floods_proposers { PAYLOAD_BYTES / 10 } else { PAYLOAD_BYTES };
         for (nonce, &entry) in (0..DURATION_US / SUBMISSION_INTERVAL_US).zip(entries.iter().cycle()) {
@@ -55,12 +57,14 @@ impl Campaign {
                 Transaction { payload: payload.into(), ..simulation.create_transaction(0, LIFETIME_MS) };
             match simulation.submit(entry, &transaction) {
                 Some(Ok(())) => accepted_ids.push(transaction.compute_id()),
-                Some(Err(Refusal::Overloaded)) => simulation
-                    .checker
-                    .report(Property::Inclusion, format!("process {entry} refuses a load that fits")),
+                Some(Err(Refusal::Overloaded)) => refused_count += 1,
                 _ => {}
             }
             simulation.run_for(SUBMISSION_INTERVAL_US)?;
+        }
+        if refused_count * 100 > MAX_REFUSED_PERCENT * accepted_ids.len() {
+            let detail = format!("{refused_count} transactions of a load that fits are refused");
+            simulation.checker.report(Property::Inclusion, detail);
         }
         let max_count = MAX_TRANSACTIONS_PER_MS * simulation.config.block_interval_ms as usize;
         let counts = simulation.get_chain().iter().map(|block| block.transaction_ids.len());

@@ -175,3 +175,34 @@ fn finality_recovers_after_the_link_rate_drops() {
         Ok(())
     });
 }
+
+#[test]
+fn blocks_follow_a_slow_region_that_every_quorum_needs() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, Config::new(13), Some(100))?;
+        for (uplink, &region) in run.simulation.network.uplinks.iter_mut().zip(&run.simulation.config.regions)
+        {
+            if region == 0 {
+                uplink.bytes_per_second = Some(1_250_000);
+            }
+        }
+        run.apply_load(&[Sender::new(0..13, 100_000, SMALL_BYTES)], 7)?;
+        run.apply_load(&build_overload(13, 40), 30)?;
+        run.check_finality(&Vec::from_iter(0..13))?;
+        let unready_count = run.finish()?[0].unready_count;
+        run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
+        Ok(())
+    });
+}
+
+/// Four validators share a disk that writes 40 MB/s. Each writes a block twice, so with the syncs
+/// the load is 80% of its capacity.
+#[test]
+fn slow_disks_cause_no_refusal() {
+    run_trials(get_seed_count() / 4, |trial| {
+        let mut run = Run::start(trial, Config::new(4).with_hosts(1, 8), None)?;
+        run.simulation.hosts[0].disk_slowdown = 50.0;
+        run.apply_load(&[Sender::new(0..4, 3_600_000, LARGE_BYTES)], 20)?;
+        run.finish_without_refusal(12_000)
+    });
+}

@@ -1,7 +1,9 @@
 //! Faulty validators cost the clients of correct ones little time, and no transaction.
 
 use rand::RngExt;
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics};
+use tiercert_types::development::{Faults, RoleAssignment};
 
 use crate::{load::*, support::*, trials::run_trials};
 
@@ -66,4 +68,81 @@ fn no_transaction_fails_when_f_validators_fall_silent() {
         run.apply_load(&senders, 10)?;
         run.finish_without_refusal(3000)
     });
+}
+
+fn check_withholding(
+    validator_count: usize,
+    select: fn(&mut Run, RoleAssignment) -> Vec<usize>,
+    max_p99_ms: u64,
+) {
+    run_trials(get_seed_count() / 4, |trial| {
+        let mut run = Run::start(trial, Config::new(validator_count), Some(1000))?;
+        run.apply_load(&[Sender::new(0..validator_count, 262_000, 2000..=3000)], 10)?;
+        let roles = get_diagnostics(&run.simulation, 0).roles;
+        let withholding = select(&mut run, roles);
+        for &process in &withholding {
+            run.simulation.set_faults(process, Faults { withhold: true, ..Faults::default() });
+        }
+        run.apply_load(&[Sender::new(list_others(&run.simulation, &withholding), 262_000, 2000..=3000)], 20)?;
+        run.finish_without_refusal(max_p99_ms)
+    });
+}
+
+#[test]
+fn no_transaction_fails_when_31_percent_withhold_in_every_role() {
+    check_withholding(64, |run, _| run.trial.select(0..64, 20), 4000);
+}
+
+#[test]
+fn transactions_are_final_within_2_s_when_all_aggregators_withhold() {
+    check_withholding(64, |_, roles| to_processes(roles.aggregators), 2000);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_transactions_when_all_relays_withhold() {
+    check_withholding(220, |_, roles| to_processes(roles.relays), 2000);
+}
+
+/// The faulty validator is a forwarder, or one of the next proposers.
+#[test]
+fn one_frozen_validator_or_wrong_clock_delays_few_transactions_of_others() {
+    for clock_offset_us in [None, Some(-1_000_000), Some(1_000_000)] {
+        run_trials(get_seed_count(), |trial| {
+            let mut run = Run::start(trial, Config::new(48), Some(1000))?;
+            let roles = get_diagnostics(&run.simulation, 0).roles;
+            let candidates = if run.trial.rng.random() { roles.combiners } else { roles.proposers };
+            let faulty = run.trial.select(to_processes(candidates), 1);
+            let senders = [Sender::new(list_others(&run.simulation, &faulty), 25_000, SMALL_BYTES)];
+            run.apply_load(&senders, 1)?;
+            match clock_offset_us {
+                Some(offset_us) => run.simulation.processes[faulty[0]].clock_offset_us = offset_us,
+                None => run.simulation.pause(faulty[0]),
+            }
+            run.apply_load(&senders, 30)?;
+            run.finish_without_refusal(1200)
+        });
+    }
+}
+
+/// 40 validators share one host, which is at best just fast enough for its slots.
+#[test]
+fn slow_hosts_cause_no_refusal_and_few_repetitions() {
+    for cpu_slowdown in [2.0, 3.0, 5.0] {
+        run_trials(get_seed_count() / 4, |trial| {
+            let mut run = Run::start(trial, Config::new(40).with_hosts(1, 2), None)?;
+            run.simulation.hosts[0].cpu_slowdown = cpu_slowdown;
+            run.simulation.run_for(5 * SECOND)?;
+            let sent_counts = record_messages(&mut run.simulation, |_, message| match message {
+                Message::Transactions { transactions, .. } => Some(transactions.len()),
+                _ => None,
+            });
+            run.apply_load(&[Sender::new(0..40, 262_000, 2000..=3000)], 30)?;
+            let outcome = run.finish()?.remove(0);
+            run.trial.record_figure("refused transactions", outcome.refused_count, 0);
+            let percent = sent_counts.borrow().iter().sum::<usize>() * 100 / outcome.latencies_ms.len();
+            run.trial.record_figure("transmissions per 100 transactions", percent as u64, 260);
+            Ok(())
+        });
+    }
 }

@@ -54,10 +54,10 @@ pub struct Submission {
 pub struct Outcome {
     pub refused_count: u64,
     /// Refused by a validator that was not ready.
-    unready_count: u64,
+    pub unready_count: u64,
     failed_count: u64,
     /// Until the full certificate at the entry validator, sorted.
-    latencies_ms: Vec<u64>,
+    pub latencies_ms: Vec<u64>,
 }
 
 impl Outcome {

@@ -41,17 +41,17 @@ fn check_triple_load(
 
 #[test]
 fn triple_load_at_10_mbit_s_costs_only_throughput() {
-    check_triple_load(Config::new(VALIDATOR_COUNT), Some(10), 146_000, SMALL_BYTES);
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(10), 415_000, SMALL_BYTES);
 }
 
 #[test]
 fn triple_load_at_40_mbit_s_costs_only_throughput() {
-    check_triple_load(Config::new(VALIDATOR_COUNT), Some(40), 627_000, MEDIUM_BYTES);
+    check_triple_load(Config::new(VALIDATOR_COUNT), Some(40), 1_630_000, MEDIUM_BYTES);
 }
 
 #[test]
 fn triple_load_at_400_mbit_s_costs_only_throughput() {
-    check_triple_load(Config::new(VALIDATOR_COUNT), Some(400), 4_190_000, MEDIUM_BYTES);
+    check_triple_load(build_limited_config(2 << 20), Some(400), 4_190_000, MEDIUM_BYTES);
 }
 
 #[test]
@@ -220,8 +220,8 @@ fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
 #[test]
 #[ignore = "a measurement"]
 fn measure_best_throughput() {
-    for (mbit_s, payload_bytes) in [(10, SMALL_BYTES), (40, MEDIUM_BYTES), (400, MEDIUM_BYTES)] {
-        for percent in [10, 12, 14, 16, 20, 30] {
+    for (mbit_s, payload_bytes) in [(10, SMALL_BYTES), (40, MEDIUM_BYTES)] {
+        for percent in [30, 35, 40, 60] {
             run_trials(2, |trial| {
                 let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(mbit_s))?;
                 let senders = [Sender::new(list_all(), mbit_s * 1250 * percent, payload_bytes.clone())];
