@@ -55,3 +55,36 @@ A precompile that runs out of gas fails exactly as one that is given an invalid 
 `InvalidSignature`, `InvalidGroupKey` or `PrecompileFailed`. Requiring the whole cap of 500,000 before the call would break callers
 that pass the 142,000 that a proof needs. Instead, a failure counts only if the gas left afterwards shows that the cap applied. That
 costs 654 gas a call.
+
+## A frozen endpoint
+
+A healthy payment takes up to 0.95 s, and one through a frozen validator should take 1.5 s. So the client must decide after 0.5 s, while a healthy request is
+still unanswered. A shorter hedge delay would duplicate most payments, and all of them when the chain is slow. An early acknowledgement would change the API, and miss
+a freeze after it. Neither was built.
+
+Instead a request that is unanswered after 0.3 s causes a status request. If that is late, the client asks 4 other endpoints, then 12, then 36, and moves when one has answered
+in half the time. Requests share the probes, and the first attempt keeps running. The cost is up to two probes for a lone payment, and at most ten a second for a busy endpoint.
+
+10 validators with Zaredo's delays on a busy machine, with the first endpoint stopped before the payment. Rust is `tiercert submit`, its start included.
+
+| Client | Payments | Submission to proof, ms |
+|---|---|---|
+| Rust at 109c206 | 5 | 2,363 to 3,209 |
+| Rust | 9 | 808 to 1,232 |
+| TypeScript | 8 | 1,044 to 1,409 |
+
+With the stop due 30 to 510 ms into the payment, the slowest of 17 took 899 ms, against over 2,000 ms before. `f-silent.toml` with 46 validators had a slowest round
+of 1,251 ms and no failed transaction, in one run.
+
+## Replay in TypeScript
+
+Process CPU time in ms, on a busy machine, with 96 blocks at level full. "Before" has one run, and "after" two.
+
+| | Before | After |
+|---|---|---|
+| `follow`, for each block, 8 validators | 58 | 42, 46 |
+| The same, 1,000 validators | 74 | 34, 34 |
+| Decoding 1,000 vote keys | 2,995 | 1,431, 1,452 |
+
+Eight blocks share one final exponentiation and the Miller loops of the fixed keys. Key sums come from prefix sums, which this input favours, since every validator signs.
+Vote keys get no subgroup check, as in Rust. The changes were not timed apart. `followHeaders` takes 1 to 1.6 ms a block, before and after.

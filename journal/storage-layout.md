@@ -57,3 +57,38 @@ threshold was not tuned. With 42 validators on the disk the layouts hardly diffe
 
 **Not measured.** Runs over 10 s: 1,000 validators write 600 MB a second this way, and a disk that cannot sustain that needs
 `max_zero_fill_bytes = 0`. Also a journaling file system, and a kernel without transparent huge pages, where the second row applies.
+
+## Zero fill lost in a real cluster
+
+The choice above was wrong for the case that it was made for. With 1,000 threads on a quiet machine, three alternating runs still favour it:
+
+| Layout | Prepare p50 | Commit p50 | Final p50 | KiB written |
+|---|---|---|---|---|
+| Zero fill | 20-26 | 10-13 | 34-47 | 294 |
+| Growing | 35-51 | 11-22 | 9-13 | 149 |
+| `fallocate` | 30-39 | 12-19 | 11-13 | 149 |
+
+But those threads follow a fixed schedule. Among real processes a round takes longer, so the zeros probably compete with the next block's prepare syncs.
+`scenarios/scale/one-machine.toml`, 32 cores without AVX-512, 30 rounds, full p50 / p99 in ms. Only the runs of one column shared a machine.
+
+| Layout | First machine | Second machine, alternating | Mean sync, ms |
+|---|---|---|---|
+| Zero fill (917798c) | 611 / 683, 1,189 / 1,506 (busy host) | | 32, 73 |
+| Growing | | 534 / 629, 585 / 670, 528 / 655 | 18-29 |
+| `fallocate`, extending the file | 469 / 498 | 639 / 741 (busy host), 531 / 603, 502 / 544 | 10-32 |
+| **`fallocate` with `KEEP_SIZE`** | | 512 / 687, 570 / 648, 494 / 680 | 15-22 |
+
+**Choice.** `KEEP_SIZE` leaves the file's length, and so the recovery scan, as they were. Extending the file has similar medians and perhaps a better tail, which
+these runs cannot settle. All validators reserved at the same height, so the size is now random. The only runs with that had a busy host, and gave
+630 / 824, 657 / 795 and 1,200 / 1,862: its gain is not shown, and neither is a p99 of 600 ms. With 42 validators on a disk, dropping the zeros may cost
+0.6 ms for the prepare sync, by the figure above.
+
+## The shares of a genesis
+
+`genesis` for 4,000 validators of width 6, on a busy machine, in seconds. With 10 validators it takes under 0.1 s.
+
+| Writing the share files | Wall time |
+|---|---|
+| Two syncs for each (109c206) | 8.3 to 19.8, six runs |
+| The same on 32 threads | 8.6, 9.3, 10.5 |
+| **One `syncfs`**, before `genesis.json` marks the dealing as complete | 1.1, 2.0, 3.9 |
