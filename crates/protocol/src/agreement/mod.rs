@@ -302,12 +302,10 @@ impl Agreement {
             !self.view_state.invalid_hashes.contains(&block.hash)
                 && timers.now.to_monotonic_us(self.config.slots.get_time_ms(block.header.slot)) <= latest_us
         });
-        if (proposals.get_arrival(view) == Arrival::Complete && !may_get_vote)
-            || self.equivocation.is_proven(view)
-            || timers.poll(self.pacemaker.get_deadline_us(proposals, chain, context))
-        {
-            self.pacemaker.timeout_count += 1;
-            self.pacemaker.record_vote(chain, context);
+        let is_rejected = (proposals.get_arrival(view) == Arrival::Complete && !may_get_vote)
+            || self.equivocation.is_proven(view);
+        if is_rejected || timers.poll(self.pacemaker.get_deadline_us(proposals, chain, context)) {
+            self.pacemaker.record_skip(is_rejected, proposals, chain, context);
             self.dispatch(Event::Timeout(view), chain, log);
         }
     }

@@ -16,6 +16,8 @@ pub struct Pacemaker {
     started_at_us: u64,
     /// The proposal time of the view, once this validator has taken part in it.
     measured_from_us: Option<u64>,
+    /// Whether this validator voted to skip the view without its whole timeout. Such a view shows no slowness.
+    is_skipped_early: bool,
     slowness: Slowness,
     pub timeout_count: u64,
 }
@@ -30,7 +32,7 @@ impl Pacemaker {
     pub fn enter_view(&mut self, chain: &Chain, context: &Context) -> bool {
         let is_new = self.view != chain.get_view();
         if is_new {
-            if let Some(start_us) = self.measured_from_us {
+            if let Some(start_us) = self.measured_from_us.filter(|_| !self.is_skipped_early) {
                 let pass_count = chain.get_latest().metadata.pass_count;
                 self.slowness.record_view(self.view, start_us, pass_count, &context.timeouts);
             }
@@ -46,12 +48,25 @@ impl Pacemaker {
     }
 
     pub fn restart_view(&mut self, now_us: u64) {
-        (self.started_at_us, self.measured_from_us) = (now_us, None);
+        (self.started_at_us, self.measured_from_us, self.is_skipped_early) = (now_us, None, false);
     }
 
     /// Notes a prepare or skip vote. The views that a validator passes while it catches up are not measured.
     pub fn record_vote(&mut self, chain: &Chain, context: &Context) {
         self.measured_from_us = Some(self.get_proposal_time_us(chain, context));
+    }
+
+    /// Notes a skip vote. `is_rejected` tells whether the view's proposal was invalid or equivocated.
+    pub fn record_skip(
+        &mut self,
+        is_rejected: bool,
+        proposals: &Proposals,
+        chain: &Chain,
+        context: &Context,
+    ) {
+        self.timeout_count += 1;
+        self.is_skipped_early = is_rejected || self.is_proposer_absent(proposals, chain, context);
+        self.record_vote(chain, context);
     }
 
     /// The monotonic time from which a proposal for the current view is expected.
@@ -78,6 +93,7 @@ impl Pacemaker {
         let shard = &topology.shards[topology.get_shard(proposer)].members;
         let earlier_proof = skip_proof.and(tree.get_skip_proof(self.view.saturating_sub(2)));
         !signers.contains(proposer)
+            && proposals.get_arrival(self.view) == Arrival::Nothing
             && self.started_at_us
                 <= get_next_slot_us(tree.get_root().header.slot, context) + context.timeouts.view_us
             && (shard.iter().any(|&member| signers.contains(member))
@@ -87,8 +103,7 @@ impl Pacemaker {
     /// The monotonic time at which the current view times out.
     pub fn get_deadline_us(&self, proposals: &Proposals, chain: &Chain, context: &Context) -> u64 {
         let (timeouts, proposal_time_us) = (&context.timeouts, self.get_proposal_time_us(chain, context));
-        let arrival = proposals.get_arrival(self.view);
-        let timeout_us = match arrival {
+        let timeout_us = match proposals.get_arrival(self.view) {
             Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
                 timeouts.punctual_proposal_us
             }
@@ -97,7 +112,7 @@ impl Pacemaker {
             Arrival::Partial => timeouts.body_us,
         };
         let slack_us = self.slowness.get_slack_us(timeout_us);
-        if arrival != Arrival::Nothing || !self.is_proposer_absent(proposals, chain, context) {
+        if !self.is_proposer_absent(proposals, chain, context) {
             proposal_time_us + timeout_us + slack_us
         } else if chain.get_tree().get_prepare_proof(self.view - 1).is_some() {
             // Prepare votes are cast as the block arrives, so a missing one may only be late.
