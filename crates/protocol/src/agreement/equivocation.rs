@@ -55,7 +55,8 @@ impl Equivocation {
         &mut self.state
     }
 
-    /// Answers `sender` once if its unverified vote on `statement` is for another block of the current view.
+    /// Answers `sender` once if its unverified vote on `statement` is for another block of the current view. A
+    /// proof is the answer to any prepare vote, so it reaches those who hedge past a withholding combiner.
     pub fn observe_vote(
         &mut self,
         (sender, statement): (ValidatorIndex, Statement),
@@ -63,13 +64,22 @@ impl Equivocation {
         chain: &Chain,
         outbox: &mut Outbox,
     ) {
-        if matches!(statement, Statement::Prepare { view, .. } if view == chain.get_view())
-            && let state = self.get_state(proposals, chain)
-            && let Some((signature, held_statement)) = state.held
-            && held_statement != statement
-            && state.answered_peers.insert(sender)
-        {
-            outbox.send([sender], Message::ProposalSignature(signature));
+        if !matches!(statement, Statement::Prepare { view, .. } if view == chain.get_view()) {
+            return;
+        }
+        let is_proven = self.is_proven(chain.get_view());
+        let state = self.get_state(proposals, chain);
+        let signatures = match &state.held {
+            _ if is_proven => &state.signatures,
+            Some((signature, held_statement)) if *held_statement != statement => {
+                std::slice::from_ref(signature)
+            }
+            _ => return,
+        };
+        if state.answered_peers.insert(sender) {
+            signatures
+                .iter()
+                .for_each(|&signature| outbox.send([sender], Message::ProposalSignature(signature)));
         }
     }
 
@@ -107,6 +117,7 @@ impl Equivocation {
             for &signature in &self.state.signatures {
                 outbox.send(peers.iter().copied(), Message::ProposalSignature(signature));
             }
+            self.state.answered_peers = peers.into_iter().collect();
         }
     }
 }

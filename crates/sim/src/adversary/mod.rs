@@ -246,6 +246,8 @@ impl Adversary {
                     self.craft_proposals(proposal, checker);
                 }
                 match self.tactics.proposals {
+                    // Beside the original, a variant is an equivocation, and rarely becomes final.
+                    ProposalTactic::Variants if proposal.header.parent_hash.0[0] < 128 => Interception::Drop,
                     ProposalTactic::Variants | ProposalTactic::FabricatedParents => Interception::Deliver,
                     _ => Interception::Drop,
                 }
