@@ -202,6 +202,8 @@ impl Activity {
                     received.iter().any(|(_, votes)| votes.aggregate.signers.contains(member))
                 });
                 match others.count() {
+                    // The only validator of a region has no other witness, and a certificate may never need it.
+                    0 if topology.regions[shard.region].len() == 1 && !witnesses.is_empty() => true,
                     0 => listed.contains(member),
                     count => 2 * agreeing.count() >= count,
                 }
