@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     message::Hop,
-    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
+    overlay::{backoff::Backoff, context::Context, failures::Failure, outbox::Outbox},
     time::{Time, Timers},
 };
 
@@ -30,8 +30,8 @@ pub fn select_forwarder(shard: usize, attempt: usize, context: &Context) -> Vali
 #[derive(Default)]
 pub struct Forwarding {
     unsent: BTreeSet<EntryId>,
-    /// The forwarders that have been used, and have not failed since.
-    forwarders: BTreeSet<ValidatorIndex>,
+    /// The forwarders that have been used, with their failure state at that time.
+    forwarders: BTreeMap<ValidatorIndex, Option<Failure>>,
     batcher: Batcher,
     /// The monotonic time from which the entries are scanned again.
     scan_at_us: u64,
@@ -56,7 +56,8 @@ impl Forwarding {
             return;
         }
         let failed =
-            Vec::from_iter(self.forwarders.extract_if(.., |&peer| context.failures.is_avoided(peer)));
+            self.forwarders.extract_if(.., |&peer, failure| context.failures.get_failure(peer) > *failure);
+        let failed = Vec::from_iter(failed.map(|(peer, _)| peer));
         let timeout_us = context.timeouts.get_transaction_us();
         if !failed.is_empty() || self.scan_at_us <= context.now.monotonic_us {
             self.scan_at_us = context.get_deadline_us(timeout_us / 8);
@@ -102,7 +103,7 @@ impl Forwarding {
         let own_entry_ids = batches.remove(&context.config.index).unwrap_or_default();
         for (forwarder, entry_ids) in batches {
             self.batcher.send((pool, &entry_ids), (forwarder, Hop::Shard), outbox);
-            self.forwarders.extend((!context.failures.is_avoided(forwarder)).then_some(forwarder));
+            self.forwarders.insert(forwarder, context.failures.get_failure(forwarder));
         }
         self.batcher.finish_batch(rate, slack_us, !self.unsent.is_empty(), &mut outbox.timers);
         own_entry_ids

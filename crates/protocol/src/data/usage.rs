@@ -44,8 +44,8 @@ impl Usage {
     pub fn record_block(&mut self, block: BlockUsage, limit: usize, now_us: u64) {
         self.recorded_at_us = (now_us, self.get_inclusion_clock_us(now_us));
         self.blocks.truncate(BLOCK_COUNT - 1);
+        self.is_full = block.body_bytes >= limit / 2;
         self.blocks.push_front(block);
-        self.is_full = self.get_peak_bytes(|block| block.body_bytes) >= limit / 2;
     }
 
     /// The time in which blocks could have taken a transaction. This clock stops while the next block is overdue, so
