@@ -48,7 +48,7 @@ impl Delivery {
         let max_excess_us =
             self.dispersion_us.map_or(u64::MAX, |dispersion_us| MAX_DISPERSION_FACTOR * dispersion_us);
         let excess_us = self.duration_us.saturating_sub(delay_us).min(max_excess_us).max(1);
-        let transfer_us = excess_us.max(self.dispersion_us.unwrap_or(0));
+        let transfer_us = excess_us.max(self.dispersion_us.unwrap_or(0).min(self.duration_us));
         (self.body_bytes * (target_us - delay_us) / excess_us)
             .min(self.body_bytes * max_transfer_us / transfer_us)
             .clamp(self.body_bytes / MAX_REDUCTION, self.body_bytes * MAX_GROWTH)

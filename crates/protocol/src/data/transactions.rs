@@ -67,10 +67,10 @@ impl Transactions {
 
     /// The backlog up to which a transaction of `size` bytes is accepted.
     fn compute_window(&self, size: usize, lifetime_us: u64) -> usize {
-        let used_bytes =
-            self.usage.get_peak_bytes(|block| block.body_bytes).max(self.arrivals.latest_body_bytes);
+        let delivered_bytes = self.usage.get_peak_bytes(|block| block.body_bytes);
+        let used_bytes = delivered_bytes.max(self.arrivals.latest_body_bytes);
         let max_bytes = self.config.slots.get_max_transaction_count().saturating_mul(size);
-        let limit = self.capacity.predict_limit().min(max_bytes);
+        let limit = self.capacity.predict_limit().max(delivered_bytes).min(max_bytes);
         compute_window(&self.usage, (limit, used_bytes), lifetime_us, self.config.validator_count)
     }
 
