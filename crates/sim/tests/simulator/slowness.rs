@@ -12,8 +12,8 @@ const DISK_SLOWDOWN: f64 = 10.0;
 const MEASURED_BLOCK_COUNT: usize = 20;
 /// The ratio to a healthy block's counts, and the added handshakes for each validator and block.
 const LIMITS: (f64, f64) = (1.3, 0.5);
-/// The measured blocks include those in which the timeouts grow tenfold.
-const TENFOLD_LIMITS: (f64, f64) = (2.5, 2.5);
+/// While the timeouts grow tenfold, the persistent peers change.
+const TENFOLD_LIMITS: (f64, f64) = (1.3, 1.5);
 const MAX_NORMAL_LATENCY_MS: u64 = 600;
 
 fn set_slowdown(simulation: &mut Simulation, (cpu_factor, disk_factor): (f64, f64)) {
