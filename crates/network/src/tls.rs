@@ -98,8 +98,7 @@ impl TlsContext {
         }
         let roster = Arc::new(roster);
         let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-        let [name, previous_name] =
-            [PROTOCOL_VERSION, PROTOCOL_VERSION - 1].map(|version| ProtocolName { version, chain_id });
+        let name = ProtocolName { version: PROTOCOL_VERSION, chain_id };
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and peers exchange no secrets")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -112,7 +111,10 @@ impl TlsContext {
             .dangerous()
             .with_custom_certificate_verifier(roster.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
-        client.alpn_protocols = vec![name.to_string().into(), previous_name.to_string().into()];
+        client.alpn_protocols = (1..=PROTOCOL_VERSION)
+            .rev()
+            .map(|version| ProtocolName { version, chain_id }.to_string().into())
+            .collect();
         client.resumption = Resumption::disabled();
 
         let server_key = Arc::new(ServerKey { key, offered_name: Mutex::default() });

@@ -135,7 +135,9 @@ impl Ingress<'_> {
                     }
                 })
             }
-            Message::Activity(votes) => is_set(&votes.aggregate.signers),
+            Message::Activity(votes) => {
+                is_set(&votes.aggregate.signers) && BlockId::from_statement(&votes.statement).is_some()
+            }
             Message::ProbeReply { delays_us, .. } => delays_us.len() == topology.region_count,
             Message::Share { share, .. } => share.0.len() == *share_width,
             Message::CheckedShares { shares, route, .. } => shares.iter().all(|(owner, share)| {

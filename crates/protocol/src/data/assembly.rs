@@ -14,8 +14,8 @@ use crate::{
 };
 
 const MIN_MEASURED_STRIPE_COUNT: usize = 8;
-/// The most bodies that one peer gets on request, and that all peers on other hosts get together.
-const MAX_SERVED_BODY_COUNTS: (usize, usize) = (2, 16);
+/// The most bodies that one peer gets on request. The budget for transfers limits all peers together, and shares fairly.
+const MAX_SERVED_BODY_COUNT: usize = 2;
 /// A repairer of a cell announces nothing to it after this many others have.
 const MAX_CELL_ANNOUNCER_COUNT: usize = 2;
 /// From this many failed relays of data stripes on, the next region may get too few stripes.
@@ -314,12 +314,8 @@ impl Assembly {
             return self.announce_held(vec![sender], context, outbox);
         }
         let (tree, data_count) = (Tree::new(&self.proposal, context), self.proposal.layout.get_data_count());
-        let served = self.served_counts.iter().filter(|(peer, _)| !tree.shares_host(**peer));
-        let total_count: usize = served.map(|(_, count)| count).sum();
         let served_count = self.served_counts.entry(sender).or_default();
-        if *served_count + stripes.count() <= MAX_SERVED_BODY_COUNTS.0 * data_count
-            && total_count < MAX_SERVED_BODY_COUNTS.1 * data_count
-        {
+        if *served_count + stripes.count() <= MAX_SERVED_BODY_COUNT * data_count {
             *served_count += stripes.count();
             for stripes in tree.split_into_messages(stripes) {
                 self.send(&[sender], stripes, StripeSet::default(), outbox);
