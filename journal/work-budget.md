@@ -16,7 +16,7 @@ pairings a second, most of a core. In the simulator, 10 peers drew 97 MB/s from 
 | Debts that are repaid in max-min fair shares | Chosen. The others were rejected on paper |
 
 The price is a burst: each peer without debt gets one answer, however large. For stored blocks, the node's queue and the
-transport's limits absorb that.
+transport's limits absorb that. Debts are not stored, so each start allows another burst.
 
 Shares and merge requests were requests before. At 1/333 of the budget that would have refused a correct coordinator, so the first
 one at each height is free. Only messages back to the requester are charged, for the same reason.

@@ -29,6 +29,7 @@ impl Simulation {
     /// Starts `process` from its disk, unless it is running.
     pub fn start(&mut self, process: ProcessId) {
         let Process { index, disk, faults, instance: None, .. } = &self.processes[process] else { return };
+        self.checker.reset_caused_work(process);
         self.checker.record_start(*index, &disk.state);
         let (tip_height, saved_height) =
             (disk.state.get_tip_height(), disk.state.saved.as_ref().map(|saved| saved.get_height()));

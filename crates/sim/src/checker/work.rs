@@ -38,6 +38,11 @@ pub(super) struct CausedWork {
 }
 
 impl Checker {
+    /// Debts are not stored, so each start of `process` allows another burst.
+    pub fn reset_caused_work(&mut self, process: ProcessId) {
+        self.caused_work.remove(&process);
+    }
+
     pub fn check_wasted_checks(&mut self, process: ProcessId, work: Counters) {
         let byzantine_count = self.byzantine.count().max(1) as u64;
         // One bad share also fails a merge, its repetition and an audit, which cost as much as two more senders.
