@@ -28,6 +28,8 @@ pub struct Readiness {
     progress_at_us: Option<u64>,
     /// The last times between two such proofs.
     gaps_us: [u64; 2],
+    /// When the first such proof arrived after the quorum was lost.
+    resumed_at_us: u64,
     /// The saved height, and when it was reached.
     saved: (Height, u64),
     up_validators: Bitmap,
@@ -81,6 +83,7 @@ impl Readiness {
         Self {
             progress_at_us: None,
             gaps_us: [0; 2],
+            resumed_at_us: 0,
             saved: (Height::ZERO, 0),
             up_validators: Bitmap::default(),
             health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
@@ -104,6 +107,9 @@ impl Readiness {
     /// Notes the proof of a new view.
     pub fn record_proof(&mut self, context: &Context) {
         let now_us = context.now.monotonic_us;
+        if self.health.not_ready_reason == Some(NotReadyReason::NoQuorum) {
+            self.resumed_at_us = now_us;
+        }
         self.gaps_us = [now_us - self.progress_at_us.replace(now_us).unwrap_or(now_us), self.gaps_us[0]];
     }
 
@@ -154,6 +160,9 @@ impl Readiness {
         let is_behind =
             tree.get_final_height().max(chain.get_highest_full()) > tree.get_root_height() + max_lag;
         let is_overdue = timers.poll(self.get_progress_expiry_us(context.timeouts.get_overdue_us()));
+        // That proof may be older than the loss, so only a block of its time shows that the quorum has returned.
+        let has_returned = now.to_monotonic_us(slots.get_time_ms(tree.get_latest_block().header.slot + 1))
+            >= self.resumed_at_us;
         Some(if tree.get_highest_view().0 == 0 && !timers.poll(now.to_monotonic_us(slots.origin_ms)) {
             NotReadyReason::BeforeGenesis
         } else if is_behind {
@@ -168,7 +177,7 @@ impl Readiness {
         } else if is_overdue && self.health.not_ready_reason == Some(NotReadyReason::NoQuorum) {
             // A response to a ping does not show that the quorum has returned.
             NotReadyReason::NoQuorum
-        } else if !timers.poll(self.ready_until_us) {
+        } else if has_returned && !timers.poll(self.ready_until_us) {
             return None;
         } else if is_overdue {
             NotReadyReason::NoQuorum
