@@ -116,7 +116,9 @@ impl Coordinator {
                     || roles.regions[config.region].mergers.contains(&merger)),
             );
             if !is_reliable || tier == (0, None, false) {
-                tiers.entry(tier).or_default().push((merger, owners.iter(), 0));
+                // The wait for a distant substitute outlasts the block, so a false report of one is never noticed.
+                let is_distant = tier.2 && config.topology.get_region(merger) != config.region;
+                tiers.entry((tier.0, is_distant, tier)).or_default().push((merger, owners.iter(), 0));
                 available.union_with(owners);
             }
         }
