@@ -135,7 +135,9 @@ impl Readiness {
         if chain.get_saved_height() > self.saved.0 {
             self.saved = (chain.get_saved_height(), context.now.monotonic_us);
         }
-        self.ready_until_us = get_expiry_us(clock, self.saved.1, chain, context);
+        // The voters of a block need not have reached each other at one time, so a fresh slot alone shows no quorum.
+        self.ready_until_us = get_expiry_us(clock, self.saved.1, chain, context)
+            .min(self.get_progress_expiry_us(context.timeouts.quorum_us));
         (self.health.is_voting, self.health.clock_error_ms) =
             (is_voting, clock.get_error_us(context.now) / 1000);
         let reason = self.find_reason(clock, chain, context, timers);

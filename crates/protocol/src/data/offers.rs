@@ -176,8 +176,10 @@ impl Offers {
         let quota = rate.limit.saturating_sub(remote_bytes).max(min_bytes).max(1) * 5 / 4;
         self.sent.take_if(|sent| (sent.0, sent.1) != (view, proposer));
         let (.., sent_bytes) = self.sent.get_or_insert((view, proposer, 0));
-        if *sent_bytes < quota {
+        if *sent_bytes < quota || self.due.len() > pool.get_length() {
             self.due.retain(|&entry_id| pool.get_entry(entry_id).is_some());
+        }
+        if *sent_bytes < quota {
             let entry_ids =
                 pool.select(self.due.iter().copied(), batch_bytes.min(quota - *sent_bytes), |_| 1);
             for &entry_id in &entry_ids {
