@@ -169,7 +169,7 @@ async fn the_status_and_refusals_name_the_reason_and_the_validators_that_are_dow
 
 #[test]
 fn the_status_of_an_older_validator_is_parsed() {
-    let json = json!({"index": 2, "version": env!("CARGO_PKG_VERSION"), "state": "ready", "voting": true,
+    let json = json!({"index": 2, "version": "0.1.0", "state": "ready", "voting": true,
         "preliminary_height": 3, "full_height": 2, "saved_height": 2});
     let status: Status = serde_json::from_value(json).unwrap();
     assert_eq!((status.chain_id, status.quorum_margin, status.down_validators), (None, None, vec![]));

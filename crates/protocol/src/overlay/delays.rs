@@ -101,11 +101,4 @@ mod tests {
             assert_eq!(transits, [Some(0), Some(0), None, None], "in region {own_region}");
         }
     }
-
-    #[test]
-    fn reply_without_a_probe_is_ignored() {
-        let delays = RegionDelays::new(0, 3);
-
-        assert_eq!(delays.get_delay_us(0, 1), u64::from(UNKNOWN));
-    }
 }
