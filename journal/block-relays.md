@@ -102,3 +102,9 @@ failed. But every validator gets a message for every batch. With 1,000 entry val
 the peak (computed), against 3 and 6. At 0.06 ms each, the ordinary load would cost 29 ms a block, where the whole budget is 4.5.
 **Stripes stay,** because the product is sized for 1,000 validators. For a small set on slow links, batches gathered by a few validators
 would be the better design. I did not build that variant, nor the availability proofs and fetching that any of them needs.
+
+## Open: validators that get no stripes at all
+
+`stripe_of_a_silent_relay_is_repaired_within_each_region` cuts off three validators, which relay the first stripe only in some views. With every relay
+of that stripe withholding, 100 validators have a slowest round of 384 ms. If those validators instead receive no stripe or announcement, 4 of 8 seeds have a round of up to 803 ms.
+The likely cause is their own turn as proposer, without the parent block. It is not traced.

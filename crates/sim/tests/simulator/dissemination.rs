@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::RngExt;
-use tiercert_protocol::Message;
+use tiercert_protocol::{Message, StripeSet};
 use tiercert_sim::{Config, ProcessId, ProposalTactic, SECOND, Simulation, Tactics, Violation};
 use tiercert_types::{Level, ValidatorIndex};
 
@@ -175,5 +175,30 @@ fn block_is_prepared_although_its_proposer_gets_no_acknowledgement() -> TestResu
     run_load(&mut simulation, 10_000, 8)?;
     let rounds = measure_past_rounds(&mut simulation, &Vec::from_iter(0..48), Level::Full, start_us)?;
     assert!(rounds.max_latency_ms <= 500, "{rounds:?}");
+    Ok(())
+}
+
+#[test]
+fn requests_of_faulty_peers_leave_stripes_for_a_correct_one() -> TestResult {
+    let byzantine = Vec::from_iter(27..40);
+    let mut simulation = start_cluster(build_config(40, &byzantine))?;
+    simulation.wait_for_new_block(&[0], Level::Full, SECOND)?;
+    let header = simulation.get_chain().last().unwrap().header.clone();
+    let request = Message::StripeRequest {
+        view: header.get_view(),
+        proposer: header.get_proposer(),
+        stripes: StripeSet::below(1),
+        is_query: false,
+    };
+    for &peer in byzantine.iter().chain(&byzantine) {
+        simulation.deliver_message(to_index(peer), 0, request.clone());
+    }
+    simulation.run_for(1)?;
+    let answers = record_messages(&mut simulation, |sender, message| {
+        (sender == 0 && matches!(message, Message::Stripes { .. })).then_some(())
+    });
+    simulation.deliver_message(to_index(1), 0, request);
+    simulation.run_for(1)?;
+    assert_eq!(answers.borrow().len(), 1);
     Ok(())
 }

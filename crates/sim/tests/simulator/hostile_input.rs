@@ -70,6 +70,21 @@ fn forged_votes_never_displace_real_ones() -> TestResult {
     simulation.finish()
 }
 
+/// Its view would select the roles, which are expensive to draw.
+#[test]
+fn activity_report_on_a_view_is_invalid() -> TestResult {
+    let mut simulation = start_cluster(build_config(4, &[3]))?;
+    let aggregate = Aggregate { signers: Bitmap::full(4), signature: Default::default() };
+    let votes = Certificate {
+        statement: tiercert_types::Statement::Skip { view: tiercert_types::View(1 << 40) },
+        aggregate,
+    };
+    simulation.deliver_message(ValidatorIndex(3), 0, Message::Activity(votes));
+    simulation.run_for(1)?;
+    assert_eq!(get_diagnostics(&simulation, 0).statistics.blamed, [3]);
+    Ok(())
+}
+
 /// Returns real messages, a few of each type.
 fn collect_corpus() -> Result<Vec<Message>, Violation> {
     let mut config = build_config(10, &[9]);
