@@ -11,4 +11,5 @@ mod names;
 mod partition;
 mod relay;
 mod shaping;
+mod virtual_paths;
 mod waiting;
