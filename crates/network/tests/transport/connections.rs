@@ -84,8 +84,7 @@ async fn idle_connections_close_unless_one_side_is_persistent() {
     assert_eq!(cluster.nodes[2].network.get_statistics(), before, "no heartbeat and no reconnection");
     assert_eq!(before.handshakes, 1);
     cluster.nodes[2].network.set_persistent_peers(&[]);
-    cluster.run_for(4000).await;
-    assert_eq!(cluster.count_connections(), [1, 0, 1], "a formerly persistent connection stays");
+    cluster.run_until(|cluster| cluster.count_connections() == [0, 0, 0]).await;
     assert!(cluster.nodes.iter().all(|node| node.reachability.is_empty()));
 }
 

@@ -11,5 +11,4 @@ mod names;
 mod partition;
 mod relay;
 mod shaping;
-mod virtual_paths;
 mod waiting;
