@@ -67,3 +67,12 @@ machine, with the emulator flagged as a bottleneck in the first row. Full p50 / 
 - The first burst of a process is paced at 1 Gbit/s on any link. In that overload, full queues dropped about 25,000 packets,
   against 4,000 with TCP alone.
 - Groups are not interleaved, so a run of lost packets longer than the parity costs a round trip.
+
+## A draft without I/O, not shipped
+
+QUIC owns the sockets and timers of this path, so the simulator cannot run the pacer together with the block size. The path also stays on UDP
+that is only delayed, needs an MTU above 1,280, takes reordering for loss, and ends when a NAT changes the port.
+
+Commit 25ba9a1, which the next commit reverts, is a draft against those faults. It replaces QUIC with sealed packets whose keys come from the
+TLS session, chooses between UDP and TCP by racing a probe over each, and has tests on virtual time. It has no measurement, no recorded test
+result and no review of its cryptography. The emulator already has the reordering, loss bursts, policers and changing links to test it.
