@@ -79,4 +79,8 @@ With delays of 1 s, the bound from a survey of the own region was too loose, bec
 takes the other regions' surveys while its bound is loose. Pings by the second were 6.1 messages a block on a host ten times slower, and
 are 1.8 with at most one in each view.
 
+**Refusals began up to 3.08 s after a one-way partition,** in 1 of 40 seeds. Such links can prepare one more block, whose slot lies after the
+partition, and a failover delayed its proof. A limit of 2.2 s from the proof's arrival hid that in the other seeds. A prepare proof now also
+expires 2.5 s after its slot, which no delay extends.
+
 The tests are `readiness.rs`, `clock_bounds.rs` and `slow_clock.rs` in `crates/sim/tests/simulator`.

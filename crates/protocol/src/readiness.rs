@@ -78,6 +78,19 @@ fn get_expiry_us(clock: &ClusterClock, saved_at_us: u64, chain: &Chain, context:
     get_level_expiry_us(chain.get_preliminary_height(), timeouts.freshness_us).min(saved_expiry_us)
 }
 
+/// The monotonic time until which the latest proof shows a quorum, if that proof prepared a block.
+///
+/// Its votes can be as old as the block's slot, since a failover delays their aggregation.
+fn get_prepared_expiry_us(clock: &ClusterClock, chain: &Chain, context: &Context) -> u64 {
+    let (tree, timeouts) = (chain.get_tree(), &context.timeouts);
+    let header = &tree.get_latest_block().header;
+    if header.get_view() < tree.get_highest_view() {
+        return u64::MAX;
+    }
+    let slot_us = context.config.slots.get_time_ms(header.slot).saturating_mul(1000);
+    clock.get_expiry_us(slot_us.saturating_add(timeouts.prepared_quorum_us), timeouts, context.now)
+}
+
 impl Readiness {
     pub fn new() -> Self {
         Self {
@@ -137,7 +150,8 @@ impl Readiness {
         }
         // The voters of a block need not have reached each other at one time, so a fresh slot alone shows no quorum.
         self.ready_until_us = get_expiry_us(clock, self.saved.1, chain, context)
-            .min(self.get_progress_expiry_us(context.timeouts.quorum_us));
+            .min(self.get_progress_expiry_us(context.timeouts.quorum_us))
+            .min(get_prepared_expiry_us(clock, chain, context));
         (self.health.is_voting, self.health.clock_error_ms) =
             (is_voting, clock.get_error_us(context.now) / 1000);
         let reason = self.find_reason(clock, chain, context, timers);

@@ -70,9 +70,11 @@ pub struct Timeouts {
     pub body_us: u64,
     /// Likewise, with a complete proposal: 1,500 ms. It outlasts the hedges before the direct one.
     pub view_us: u64,
-    /// Without the proof of any new view, until the validator reports that it has no quorum: 2,200 ms. With
-    /// a proof in flight and one more view, refusals then start within 3 s of a partition.
+    /// Without the proof of any new view, until the validator reports that it has no quorum: 2,200 ms.
     pub quorum_us: u64,
+    /// The same from the slot of a prepared block: 2,500 ms. One-way links can still prepare the block of the next
+    /// slot, so refusals start within 3 s of a partition.
+    pub prepared_quorum_us: u64,
     /// For how long a final block counts as the latest one: 2,800 ms.
     pub freshness_us: u64,
     /// The promised bound on the staleness of a ready validator: 3,000 ms.
@@ -112,6 +114,7 @@ impl Timeouts {
             body_us: 3 * delay_us + 300_000 + transfer_us,
             view_us: 8 * delay_us + 300_000 + transfer_us,
             quorum_us: block_interval_us + (8 * delay_us).max(1_700_000),
+            prepared_quorum_us: block_interval_us + (8 * delay_us).max(2_000_000),
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
             staleness_us: block_interval_us.max(500_000) + (8 * delay_us + 1_300_000).max(2_500_000),
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
