@@ -61,3 +61,10 @@ Medians of the first event on 24 machines with 1,000 validators and the proposer
 
 The coordinating aggregator handles about 500 messages a block, 126 of them reports of held shares. It used 62 to 73 ms, a quarter of that in the kernel.
 Verifying the regional sums costs what their fewer messages save, so the busiest role is no cheaper than before.
+
+## What still misses
+
+At 5c00569 on 24 machines, f silent validators cost over 1.5 s in 4 of 10 seeds, and a silent middle region in 3 of 3. The simulator's 40 seeds with
+100 validators all pass, so it lacks something of the real case. The slow round is not always the first after the fault: the rounds of one run took
+517, 735, 558 and then 2,359 ms, with the prepare proof at 1,132 and the preliminary certificate at 2,295. A guess, not traced: with exactly t left every
+route is needed, and a later view still meets a silent role holder that its senders have not probed.
