@@ -50,7 +50,8 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     };
     let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(validator));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
-    let Some((tip_height, validator)) = tips.into_iter().max() else { return Ok(0) };
+    let scrub_disk = |validator| Ok(find_intact_tip(&open_disk(validator)?, true)?.0);
+    let Some((tip_height, validator)) = find_longest_prefix(tips, scrub_disk)? else { return Ok(0) };
 
     let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (u64, u64)>::new());
     let mut repeat_count = 0;
@@ -73,6 +74,20 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     Ok(tip_height)
 }
 
+/// Returns the height and the validator of the longest intact prefix. `tips` are upper bounds, since older blocks can
+/// have undetected damage. `scrub_disk` reads a whole disk and returns its intact height.
+fn find_longest_prefix(
+    mut tips: Vec<(u64, u32)>,
+    scrub_disk: impl Fn(u32) -> Result<u64, Error>,
+) -> Result<Option<(u64, u32)>, Error> {
+    tips.sort_unstable();
+    let mut longest: Option<(u64, u32)> = None;
+    while let Some((_, validator)) = tips.pop_if(|tip| longest.is_none_or(|(height, _)| height < tip.0)) {
+        longest = longest.max(Some((scrub_disk(validator)?, validator)));
+    }
+    Ok(longest)
+}
+
 /// Returns the event for the disk at `path`, whose validator a fault killed at `time_us`.
 pub(crate) fn audit_killed_disk(
     path: &Path,
@@ -93,4 +108,20 @@ fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(u64, Hash), Erro
     }
     let height = reader.get_damaged_heights().first().map_or(reader.get_tip_height(), |&height| height - 1);
     Ok((height.0, reader.read_finality(height)?.map(|finality| finality.block_hash).unwrap_or_default()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::find_longest_prefix;
+
+    #[test]
+    fn longest_prefix_skips_a_disk_with_undetected_damage() {
+        let scrub_disk = |validator| match validator {
+            0 => Ok(11),
+            2 => Ok(99),
+            _ => panic!("disk {validator} is too short to matter"),
+        };
+        let longest = find_longest_prefix(vec![(100, 0), (98, 1), (99, 2)], scrub_disk).unwrap();
+        assert_eq!(longest, Some((99, 2)));
+    }
 }
