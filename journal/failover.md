@@ -68,3 +68,7 @@ At 5c00569 on 24 machines, f silent validators cost over 1.5 s in 4 of 10 seeds,
 100 validators all pass, so it lacks something of the real case. The slow round is not always the first after the fault: the rounds of one run took
 517, 735, 558 and then 2,359 ms, with the prepare proof at 1,132 and the preliminary certificate at 2,295. A guess, not traced: with exactly t left every
 route is needed, and a later view still meets a silent role holder that its senders have not probed.
+
+At the peak load with 500 validators, three fault runs ended with exactly 21 validators behind, which is one machine's number. The busiest machine was at 80 to 84%
+CPU in the two that were read. A guess again: live blocks enter a machine about once, but each validator fetches its own copy in catch-up. That is 420 Mbit/s
+through a tunnel that carries a few hundred, so a machine that falls behind stays behind. Catch-up should prefer peers on the same host.
