@@ -220,9 +220,10 @@ fn main() {
         datagram_above_the_mtu_is_fragmented_or_refused
         flows_share_the_rate_of_an_uplink_a_downlink_and_a_path
         full_queue_drops_the_excess
-        tcp_recovers_from_loss_with_the_chosen_congestion_control
         a_scheduled_change_applies_from_its_time_on
         unknown_congestion_control_is_refused
+        // This must be last: its closed sockets can still send, and a later emulator would count those packets.
+        tcp_recovers_from_loss_with_the_chosen_congestion_control
     );
     // A namespace holds one emulator at a time.
     libtest_mimic::run(&Arguments { test_threads: Some(1), ..Arguments::from_args() }, trials).exit();
