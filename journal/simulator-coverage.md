@@ -129,3 +129,16 @@ both before the last changes to the limits on relayed stripes and on the backlog
   has no limit on the work at one instant, so an endless loop blocks a search instead of failing it.
 - Hashing an unsolicited block and displacing a deferred certificate cost only time. They have scripted tests and no mutant.
 - The transport, the log files and the HTTP handlers are outside the simulator.
+
+## 100,000 seeds of 0.3.0
+
+Seeds from 20000000 ran at 5c00569, for 4.2 million blocks. None broke P1 to P5, and ten failed another check. Only the first is fixed.
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 20044528 | Recovery | Catch-up repeated a commit vote that an old log lacked. While it waited for its sync, it hid the peers' evidence of the earlier one, and the validator resumed. A vote now accounts for a signature only after its sync, a store vote too |
+| 20002781, 20046762, 20064035, 20069476, 20081501 | Latency | False reports of held shares still add 44 to 178 ms to a merge |
+| 20029744 | Progress | After 30 minutes of slow disks, views still took 10 to 25 s. The first commit votes for the 52 waiting heights left 73 s later, against a limit of 75 s for a saved block |
+| 20098287 | Progress | With blocks every 60 s, two of the four correct validators sent nothing for the last 800 s. Their last messages pass on surveys with forged timeouts. Whether the protocol or the model of shared cores stalls them is unknown |
+| 20020934 | Memory | 0.3% above the bound |
+| 20073349 | Relaying | Six validators sent one stripe to the same recipient |

@@ -192,10 +192,8 @@ impl Voter {
     }
 
     fn store(&mut self, height: Height, tree: &BlockTree) -> Option<Action> {
-        (height <= tree.get_root_height() && self.can_store()).then(|| {
-            self.stored_height = self.stored_height.max(height);
-            self.persist(Vec::new(), Unsynced::Vote(Statement::Store { height }))
-        })
+        (height <= tree.get_root_height() && self.can_store())
+            .then(|| self.persist(Vec::new(), Unsynced::Vote(Statement::Store { height })))
     }
 
     /// Until the peers have answered, a store vote for a new height would hide an earlier one that the log lacks.
@@ -249,7 +247,12 @@ impl Voter {
 
     fn release(&mut self) -> Vec<Action> {
         match self.unsynced.pop_front() {
-            Some(Unsynced::Vote(statement)) => return permit_vote(statement).collect(),
+            Some(Unsynced::Vote(statement)) => {
+                if let Statement::Store { height } = statement {
+                    self.stored_height = self.stored_height.max(height);
+                }
+                return permit_vote(statement).collect();
+            }
             Some(Unsynced::Floor) => self.recovery.finish_recording(),
             Some(Unsynced::Loss) | None => {}
         }
@@ -292,7 +295,9 @@ impl Voter {
                 Statement::Commit { height, block_hash } => {
                     height > pruned_height
                         && height > self.first_release_height
-                        && self.votes.iter().all(|vote| vote.kind != VoteKind::Commit(block_hash))
+                        && (self.votes.iter().all(|vote| vote.kind != VoteKind::Commit(block_hash))
+                            // Catch-up repeats such votes. This run has not sent one that is not synced.
+                            || self.unsynced.contains(&Unsynced::Vote(*statement)))
                 }
                 Statement::Store { height } => height > self.stored_height,
             }

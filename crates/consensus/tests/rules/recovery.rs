@@ -103,6 +103,30 @@ fn catching_up_erases_no_evidence() {
     }
 }
 
+#[test]
+fn repeated_vote_hides_no_evidence_until_it_is_synced() {
+    let block = build_child(&build_genesis(), 1, &[]);
+    for statement in [build_commit(&block), Statement::Store { height: Height(1) }] {
+        for is_synced in [false, true] {
+            let mut node = Node::start_voting();
+            let event = if statement == build_commit(&block) {
+                node.insert_prepared(&block);
+                node.insert_certificate(statement);
+                Event::Final(Height(1))
+            } else {
+                node.advance_root(&block);
+                Event::Stored(Height(1))
+            };
+            node.voter.handle(event, &mut node.tree);
+            if is_synced {
+                assert_eq!(node.handle(Event::Synced), [statement]);
+            }
+            node.handle(Event::OwnVote(statement));
+            assert_eq!(node.log.is_lost, !is_synced, "{statement:?}");
+        }
+    }
+}
+
 /// The recorded floor is view 4, and the blocks have views 2, 5 and 6. So only votes at height 1 may be missing.
 #[test]
 fn votes_above_a_recorded_floor_are_evidence_at_any_point_of_catching_up() {
