@@ -74,5 +74,6 @@ QUIC owns the sockets and timers of this path, so the simulator cannot run the p
 that is only delayed, needs an MTU above 1,280, takes reordering for loss, and ends when a NAT changes the port.
 
 Commit 25ba9a1, which the next commit reverts, is a draft against those faults. It replaces QUIC with sealed packets whose keys come from the
-TLS session, chooses between UDP and TCP by racing a probe over each, and has tests on virtual time. It has no measurement, no recorded test
-result and no review of its cryptography. The emulator already has the reordering, loss bursts, policers and changing links to test it.
+TLS session, chooses between UDP and TCP by racing a probe over each, and has tests on virtual time. It has no measurement and no review of
+its cryptography. With two more test files, 87 of 94 tests passed in its only run. Among the failures: a redial cap of 300 ms exceeds the bound on
+handshakes, and behind a queue of 10 ms the pacer exceeds the link's rate. The emulator already has the reordering, loss bursts, policers and changing links to test it.

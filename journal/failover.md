@@ -18,7 +18,7 @@ Faults begin at a random moment: f are paused on 6 seeds, and 31% withhold on 2.
 | Every hop to 5 fixed candidates | 72.8 | 5 | 17.8 ms | 1,590 to 1,802 | 572 and 637; 451 and 471 |
 
 Fixed redundancy is best at the onset of withholding, since there is a margin. With exactly t left, one dead route of hundreds stalls each vote again, and
-`individual` mode would pay five checks a share. `redundancy = 4` selects the second row: a quicker first failover for 23% more CPU.
+`individual` mode would pay five checks a share. `redundancy = 4` selects the second row: a quicker first failover for 23% more CPU, but only in the simulator: see the last section.
 
 ## Decisions within the timed design
 
@@ -72,3 +72,12 @@ route is needed, and a later view still meets a silent role holder that its send
 At the peak load with 500 validators, three fault runs ended with exactly 21 validators behind, which is one machine's number. The busiest machine was at 80 to 84%
 CPU in the two that were read. A guess again: live blocks enter a machine about once, but each validator fetches its own copy in catch-up. That is 420 Mbit/s
 through a tunnel that carries a few hundred, so a machine that falls behind stays behind. Catch-up should prefer peers on the same host.
+
+`redundancy = 4` is worse on those machines. With f silent, 8 of the same 10 seeds exceed 1.5 s, the worst round takes 4.9 s, and up to 64% of the transactions fail.
+The mean CPU for a block rises to 46 ms and the busiest validator's to 653, against 10 and 90 with the default. So some failover work still feeds itself,
+and that setting is the easiest way to profile it.
+
+`damaged-disks` at the peak load lost 7 rounds to timeouts after f validators restarted together. It was not diagnosed.
+
+The ordinary day became slower. In three alternating runs, the full p50 was 362, 359 and 354 ms, against 352, 355 and 350 for 0.2.0. The CPU for a block was 8.7 to 9.0 ms
+against 9.1 to 9.3.
