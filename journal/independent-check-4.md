@@ -67,8 +67,8 @@ All were open in that build.
 | 4 | After SIGCONT without a quorum, a stream still sends a heartbeat, because `produce_chunk` tests readiness second. No page promises otherwise |
 | 5 | The upgrade steps in `docs/operations.md` name peer protocol versions 2 and 1 instead of 3 and 2. They omit that 0.2.0 logs `runs another genesis` about an upgraded peer |
 
-Findings 2, 3 and 5 were then corrected in the docs, and 1 is stated there but not fixed. After the last change of the code, at 9568a0d, the
-unchanged check ran again with seed 13. All ten clusters passed. The longest gap with a quorum was 9.6 s, again in `random`.
+Findings 2, 3 and 5 were then corrected in the docs, and 1 is stated there but not fixed. The unchanged check ran again after each of two later
+protocol fixes, with seeds 13 and 14. All ten clusters passed both times. The longest gap with a quorum was 9.6 s, again in `random`.
 
 ## The judge can fail
 
