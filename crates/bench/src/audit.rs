@@ -51,7 +51,8 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(validator));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
     let scrub_disk = |validator| Ok(find_intact_tip(&open_disk(validator)?, true)?.0);
-    let Some((tip_height, validator)) = find_longest_prefix(tips, scrub_disk)? else { return Ok(0) };
+    let longest = if reads_all { tips.into_iter().max() } else { find_longest_prefix(tips, scrub_disk)? };
+    let Some((tip_height, validator)) = longest else { return Ok(0) };
 
     let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (u64, u64)>::new());
     let mut repeat_count = 0;
