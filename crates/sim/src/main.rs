@@ -76,9 +76,6 @@ fn check_seeds(
 ) -> bool {
     let start = Instant::now();
     let (summaries, failures) = run_seeds(seeds, options, thread_count, max_failures);
-    for (seed, violation) in &failures {
-        println!("seed {seed}: {violation}");
-    }
     println!(
         "{} seeds passed and {} failed in {} s: {} blocks, {} simulated seconds, up to {} validators",
         summaries.len(),

@@ -172,7 +172,8 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
     })
 }
 
-/// Runs `seeds` in parallel until `max_failures` have failed. Returns the passes, and the failures by seed.
+/// Runs `seeds` in parallel until `max_failures` have failed, and prints each failure when it occurs. Returns the
+/// passes, and the failures by seed.
 pub fn run_seeds(
     seeds: Range<u64>,
     options: Options,
@@ -190,7 +191,10 @@ pub fn run_seeds(
                 while let Some(seed) = take_seed() {
                     match run_seed(seed, options) {
                         Ok(summary) => shared.lock().1.push(summary),
-                        Err(violation) => drop(shared.lock().2.insert(seed, violation)),
+                        Err(violation) => {
+                            println!("seed {seed}: {violation}");
+                            shared.lock().2.insert(seed, violation);
+                        }
                     }
                 }
             });
@@ -224,7 +228,7 @@ impl Campaign {
                     self.inject_faults()?;
                 }
             }
-            self.end_faults();
+            self.end_faults()?;
             self.require_progress()?;
             if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.5 }) {
                 self.require_inclusion()?;

@@ -6,7 +6,8 @@ use tiercert_types::{Height, Level, State, development::Faults};
 
 use super::{Campaign, pick};
 use crate::{
-    Config, MILLISECOND, ProcessId, Property, ProposalTactic, SECOND, Simulation, Tactics, Traffic, Violation,
+    Config, Host, MILLISECOND, ProcessId, Property, ProposalTactic, SECOND, Simulation, Tactics, Traffic,
+    Violation,
 };
 
 /// The 3 s until a refusal, after 2 s in which votes from before the partition may still form certificates.
@@ -30,7 +31,10 @@ impl Campaign {
         self.simulation.network.drop_rules.clear();
     }
 
-    pub(super) fn end_faults(&mut self) {
+    pub(super) fn end_faults(&mut self) -> Result<(), Violation> {
+        // A stall cannot be cancelled, since the events after it are already scheduled.
+        let stall_end_us = self.simulation.hosts.iter().map(Host::get_stall_end_us).max().unwrap_or(0);
+        self.run_for(stall_end_us.saturating_sub(self.simulation.get_time_us()))?;
         self.undo_faults();
         for process in &mut self.simulation.processes {
             (process.max_sync_us, process.max_job_us) = (4 * MILLISECOND, 4 * MILLISECOND);
@@ -53,6 +57,7 @@ impl Campaign {
                 self.simulation.crash(process);
             }
         }
+        Ok(())
     }
 
     fn silence_byzantine_validators(&mut self) {

@@ -54,6 +54,10 @@ impl Host {
         }
     }
 
+    pub(crate) fn get_stall_end_us(&self) -> u64 {
+        self.cpu_stalled_until_us.max(self.disk_stalled_until_us)
+    }
+
     pub(super) fn get_duration_us(&self, cpu_us: u64) -> u64 {
         scale_duration(cpu_us, self.cpu_slowdown)
     }
