@@ -8,7 +8,9 @@ const ALLOW_CLOSE_HEADER: u32 = u32::MAX - 1;
 const HELLO_HEADER: u32 = u32::MAX - 2;
 const PING_HEADER: u32 = u32::MAX - 3;
 const PONG_HEADER: u32 = u32::MAX - 4;
-pub const MIN_CONTROL_HEADER: u32 = PONG_HEADER;
+const PROBE_HEADER: u32 = u32::MAX - 5;
+const PROBE_REPLY_HEADER: u32 = u32::MAX - 6;
+pub const MIN_CONTROL_HEADER: u32 = PROBE_REPLY_HEADER;
 const PARAMETER_COUNT: usize = 7;
 
 /// The first frame of each side.
@@ -40,6 +42,14 @@ pub enum Control {
     /// Asks for a `Pong` with the same number.
     Ping(u64),
     Pong(u64),
+    /// Asks for a `ProbeReply` with the same number, in a race with the datagram path.
+    Probe(u64),
+    ProbeReply(u64),
+}
+
+fn encode_number(header: u32, number: u64, output: &mut Vec<u8>) {
+    output.put_u32(header);
+    output.put_u64(number);
 }
 
 impl Control {
@@ -53,10 +63,10 @@ impl Control {
                 output.put_u64(instance_id);
                 parameters.into_iter().for_each(|value| output.put_u64(value));
             }
-            Self::Ping(number) | Self::Pong(number) => {
-                output.put_u32(if matches!(self, Self::Ping(_)) { PING_HEADER } else { PONG_HEADER });
-                output.put_u64(number);
-            }
+            Self::Ping(number) => encode_number(PING_HEADER, number, output),
+            Self::Pong(number) => encode_number(PONG_HEADER, number, output),
+            Self::Probe(number) => encode_number(PROBE_HEADER, number, output),
+            Self::ProbeReply(number) => encode_number(PROBE_REPLY_HEADER, number, output),
         }
     }
 
@@ -74,6 +84,8 @@ impl Control {
             }
             PING_HEADER => Self::Ping(input.try_get_u64().ok()?),
             PONG_HEADER => Self::Pong(input.try_get_u64().ok()?),
+            PROBE_HEADER => Self::Probe(input.try_get_u64().ok()?),
+            PROBE_REPLY_HEADER => Self::ProbeReply(input.try_get_u64().ok()?),
             _ => return None,
         })
     }
@@ -86,9 +98,15 @@ mod tests {
     #[test]
     fn each_frame_decodes_only_when_it_is_complete() {
         let hello = Control::Hello(Hello { instance_id: 9, parameters: [1, 2, 3, 4, 5, 6, u64::MAX] });
-        for frame in
-            [Control::KeepOpen(true), Control::KeepOpen(false), hello, Control::Ping(1), Control::Pong(2)]
-        {
+        for frame in [
+            Control::KeepOpen(true),
+            Control::KeepOpen(false),
+            hello,
+            Control::Ping(1),
+            Control::Pong(2),
+            Control::Probe(3),
+            Control::ProbeReply(4),
+        ] {
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
             (0..bytes.len()).for_each(|length| assert_eq!(Control::decode(&mut &bytes[..length]), None));

@@ -1,6 +1,6 @@
 //! What passes between the network and its caller.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tiercert_types::{Genesis, ValidatorIndex, development::Shaping};
@@ -50,13 +50,21 @@ pub struct NetworkStatistics {
     pub handshakes: u64,
     /// Messages given to `send` or `enqueue`, whether or not they arrived.
     pub messages_sent: u64,
-    /// Bytes written to sockets, TLS and QUIC overhead included.
+    /// Bytes written to sockets, encryption overhead included.
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,
     /// Datagram paths that are open and answer at present.
     pub datagram_paths: u64,
     /// Messages that arrived as datagrams.
     pub datagram_messages_received: u64,
+    /// Batches of messages whose lost packets were sent again.
+    pub datagram_repairs: u64,
+    /// The present rate limit of all datagrams, or 0 without a path.
+    pub pacing_bytes_per_second: u64,
+    /// The validators in other regions whose path has settled on TCP, ascending.
+    pub fallback_validators: Vec<ValidatorIndex>,
+    /// The connected validators with other genesis `parameters`, ascending.
+    pub other_parameter_validators: Vec<ValidatorIndex>,
     /// Batches of messages that were queued as datagrams, and then left to TCP.
     pub datagram_fallbacks: u64,
     /// Memory held by send queues and receive buffers at present.
@@ -69,6 +77,14 @@ pub struct NetworkStatistics {
     pub other_version_handshakes: u64,
     /// The validators of which two running processes are connected at present, ascending.
     pub duplicate_key_validators: Vec<ValidatorIndex>,
+}
+
+/// How messages to one connected validator travel at present.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerTransport {
+    pub peer: ValidatorIndex,
+    pub uses_datagrams: bool,
+    pub round_trip: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,5 +1,5 @@
 //! The authenticated, best-effort transport between validators: length-prefixed frames over mutual TLS 1.3,
-//! and between regions paced, erasure-coded QUIC datagrams.
+//! and between regions paced, erasure-coded datagrams.
 //!
 //! # The caller drives it
 //!
@@ -31,7 +31,10 @@ mod send_queue;
 mod session;
 mod shaping;
 mod socket;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod tls;
+mod udp;
 
 use std::{
     cell::RefCell,
@@ -45,7 +48,7 @@ use tiercert_types::{ValidatorIndex, development::Faults};
 use tokio::io::{Interest, unix::AsyncFd};
 
 use crate::engine::Engine;
-pub use crate::interface::{Error, Event, NetworkConfig, NetworkStatistics, Priority};
+pub use crate::interface::{Error, Event, NetworkConfig, NetworkStatistics, PeerTransport, Priority};
 
 /// The longest time for which `next_event` keeps returning events without yielding to the runtime.
 const YIELD_INTERVAL: Duration = Duration::from_millis(2);
@@ -129,6 +132,11 @@ impl Network {
     /// Applies `blocked_peers` and `delay_ms` to the messages sent from now on.
     pub fn set_faults(&self, faults: &Faults) {
         self.engine.borrow_mut().shaper.set_faults(faults);
+    }
+
+    /// Makes one system call for each peer that uses TCP.
+    pub fn list_peer_transports(&self) -> Vec<PeerTransport> {
+        self.engine.borrow().list_peer_transports()
     }
 
     pub fn get_statistics(&self) -> NetworkStatistics {

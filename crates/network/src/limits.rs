@@ -52,8 +52,10 @@ pub struct Timeouts {
     pub handshake_grace: Duration,
     /// For an on-demand connection.
     pub idle: Duration,
+    /// For one that was persistent, or was reopened within this time.
+    pub recurring_idle: Duration,
     pub close: Duration,
-    /// The kernel closes a connection whose data stays unacknowledged for this long. It allows two
+    /// A connection is reset if its data stays unacknowledged for this long. It allows two
     /// retransmissions, and at the base delay stops the exponential backoff before its gaps exceed about 1 s.
     pub acknowledgement: Duration,
     /// The same during a large transfer, which itself fills the queues of a slow link, or the window of a peer
@@ -62,8 +64,6 @@ pub struct Timeouts {
     pub transfer: Duration,
     /// The silence after which the kernel sends a keepalive probe.
     pub keepalive: Duration,
-    /// The time without an answer after which a datagram path is logged.
-    pub silence: Duration,
 }
 
 impl Timeouts {
@@ -77,11 +77,11 @@ impl Timeouts {
             handshake: extend_timeout(10_000, 4),
             handshake_grace: extend_timeout(2000, 2),
             idle: extend_timeout(3000, 8),
+            recurring_idle: extend_timeout(60_000, 8),
             close: extend_timeout(10_000, 8),
             acknowledgement: extend_timeout(2500, 6),
             transfer: extend_timeout(15_000, 6),
             keepalive: extend_timeout(10_000, 2),
-            silence: extend_timeout(5000, 12),
         }
     }
 }

@@ -38,8 +38,7 @@ fn create_socket(address: SocketAddr, timeouts: &Timeouts) -> io::Result<Socket>
     // On a dialling socket, this keeps its ephemeral port from blocking another validator's listener.
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_user_timeout(Some(timeouts.acknowledgement))?;
-    // With a user timeout, the kernel closes the connection if one probe gets no answer within the interval.
+    socket.set_tcp_user_timeout(Some(timeouts.transfer))?;
     let keepalive = TcpKeepalive::new().with_time(timeouts.keepalive).with_interval(timeouts.acknowledgement);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -61,37 +60,73 @@ pub fn bind_listener(address: SocketAddr, timeouts: &Timeouts) -> io::Result<Tcp
     if is_dual_stack {
         socket.set_only_v6(false)?;
     }
-    let seconds = DEFER_ACCEPT_S;
-    // SAFETY: the descriptor is open, and the pointer and length describe `seconds`, which outlives the call.
-    let status = unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_DEFER_ACCEPT,
-            (&raw const seconds).cast(),
-            size_of_val(&seconds) as libc::socklen_t,
-        )
-    };
-    if status != 0 {
-        return Err(io::Error::last_os_error());
-    }
+    set_option(&socket, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, DEFER_ACCEPT_S)?;
     socket.bind(&address.into())?;
     // The kernel lowers the backlog to `net.core.somaxconn`.
     socket.listen(i32::from(u16::MAX))?;
     Ok(TcpListener::from_std(socket.into()))
 }
 
+/// Dials from the host of `source`, if that is one address which can reach `address`.
 /// The source port is left to `connect`, which reuses each port for every distinct destination.
-pub fn start_connect(address: SocketAddr, timeouts: &Timeouts) -> io::Result<TcpStream> {
+pub fn start_connect(
+    source: Option<SocketAddr>,
+    address: SocketAddr,
+    timeouts: &Timeouts,
+) -> io::Result<TcpStream> {
     let socket = create_socket(address, timeouts)?;
+    if let Some(mut source) = source
+        && !source.ip().is_unspecified()
+        && source.is_ipv4() == address.is_ipv4()
+        && (address.ip().is_loopback() || !source.ip().is_loopback())
+    {
+        source.set_port(0);
+        set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
+        socket.bind(&source.into())?;
+    }
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
     }
 }
 
-pub fn set_acknowledgement_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
-    SockRef::from(stream).set_tcp_user_timeout(Some(timeout))
+pub struct TcpState {
+    pub round_trip: Duration,
+    pub has_unacknowledged_data: bool,
+    pub time_since_acknowledgement: Duration,
+    /// The consecutive timeouts of the oldest unacknowledged segment.
+    pub retransmission_count: u8,
+}
+
+pub fn read_tcp_state(stream: &TcpStream) -> Option<TcpState> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` holds only integers, the descriptor is open, and the pointer and length describe `info`.
+    let (status, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let pointer = (&raw mut info).cast();
+        (libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length), info)
+    };
+    (status == 0).then(|| TcpState {
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        has_unacknowledged_data: info.tcpi_unacked > 0,
+        time_since_acknowledgement: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+        retransmission_count: info.tcpi_retransmits,
+    })
+}
+
+/// Makes the close a reset. Otherwise the kernel would deliver old messages when the peer returns.
+pub fn discard_unsent_data(stream: &TcpStream) {
+    if let Err(error) = SockRef::from(stream).set_linger(Some(Duration::ZERO)) {
+        tracing::debug!(%error, "cannot set SO_LINGER");
+    }
+}
+
+fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let length = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the descriptor is open, and the pointer and length describe `value`, which outlives the call.
+    let status =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), length) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 pub fn is_descriptor_exhaustion(error: &io::Error) -> bool {

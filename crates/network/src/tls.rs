@@ -129,10 +129,6 @@ impl TlsContext {
         Ok(Self { client: Arc::new(client), server: Arc::new(server), roster, name, server_key })
     }
 
-    pub fn get_configs(&self) -> (Arc<ClientConfig>, Arc<ServerConfig>) {
-        (self.client.clone(), self.server.clone())
-    }
-
     pub fn create_client(&self) -> io::Result<Connection> {
         // The key identifies the server. An IP address as its name suppresses the SNI extension.
         let name = ServerName::IpAddress(Ipv4Addr::UNSPECIFIED.into());
@@ -152,10 +148,7 @@ impl TlsContext {
                 self.name
             )));
         }
-        self.identify_key(connection.peer_certificates().and_then(<[_]>::first))
-    }
-
-    pub fn identify_key(&self, key: Option<&CertificateDer>) -> io::Result<ValidatorIndex> {
+        let key = connection.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
         self.roster.find_index(key).map_err(io::Error::other)
     }

@@ -1,6 +1,7 @@
 //! One module per target. `fuzz/run` takes the names of the targets from the files.
 
 mod config;
+mod datagram;
 mod log;
 mod message;
 mod proof;
@@ -17,8 +18,9 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 6] = [
+pub const TARGETS: [(&str, Constructor); 7] = [
     ("config", || Box::new(config::ConfigTarget::new())),
+    ("datagram", || Box::new(datagram::DatagramTarget)),
     ("log", || Box::new(log::LogTarget)),
     ("message", || Box::new(message::MessageTarget)),
     ("proof", || Box::new(proof::ProofTarget::new())),

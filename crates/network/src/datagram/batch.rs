@@ -39,10 +39,6 @@ pub fn append_message(body: &mut Vec<u8>, message: &[u8]) {
     body.put_slice(message);
 }
 
-pub fn decode_batch(mut bytes: Bytes) -> Option<(BatchId, impl Iterator<Item = Bytes>)> {
-    Some((BatchId::decode(&mut bytes)?, split_messages(bytes)))
-}
-
 /// Ends at a malformed length. A small message is copied, so that it does not retain a much larger body.
 pub fn split_messages(mut body: Bytes) -> impl Iterator<Item = Bytes> {
     let body_bytes = body.len();

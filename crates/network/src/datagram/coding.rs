@@ -10,22 +10,18 @@ use reed_solomon_erasure::galois_8::ReedSolomon;
 
 use super::batch::{BatchId, ID_BYTES, MAX_BODY_BYTES};
 
-/// The UDP payload. It fits an MTU of 1,408 with IPv6, and of 1,388 with IPv4.
-pub const PACKET_BYTES: usize = 1360;
-/// QUIC's short header, authentication tag and DATAGRAM frame header, at their longest.
-const QUIC_OVERHEAD_BYTES: usize = 1 + 8 + 4 + 16 + 9;
+/// The space for frames in one packet.
+pub const MAX_FRAME_BYTES: usize = 1200;
+/// With the frame's type.
 const HEADER_BYTES: usize = 1 + ID_BYTES + 4 + 1 + 2;
-const MAX_SHARD_BYTES: usize = PACKET_BYTES - QUIC_OVERHEAD_BYTES - HEADER_BYTES;
+pub const MAX_SHARD_BYTES: usize = MAX_FRAME_BYTES - HEADER_BYTES;
 /// Coding time per byte grows with the parity count, and so with the size of a group.
 const MAX_DATA_COUNT: usize = 32;
-const MAX_PARITY_COUNT: usize = 5;
+pub const MAX_PARITY_COUNT: usize = 5;
 /// The parity keeps the share of batches that need a repair below `MAX_FAILURE_RATE` at this packet loss rate.
 pub const DESIGN_LOSS_RATE: f64 = 0.01;
 const MAX_FAILURE_RATE: f64 = 0.001;
 const MAX_CACHED_CODECS: usize = 64;
-
-const FRAGMENT_TAG: u8 = 0;
-const REPORT_TAG: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -46,11 +42,8 @@ impl Layout {
         Self { body_bytes, shard_bytes, group_count, data_count, parity_count }
     }
 
-    /// A body that fits one packet gets parity, which is a second copy, only if `has_recent_loss`.
-    pub fn choose(body_bytes: usize, has_recent_loss: bool) -> Self {
-        if body_bytes <= MAX_SHARD_BYTES {
-            return Self::new(body_bytes, has_recent_loss.into());
-        }
+    /// The parity of a body that fits one packet is a second copy.
+    pub fn choose(body_bytes: usize) -> Self {
         let mut layouts = (1..MAX_PARITY_COUNT).map(|parity_count| Self::new(body_bytes, parity_count));
         let sufficient = layouts.find(|layout| layout.bound_failure_rate() <= MAX_FAILURE_RATE);
         sufficient.unwrap_or(Self::new(body_bytes, MAX_PARITY_COUNT))
@@ -79,51 +72,28 @@ pub struct Fragment {
     pub shard: Bytes,
 }
 
-/// The content of a QUIC DATAGRAM frame.
-pub enum Datagram {
-    Fragment(Fragment),
-    /// The rate at which the packets of the latest trains arrived.
-    Report {
-        bytes_per_second: u32,
-    },
-}
-
-impl Datagram {
-    pub fn encode(&self) -> Bytes {
-        let mut output = Vec::new();
-        match self {
-            Self::Fragment(Fragment { id, layout, index, shard }) => {
-                output.reserve_exact(HEADER_BYTES + shard.len());
-                output.put_u8(FRAGMENT_TAG);
-                id.encode(&mut output);
-                output.put_u32(layout.body_bytes as u32);
-                output.put_u8(layout.parity_count as u8);
-                output.put_u16(*index as u16);
-                output.put_slice(shard);
-            }
-            Self::Report { bytes_per_second } => {
-                output.put_u8(REPORT_TAG);
-                output.put_u32(*bytes_per_second);
-            }
-        }
-        output.into()
+impl Fragment {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        self.id.encode(output);
+        output.put_u32(self.layout.body_bytes as u32);
+        output.put_u8(self.layout.parity_count as u8);
+        output.put_u16(self.index as u16);
+        output.put_slice(&self.shard);
     }
 
     pub fn decode(mut input: Bytes) -> Option<Self> {
-        match input.try_get_u8().ok()? {
-            FRAGMENT_TAG => {
-                let id = BatchId::decode(&mut input)?;
-                let body_bytes = input.try_get_u32().ok()? as usize;
-                let parity_count = usize::from(input.try_get_u8().ok()?);
-                let index = usize::from(input.try_get_u16().ok()?);
-                let is_valid = (1..=MAX_BODY_BYTES).contains(&body_bytes) && parity_count <= MAX_PARITY_COUNT;
-                let layout = is_valid.then(|| Layout::new(body_bytes, parity_count))?;
-                (index < layout.get_fragment_count() && input.len() == layout.shard_bytes)
-                    .then_some(Self::Fragment(Fragment { id, layout, index, shard: input }))
-            }
-            REPORT_TAG => Some(Self::Report { bytes_per_second: input.try_get_u32().ok()? }),
-            _ => None,
-        }
+        let id = BatchId::decode(&mut input)?;
+        let body_bytes = input.try_get_u32().ok()? as usize;
+        let parity_count = usize::from(input.try_get_u8().ok()?);
+        let index = usize::from(input.try_get_u16().ok()?);
+        let is_valid = (1..=MAX_BODY_BYTES).contains(&body_bytes) && parity_count <= MAX_PARITY_COUNT;
+        let layout = is_valid.then(|| Layout::new(body_bytes, parity_count))?;
+        (index < layout.get_fragment_count() && input.len() == layout.shard_bytes).then_some(Self {
+            id,
+            layout,
+            index,
+            shard: input,
+        })
     }
 }
 

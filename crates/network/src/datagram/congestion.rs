@@ -1,15 +1,15 @@
-//! The congestion control of the whole process, and the circuit breaker of one path.
+//! The congestion control of the whole process.
 //!
 //! Packets leave in trains, back to back, so the rate at which a train arrives is the capacity of its bottleneck
 //! at any pacing rate. Receivers report that rate. It has no effect until loss or delay shows congestion. Then
-//! the pacing rate is cut, and regrows with time, between a quarter of the median report and that median.
+//! the pacing rate is cut to at most the median report, and regrows with time.
 //!
-//! The floor bounds what a minority of slow or lying peers can do to the messages for all others. If it is still
-//! too fast for a path, that path's [`CircuitBreaker`] leaves the traffic to TCP.
+//! A policer passes trains at full speed, so reports do not show it. But loss at most peers places the bottleneck at
+//! the sender, and the rate is then cut to the part that was delivered. Loss at fewer peers leaves a quarter of the
+//! capacity, which bounds what slow or lying peers can do to the messages for all others.
 
 use std::{
-    cmp::Reverse,
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,8 @@ use tiercert_types::ValidatorIndex;
 
 use super::{
     batch::BatchId,
-    coding::{DESIGN_LOSS_RATE, PACKET_BYTES},
+    coding::{DESIGN_LOSS_RATE, MAX_PARITY_COUNT},
+    packet::PACKET_BYTES,
 };
 use crate::Priority;
 
@@ -26,14 +27,17 @@ pub const TRAIN_LENGTH: usize = 16;
 /// Rates are in bytes of UDP payload a second.
 const MAX_RATE: f64 = 125e6;
 const MIN_CAPACITY: f64 = 250e3;
-/// The least capacity that fewer than `MIN_REPORT_COUNT` peers can claim.
+/// The least capacity that fewer than `MIN_PEER_COUNT` peers can claim.
 const MIN_UNCONFIRMED_CAPACITY: f64 = 4e6;
-const MIN_REPORT_COUNT: usize = 3;
+const MIN_PEER_COUNT: usize = 3;
 const MAX_REPORT_COUNT: usize = 9;
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
+/// How long a bottleneck at the sender is remembered, so that a proposer still knows it at its next turn.
+const BOTTLENECK_LIFETIME: Duration = Duration::from_secs(120);
 const DECREASE_FACTOR: f64 = 0.7;
 const MIN_CAPACITY_FRACTION: f64 = 0.25;
-const RATE_DOUBLING_TIME: Duration = Duration::from_secs(6);
+/// After `n` times this duration, the rate has doubled `n * n` times.
+const RATE_DOUBLING_TIME: Duration = Duration::from_secs(8);
 /// Without congestion the ceiling rises too, because jitter makes reports too low.
 const CEILING_DOUBLING_TIME: Duration = Duration::from_secs(60);
 /// An idle sender may send this much of its rate at once.
@@ -41,16 +45,11 @@ const BURST_TIME: Duration = Duration::from_millis(1);
 /// Bulk messages go over TCP while the backlog takes longer than this at the pacing rate. In an overload, one long
 /// queue for all peers would make every message late.
 const MAX_BACKLOG_TIME: Duration = Duration::from_millis(500);
+/// A sender whose packets occupy the link for less than this in one sample has not caused their delay.
+const MIN_QUEUE_TIME: Duration = Duration::from_millis(100);
 /// The least duration over which outcomes are counted together.
-const SAMPLE_TIME: Duration = Duration::from_millis(500);
-const MIN_SAMPLE_PACKETS: usize = 32;
-/// A loss is recent for this many packets. Then at most 1 / (400 e) of single packets need a repair, at any
-/// loss rate up to 3%.
-const RECENT_LOSS_PACKETS: usize = 400;
-/// One lost acknowledgement times out a whole batch, so the timeouts of this many peers are no sign of congestion.
-const EXCUSED_PEER_COUNT: usize = 2;
-const BREAKER_SAMPLE_COUNT: usize = 3;
-const BREAKER_OPEN_TIME: Duration = Duration::from_secs(5);
+pub const SAMPLE_TIME: Duration = Duration::from_millis(500);
+pub const MIN_SAMPLE_PACKETS: usize = 32;
 /// The least number of gaps between packets that make a report.
 const MIN_REPORTED_GAPS: usize = 4;
 
@@ -61,7 +60,7 @@ pub enum Outcome {
     Delayed,
     /// Not acknowledged, though a later packet was.
     Lost,
-    /// Not acknowledged, like all later packets. Perhaps only the acknowledgement was lost.
+    /// Not acknowledged, like all later packets. One of the other outcomes follows if the peer answers again.
     TimedOut,
 }
 
@@ -71,51 +70,97 @@ impl Outcome {
     }
 }
 
-struct Sample {
-    started_at: Instant,
-    packet_count: usize,
+#[derive(Clone, Copy, Default)]
+pub struct OutcomeCounts {
+    acknowledged_count: usize,
     delayed_count: usize,
-    /// The packets that were lost or timed out.
     lost_count: usize,
+    timeout_count: usize,
+}
+
+impl OutcomeCounts {
+    pub fn add_outcome(&mut self, outcome: Outcome) {
+        self.acknowledged_count += usize::from(outcome.is_acknowledged());
+        self.delayed_count += usize::from(outcome == Outcome::Delayed);
+        self.lost_count += usize::from(outcome == Outcome::Lost);
+        self.timeout_count += usize::from(outcome == Outcome::TimedOut);
+    }
+
+    pub fn get_packet_count(&self) -> usize {
+        self.acknowledged_count + self.lost_count
+    }
+
+    /// Returns whether over a tenth of the packets, and more than two, are known to be lost.
+    pub fn is_lossy(&self) -> bool {
+        self.lost_count > (self.get_packet_count() / 10).max(2)
+    }
+}
+
+#[derive(Default)]
+struct Sample {
+    /// The send time of its first packet.
+    started_at: Option<Instant>,
+    total: OutcomeCounts,
+    peers: BTreeMap<ValidatorIndex, OutcomeCounts>,
 }
 
 impl Sample {
-    fn new(now: Instant) -> Self {
-        Self { started_at: now, packet_count: 0, delayed_count: 0, lost_count: 0 }
-    }
-
-    fn add_outcome(&mut self, outcome: Outcome) {
-        self.packet_count += 1;
-        self.delayed_count += usize::from(outcome == Outcome::Delayed);
-        self.lost_count += usize::from(!outcome.is_acknowledged());
-    }
-
-    fn is_complete(&self, now: Instant) -> bool {
-        self.packet_count >= MIN_SAMPLE_PACKETS && now >= self.started_at + SAMPLE_TIME
+    fn add_outcome(&mut self, peer: ValidatorIndex, outcome: Outcome, sent_at: Instant) {
+        self.started_at.get_or_insert(sent_at);
+        self.total.add_outcome(outcome);
+        self.peers.entry(peer).or_default().add_outcome(outcome);
     }
 
     /// The loss must be well over 4 standard deviations above the random loss that the parity is designed for.
-    fn shows_congestion(&self, excused_count: usize) -> bool {
-        let expected_count = DESIGN_LOSS_RATE * self.packet_count as f64;
-        (self.lost_count - excused_count) as f64 >= 4.0 + 1.25 * expected_count + 4.0 * expected_count.sqrt()
-            || self.delayed_count >= MIN_SAMPLE_PACKETS.max(self.packet_count / 2)
+    /// A lost acknowledgement, a burst of loss or a paused peer affects one path, so the two worst peers do not
+    /// count, unless they are most peers.
+    fn shows_loss(&self) -> bool {
+        let mut counts =
+            Vec::from_iter(self.peers.values().map(|peer| peer.lost_count.max(peer.timeout_count)));
+        counts.sort_unstable();
+        let excluded_count = if self.is_loss_shared() { 0 } else { 2 };
+        let missing_count: usize = counts.iter().rev().skip(excluded_count).sum();
+        let expected_count = DESIGN_LOSS_RATE * self.total.get_packet_count() as f64;
+        missing_count as f64 >= 4.0 + 1.25 * expected_count + 4.0 * expected_count.sqrt()
     }
+
+    fn count_lossy_peers(&self) -> usize {
+        self.peers.values().filter(|peer| peer.is_lossy()).count()
+    }
+
+    fn is_loss_shared(&self) -> bool {
+        self.total.get_packet_count() >= 2 * MIN_SAMPLE_PACKETS
+            && 3 * self.count_lossy_peers() >= 2 * self.peers.len()
+    }
+}
+
+fn get_min_capacity(peer_count: usize) -> f64 {
+    if peer_count < MIN_PEER_COUNT { MIN_UNCONFIRMED_CAPACITY } else { MIN_CAPACITY }
+}
+
+/// The latest cut of the rate.
+struct Decrease {
+    time: Instant,
+    previous_rate: f64,
+    /// The rate after it, as a fraction of the capacity, so that it follows a change of the capacity.
+    fraction: f64,
+    /// The sample that caused it, with the later outcomes of packets that were sent before it.
+    sample: Sample,
 }
 
 pub struct Pacer {
     /// When everything sent so far has left at the pacing rate.
     idle_at: Instant,
-    /// The time of the last decrease, and the rate after it as a fraction of `capacity`.
-    decrease: Option<(Instant, f64)>,
+    decrease: Option<Decrease>,
     /// The latest report of each of the peers that reported last, oldest first.
     reports: VecDeque<(ValidatorIndex, Instant, f64)>,
-    /// The time of the last decrease or report.
-    confirmed_at: Instant,
+    /// When `decrease` is forgotten. Otherwise one bad moment, such as a start on overloaded hosts, would slow a
+    /// proposal minutes later.
+    expires_at: Instant,
     capacity: f64,
+    /// When most peers last lost packets, and the rate that was delivered then.
+    delivered_rate: Option<(Instant, f64)>,
     sample: Sample,
-    /// The packets of `sample` that timed out, for each peer, most first.
-    timeout_counts: Vec<(ValidatorIndex, usize)>,
-    packets_since_loss: usize,
 }
 
 impl Pacer {
@@ -124,22 +169,20 @@ impl Pacer {
             idle_at: now,
             decrease: None,
             reports: VecDeque::new(),
-            confirmed_at: now,
+            expires_at: now,
             capacity: MAX_RATE,
-            sample: Sample::new(now),
-            timeout_counts: Vec::new(),
-            // The first packets count as after a loss, because nothing is known yet.
-            packets_since_loss: RECENT_LOSS_PACKETS * 3 / 4,
+            delivered_rate: None,
+            sample: Sample::default(),
         }
     }
 
     pub fn get_rate(&self, now: Instant) -> f64 {
-        let is_confirmed = now < self.confirmed_at + REPORT_LIFETIME;
-        let Some((decreased_at, fraction)) = self.decrease.filter(|_| is_confirmed) else { return MAX_RATE };
-        let compute_growth = |doubling_time| (now - decreased_at).div_duration_f64(doubling_time).exp2();
-        let fraction =
-            (fraction * compute_growth(RATE_DOUBLING_TIME)).min(compute_growth(CEILING_DOUBLING_TIME));
-        (fraction * self.capacity).min(MAX_RATE)
+        let Some(decrease) = self.decrease.as_ref().filter(|_| now < self.expires_at) else {
+            return MAX_RATE;
+        };
+        let elapsed = now - decrease.time;
+        let fraction = decrease.fraction * elapsed.div_duration_f64(RATE_DOUBLING_TIME).powi(2).exp2();
+        (fraction.min(elapsed.div_duration_f64(CEILING_DOUBLING_TIME).exp2()) * self.capacity).min(MAX_RATE)
     }
 
     /// Returns when the next train may leave. A control message need not wait for the last two trains.
@@ -165,52 +208,76 @@ impl Pacer {
         self.idle_at = self.idle_at.max(now - BURST_TIME) + duration;
     }
 
-    pub fn has_recent_loss(&self) -> bool {
-        self.packets_since_loss < RECENT_LOSS_PACKETS
-    }
-
     pub fn record_outcome(&mut self, peer: ValidatorIndex, outcome: Outcome, sent_at: Instant, now: Instant) {
-        self.packets_since_loss = if outcome.is_acknowledged() { self.packets_since_loss + 1 } else { 0 };
-        if self.decrease.is_some_and(|(decreased_at, _)| sent_at <= decreased_at) {
-            return;
+        if let Some(decrease) = self.decrease.as_mut().filter(|decrease| sent_at < decrease.time) {
+            decrease.sample.add_outcome(peer, outcome, sent_at);
+            return self.update_decrease();
         }
-        if self.sample.is_complete(now) {
-            (self.sample, self.timeout_counts) = (Sample::new(now), Vec::new());
+        let Sample { started_at, total, .. } = self.sample;
+        let duration =
+            if total.get_packet_count() < MIN_SAMPLE_PACKETS { REPORT_LIFETIME } else { SAMPLE_TIME };
+        if started_at.is_some_and(|time| sent_at >= time + duration) {
+            self.sample = Sample::default();
         }
-        self.sample.add_outcome(outcome);
-        if outcome == Outcome::TimedOut {
-            match self.timeout_counts.iter_mut().find(|(other, _)| *other == peer) {
-                Some((_, count)) => *count += 1,
-                None => self.timeout_counts.push((peer, 1)),
+        self.sample.add_outcome(peer, outcome, sent_at);
+        let is_congested = match outcome {
+            Outcome::Delivered => false,
+            Outcome::Delayed => self.has_built_queue(now),
+            Outcome::Lost | Outcome::TimedOut => {
+                self.sample.shows_loss() || self.has_overflowed_queue(peer, now)
             }
-            self.timeout_counts.sort_by_key(|&(_, count)| Reverse(count));
-        }
-        let excused_count = self.timeout_counts.iter().take(EXCUSED_PEER_COUNT).map(|(_, count)| count).sum();
-        if self.sample.shows_congestion(excused_count) {
-            self.expire_estimate(now);
-            let fraction = DECREASE_FACTOR * self.get_rate(now) / self.capacity;
-            self.confirmed_at = now;
-            self.decrease = Some((now, fraction.max(MIN_CAPACITY_FRACTION)));
-            tracing::debug!(
-                rate = self.get_rate(now),
-                capacity = self.capacity,
-                "congestion lowered the datagram rate"
-            );
-            (self.sample, self.timeout_counts) = (Sample::new(now), Vec::new());
+        };
+        if is_congested {
+            self.extend_estimate(now);
+            let (previous_rate, sample) = (self.get_rate(now), std::mem::take(&mut self.sample));
+            self.decrease = Some(Decrease { time: now, previous_rate, fraction: 1.0, sample });
+            self.update_decrease();
+            tracing::debug!(rate = self.get_rate(now), self.capacity, "congestion lowered the datagram rate");
         }
     }
 
-    /// A sender that has been idle is like a new one. Otherwise one bad moment, such as a start on overloaded hosts,
-    /// would slow its next proposal minutes later.
-    fn expire_estimate(&mut self, now: Instant) {
-        if now >= self.confirmed_at + REPORT_LIFETIME {
+    /// Above the capacity, a short queue drops the end of each burst, which may affect only one peer.
+    fn has_overflowed_queue(&self, peer: ValidatorIndex, now: Instant) -> bool {
+        self.get_rate(now) > self.capacity
+            && self.sample.peers[&peer].is_lossy()
+            && self.sample.peers[&peer].lost_count >= MAX_PARITY_COUNT
+    }
+
+    fn has_built_queue(&self, now: Instant) -> bool {
+        let total = self.sample.total;
+        let queue_bytes = self.get_rate(now).min(self.capacity) * MIN_QUEUE_TIME.as_secs_f64();
+        total.delayed_count >= MIN_SAMPLE_PACKETS.max(total.get_packet_count() / 2)
+            && (total.delayed_count * PACKET_BYTES) as f64 >= queue_bytes
+    }
+
+    /// Derives the depth of the latest cut from its sample.
+    fn update_decrease(&mut self) {
+        let Some(Decrease { time, previous_rate, fraction, sample }) = &mut self.decrease else { return };
+        let mut rate = DECREASE_FACTOR * *previous_rate;
+        if sample.is_loss_shared() {
+            let delivered_part =
+                sample.total.acknowledged_count as f64 / sample.total.get_packet_count() as f64;
+            let delivered_rate = delivered_part.max(MIN_CAPACITY_FRACTION) * *previous_rate;
+            self.delivered_rate = Some((*time, delivered_rate.max(get_min_capacity(sample.peers.len()))));
+            rate = DECREASE_FACTOR * delivered_rate;
+        }
+        if sample.count_lossy_peers() >= MIN_PEER_COUNT.max(sample.peers.len() / 3) {
+            self.expires_at = self.expires_at.max(*time + BOTTLENECK_LIFETIME);
+        }
+        self.delivered_rate.take_if(|(measured_at, _)| *measured_at + BOTTLENECK_LIFETIME < *time);
+        let usable_rate = self.delivered_rate.map_or(self.capacity, |(_, rate)| rate.min(self.capacity));
+        *fraction = rate.max(MIN_CAPACITY_FRACTION * usable_rate) / self.capacity;
+    }
+
+    fn extend_estimate(&mut self, now: Instant) {
+        if now >= self.expires_at {
             (self.decrease, self.capacity) = (None, MAX_RATE);
         }
+        self.expires_at = self.expires_at.max(now + REPORT_LIFETIME);
     }
 
     pub fn record_report(&mut self, peer: ValidatorIndex, bytes_per_second: u32, now: Instant) {
-        self.expire_estimate(now);
-        self.confirmed_at = now;
+        self.extend_estimate(now);
         self.reports.retain(|&(other, time, _)| other != peer && now - time < REPORT_LIFETIME);
         if self.reports.len() == MAX_REPORT_COUNT {
             self.reports.pop_front();
@@ -218,38 +285,7 @@ impl Pacer {
         self.reports.push_back((peer, now, bytes_per_second.into()));
         let mut rates: Vec<_> = self.reports.iter().map(|&(_, _, rate)| rate).collect();
         rates.sort_by(f64::total_cmp);
-        let minimum = if rates.len() < MIN_REPORT_COUNT { MIN_UNCONFIRMED_CAPACITY } else { MIN_CAPACITY };
-        self.capacity = rates[rates.len() / 2].clamp(minimum, MAX_RATE);
-    }
-}
-
-/// Suspends a path that keeps losing over a tenth of its packets.
-pub struct CircuitBreaker {
-    sample: Sample,
-    lossy_sample_count: usize,
-    open_until: Instant,
-}
-
-impl CircuitBreaker {
-    pub fn new(now: Instant) -> Self {
-        Self { sample: Sample::new(now), lossy_sample_count: 0, open_until: now }
-    }
-
-    pub fn is_open(&self, now: Instant) -> bool {
-        now < self.open_until
-    }
-
-    pub fn record_outcome(&mut self, outcome: Outcome, now: Instant) {
-        if self.sample.is_complete(now) {
-            let Sample { packet_count, lost_count, .. } =
-                std::mem::replace(&mut self.sample, Sample::new(now));
-            self.lossy_sample_count =
-                if 10 * lost_count > packet_count { self.lossy_sample_count + 1 } else { 0 };
-            if self.lossy_sample_count >= BREAKER_SAMPLE_COUNT {
-                (self.lossy_sample_count, self.open_until) = (0, now + BREAKER_OPEN_TIME);
-            }
-        }
-        self.sample.add_outcome(outcome);
+        self.capacity = rates[rates.len() / 2].clamp(get_min_capacity(rates.len()), MAX_RATE);
     }
 }
 
@@ -257,14 +293,14 @@ impl CircuitBreaker {
 #[derive(Default)]
 pub struct TrainMeter {
     /// The train and the arrival time of the last fragment.
-    previous: Option<((BatchId, usize), Duration)>,
+    previous: Option<((BatchId, usize), Instant)>,
     gap_count: usize,
     byte_count: usize,
     duration: Duration,
 }
 
 impl TrainMeter {
-    pub fn record_fragment(&mut self, id: BatchId, index: usize, packet_bytes: usize, arrival: Duration) {
+    pub fn record_fragment(&mut self, id: BatchId, index: usize, packet_bytes: usize, arrival: Instant) {
         let train = (id, index / TRAIN_LENGTH);
         if let Some((previous_train, previous_arrival)) = self.previous.replace((train, arrival))
             && previous_train == train
@@ -272,7 +308,7 @@ impl TrainMeter {
         {
             self.gap_count += 1;
             self.byte_count += packet_bytes;
-            self.duration += arrival.saturating_sub(previous_arrival);
+            self.duration += arrival - previous_arrival;
         }
     }
 
@@ -285,155 +321,19 @@ impl TrainMeter {
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngExt, SeedableRng, rngs::StdRng};
-
     use super::*;
 
-    const ROUND_TRIP: Duration = Duration::from_millis(300);
-    const SLOW_RATE: f64 = 5e6;
-
-    /// A pacer that sends a burst every 500 ms through a drop-tail queue with 1% random loss, in virtual time.
-    struct Model {
-        pacer: Pacer,
-        now: Instant,
-        random: StdRng,
-        /// The rate of the link, which trains show, and the part of it that other traffic leaves.
-        link_rate: f64,
-        available_rate: f64,
-        queue_bytes: f64,
-        idle_at: Instant,
-        feedback: VecDeque<(Instant, Outcome)>,
-    }
-
-    impl Model {
-        fn new(link_rate: f64, available_rate: f64, queue_bytes: f64) -> Self {
-            let (now, random, feedback) = (Instant::now(), StdRng::seed_from_u64(1), VecDeque::new());
-            Self {
-                pacer: Pacer::new(now),
-                now,
-                random,
-                link_rate,
-                available_rate,
-                queue_bytes,
-                idle_at: now,
-                feedback,
-            }
-        }
-
-        /// Sends up to `max_bytes` within 500 ms. Returns the bytes sent, and those that overflowed the queue.
-        fn send_burst(&mut self, max_bytes: usize) -> (usize, usize) {
-            let (end, mut sent_bytes, mut overflow_bytes) = (self.now + SAMPLE_TIME, 0, 0);
-            while self.now < end {
-                while let Some((sent_at, outcome)) =
-                    self.feedback.pop_front_if(|(sent_at, _)| *sent_at + ROUND_TRIP <= self.now)
-                {
-                    let peer = ValidatorIndex(self.random.random_range(0..12));
-                    self.pacer.record_report(peer, self.link_rate as u32, self.now);
-                    self.pacer.record_outcome(peer, outcome, sent_at, self.now);
-                }
-                while sent_bytes < max_bytes && self.pacer.get_send_time(false, self.now) <= self.now {
-                    let queue_time = self.idle_at - self.now;
-                    let mut outcome =
-                        if queue_time.as_millis() > 100 { Outcome::Delayed } else { Outcome::Delivered };
-                    if queue_time.as_secs_f64() * self.available_rate > self.queue_bytes {
-                        (outcome, overflow_bytes) = (Outcome::Lost, overflow_bytes + PACKET_BYTES);
-                    } else {
-                        let duration = Duration::from_secs_f64(PACKET_BYTES as f64 / self.available_rate);
-                        self.idle_at = self.idle_at.max(self.now) + duration;
-                    }
-                    self.feedback.push_back((
-                        self.now,
-                        if self.random.random_bool(0.01) { Outcome::Lost } else { outcome },
-                    ));
-                    self.pacer.charge_bytes(PACKET_BYTES, self.now);
-                    sent_bytes += PACKET_BYTES;
-                }
-                self.now += Duration::from_micros(500);
-            }
-            (sent_bytes, overflow_bytes)
-        }
-
-        /// Sends as fast as the pacer allows for 20 s. Returns the link's utilization, and the overflowed fraction.
-        fn saturate_link(&mut self) -> (f64, f64) {
-            let (sent, overflowed): (Vec<_>, Vec<_>) = (0..40).map(|_| self.send_burst(usize::MAX)).unzip();
-            let [sent, overflowed] = [sent, overflowed].map(|counts| counts.iter().sum::<usize>() as f64);
-            ((sent - overflowed) / 20.0 / self.available_rate, overflowed / sent)
-        }
-    }
-
     #[test]
-    fn random_loss_does_not_lower_the_rate() {
-        for burst_bytes in [5000, 250_000, 2_000_000] {
-            let mut model = Model::new(MAX_RATE, MAX_RATE, 1e6);
-            (0..200).for_each(|_| assert_eq!(model.send_burst(burst_bytes).1, 0));
-            assert_eq!(model.pacer.decrease, None);
-        }
-    }
-
-    #[test]
-    fn one_burst_adapts_the_rate_to_a_slow_link_and_one_to_its_recovery() {
-        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
-        assert!(model.send_burst(250_000).1 > 150_000);
-        for _ in 0..40 {
-            assert_eq!(model.send_burst(250_000).1, 0);
-            assert!(model.pacer.get_rate(model.now) >= SLOW_RATE);
-        }
-        (model.link_rate, model.available_rate) = (MAX_RATE, MAX_RATE);
-        model.send_burst(250_000);
-        assert_eq!(model.pacer.get_rate(model.now), MAX_RATE);
-    }
-
-    #[test]
-    fn the_bulk_backlog_shrinks_with_the_rate_and_control_is_always_admitted() {
-        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
-        assert!(model.pacer.admits_priority(Priority::Bulk, 4_000_000, model.now));
-        model.send_burst(250_000);
-        let admits =
-            |priority, backlog_bytes| model.pacer.admits_priority(priority, backlog_bytes, model.now);
-        assert!(admits(Priority::Bulk, 2_000_000) && !admits(Priority::Bulk, 4_000_000));
-        assert!(admits(Priority::Control, 4_000_000));
-    }
-
-    #[test]
-    fn sustained_overload_backs_off_to_the_available_rate() {
-        for (available_rate, queue_bytes) in
-            [(SLOW_RATE, 64e3), (SLOW_RATE / 2.0, 256e3), (SLOW_RATE / 3.0, 64e3)]
-        {
-            let mut model = Model::new(SLOW_RATE, available_rate, queue_bytes);
-            model.saturate_link();
-            let (utilization, overflow) = model.saturate_link();
-            assert!(utilization > 0.75 && overflow < 0.03, "{available_rate}: {utilization}, {overflow}");
-        }
-    }
-
-    #[test]
-    fn delay_lowers_the_rate_before_a_deep_queue_overflows() {
-        let mut model = Model::new(SLOW_RATE, SLOW_RATE / 2.0, f64::MAX);
-        model.send_burst(1_000_000);
-        let (utilization, _) = model.saturate_link();
-        assert!(utilization > 0.75 && model.idle_at - model.now < SAMPLE_TIME, "{utilization}");
-    }
-
-    #[test]
-    fn an_idle_sender_forgets_congestion() {
-        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
-        model.send_burst(250_000);
-        assert!(model.pacer.get_rate(model.now) < 2.0 * SLOW_RATE);
-        let later = model.now + REPORT_LIFETIME;
-        assert_eq!(model.pacer.get_rate(later), MAX_RATE);
-        model.pacer.record_report(ValidatorIndex(0), 1, later);
-        assert_eq!(model.pacer.get_rate(later), MAX_RATE);
-    }
-
-    #[test]
-    fn timeouts_show_congestion_only_at_three_peers() {
-        let now = Instant::now();
-        let mut pacer = Pacer::new(now);
+    fn timeouts_show_congestion_only_at_three_peers_and_an_idle_sender_forgets_them() {
+        let sent_at = Instant::now();
+        let (mut pacer, now) = (Pacer::new(sent_at), sent_at + SAMPLE_TIME);
         for peer in (0..3).map(ValidatorIndex) {
             assert_eq!(pacer.get_rate(now), MAX_RATE);
-            (0..100).for_each(|_| pacer.record_outcome(peer, Outcome::TimedOut, now, now));
+            (0..100).for_each(|_| pacer.record_outcome(peer, Outcome::TimedOut, sent_at, now));
         }
         assert_eq!(pacer.get_rate(now), DECREASE_FACTOR * MAX_RATE);
+        pacer.record_report(ValidatorIndex(0), 1, now + REPORT_LIFETIME);
+        assert_eq!(pacer.get_rate(now + REPORT_LIFETIME), MAX_RATE);
     }
 
     #[test]
@@ -442,32 +342,23 @@ mod tests {
         let mut pacer = Pacer::new(now);
         for index in 0..10_000 {
             now += Duration::from_millis(1);
-            pacer.record_report(ValidatorIndex(index % 12), if index % 3 == 0 { 0 } else { u32::MAX }, now);
-            pacer.record_outcome(ValidatorIndex(0), Outcome::Lost, now, now);
+            let (rate, outcome) =
+                if index % 3 == 0 { (1, Outcome::Lost) } else { (u32::MAX, Outcome::Delivered) };
+            pacer.record_report(ValidatorIndex(index % 12), rate, now);
+            pacer.record_outcome(ValidatorIndex(index % 12), outcome, now, now);
         }
         assert!((MAX_RATE / 4.0..MAX_RATE / 3.0).contains(&pacer.get_rate(now)));
-    }
-
-    #[test]
-    fn the_circuit_breaker_opens_only_on_sustained_loss() {
-        for (loss_interval, lossy_ms, expected) in [(50, 3000, false), (2, 600, false), (4, 3000, true)] {
-            let start = Instant::now();
-            let mut breaker = CircuitBreaker::new(start);
-            for time_ms in 0..3000 {
-                let is_lost = time_ms < lossy_ms && time_ms % loss_interval == 0;
-                let outcome = if is_lost { Outcome::Lost } else { Outcome::Delivered };
-                breaker.record_outcome(outcome, start + Duration::from_millis(time_ms));
-            }
-            assert_eq!(breaker.is_open(start + Duration::from_secs(3)), expected);
-            assert!(!breaker.is_open(start + Duration::from_secs(8)));
-        }
+        let admits = |priority, backlog_bytes| pacer.admits_priority(priority, backlog_bytes, now);
+        assert!(admits(Priority::Bulk, 15_000_000) && !admits(Priority::Bulk, 21_000_000));
+        assert!(admits(Priority::Control, 21_000_000));
     }
 
     #[test]
     fn the_meter_ignores_the_pauses_between_trains() {
         let (mut meter, id) = (TrainMeter::default(), BatchId { instance_id: 0, sequence: 0 });
+        let start = Instant::now();
         for index in 0..3 * TRAIN_LENGTH {
-            let arrival = Duration::from_millis((index + 100 * (index / TRAIN_LENGTH)) as u64);
+            let arrival = start + Duration::from_millis((index + 100 * (index / TRAIN_LENGTH)) as u64);
             meter.record_fragment(id, index, 1000, arrival);
         }
         assert!(meter.take_rate().is_some_and(|rate| rate.abs_diff(1_000_000) <= 1));

@@ -1,78 +1,183 @@
-//! Loss detection for the fragments of one path, by time, as in RACK (RFC 8985).
+//! The round trip of one path, and loss detection for its packets, by time, as in RACK (RFC 8985).
+//!
+//! Only the acknowledgement of a later packet proves a loss. Without one, the oldest packets time out once, and
+//! then the path waits, so a peer that is paused for any time costs one repetition.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use super::congestion::Outcome;
+use super::{acknowledgement::Acknowledgement, congestion::Outcome};
 
-/// What a fragment without a later acknowledged one is allowed beyond 1.25 round trips: the delay of the
-/// acknowledgement, a full queue and a busy receiver.
+/// What a packet is allowed beyond 1.25 round trips: the delay of the acknowledgement, and a queue.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
-const MIN_REORDERING_TIME: Duration = Duration::from_millis(5);
-/// An acknowledgement that takes this much longer than the least round trip shows a long queue.
+/// The most that slow responses add to the timeout.
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
+/// A reordered packet that misses one acknowledgement is in the next, up to this much later.
+const REORDERING_MARGIN: Duration = Duration::from_millis(30);
+/// A round trip this much above the least one shows a long queue.
 const MAX_EXTRA_DELAY: Duration = Duration::from_millis(100);
+/// The least round trip is measured anew after this time, because the route may have changed.
+const MIN_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(10);
 
-pub struct SentFragment {
-    pub sent_at: Instant,
-    pub sequence: u64,
-    pub index: usize,
-    /// `Lost` until it is acknowledged or resolved.
-    pub outcome: Outcome,
+#[derive(Clone, Copy)]
+pub enum SentContent {
+    Fragment { sequence: u64, index: usize },
+    Probe { race_id: u64 },
 }
 
-/// Fragments are resolved in the order of sending, so that losses are not counted later than their neighbours.
+#[derive(Clone, Copy)]
+pub struct SentPacket {
+    number: u64,
+    pub sent_at: Instant,
+    pub content: SentContent,
+    /// `Lost` until it is acknowledged.
+    pub outcome: Outcome,
+    /// Whether it was already reported with the outcome `TimedOut`.
+    pub has_timed_out: bool,
+}
+
+/// Packets are resolved in the order of sending, so that losses are not counted later than their neighbours.
 #[derive(Default)]
 pub struct Flight {
-    fragments: VecDeque<SentFragment>,
-    /// The send time of the newest acknowledged packet, and the time of that acknowledgement.
-    newest_acknowledged: Option<(Instant, Instant)>,
+    packets: VecDeque<SentPacket>,
+    /// The number of the newest acknowledged packet, and its response time.
+    newest_acknowledged: Option<(u64, Duration)>,
+    /// Smoothed, from kernel to kernel.
+    pub round_trip: Duration,
+    min_round_trip: Option<(Duration, Instant)>,
+    /// The smoothed time until an acknowledgement is handled, which includes the delays of busy processes.
+    response_time: Duration,
+    response_deviation: Duration,
+    /// The time of the timeout, if there was one since the last acknowledgement.
+    timed_out_at: Option<Instant>,
+    /// Nothing times out before this, because a peer that reads a backlog acknowledges it in several parts.
+    min_timeout_at: Option<Instant>,
 }
 
 impl Flight {
-    pub fn push_fragment(&mut self, sent_at: Instant, sequence: u64, index: usize) {
-        self.fragments.push_back(SentFragment { sent_at, sequence, index, outcome: Outcome::Lost });
-    }
-
-    pub fn has_acknowledgement_since(&self, time: Instant) -> bool {
-        self.newest_acknowledged.is_some_and(|(_, acknowledged_at)| acknowledged_at > time)
-    }
-
-    pub fn acknowledge_packet(&mut self, sent_at: Instant, min_round_trip: Duration, now: Instant) {
-        self.newest_acknowledged = self.newest_acknowledged.max(Some((sent_at, now)));
-        if let Ok(index) = self.fragments.binary_search_by_key(&sent_at, |fragment| fragment.sent_at) {
-            let is_delayed = now - sent_at > min_round_trip + MAX_EXTRA_DELAY;
-            self.fragments[index].outcome = if is_delayed { Outcome::Delayed } else { Outcome::Delivered };
+    pub fn push_packet(&mut self, number: u64, content: SentContent, sent_at: Instant) {
+        if matches!(content, SentContent::Probe { .. }) {
+            // The probes of earlier races would accumulate on a path that never answers.
+            let is_obsolete = |packet: &mut SentPacket| {
+                matches!(packet.content, SentContent::Probe { .. }) && packet.sent_at < sent_at
+            };
+            while self.packets.pop_back_if(is_obsolete).is_some() {}
         }
+        self.packets.push_back(SentPacket {
+            number,
+            sent_at,
+            content,
+            outcome: Outcome::Lost,
+            has_timed_out: false,
+        });
     }
 
-    /// Returns when the oldest fragment counts as lost.
-    pub fn get_deadline(&self, round_trip: Duration) -> Option<Instant> {
-        let oldest = self.fragments.front()?.sent_at;
-        Some(match self.newest_acknowledged {
-            Some((sent_at, acknowledged_at)) if sent_at > oldest => {
-                oldest + (acknowledged_at - sent_at) + (round_trip / 8).max(MIN_REORDERING_TIME)
+    pub fn clear_packets(&mut self) {
+        (self.packets, self.timed_out_at) = (VecDeque::new(), None);
+    }
+
+    /// Returns the id of the latest race of which it acknowledges a probe.
+    pub fn handle_acknowledgement(
+        &mut self,
+        acknowledgement: &Acknowledgement,
+        arrival: Instant,
+        now: Instant,
+    ) -> Option<u64> {
+        let (newest_number, mut outcome, mut race) =
+            (acknowledgement.newest_number, Outcome::Delivered, None);
+        if self.newest_acknowledged.is_none_or(|(number, _)| number < newest_number)
+            && let Ok(index) = self.packets.binary_search_by_key(&newest_number, |packet| packet.number)
+        {
+            let sent_at = self.packets[index].sent_at;
+            let round_trip = (arrival - sent_at).saturating_sub(acknowledgement.delay);
+            if round_trip > self.record_sample(round_trip, now - sent_at, now) + MAX_EXTRA_DELAY {
+                outcome = Outcome::Delayed;
             }
-            newest => {
-                let observed_round_trip = newest.map(|(sent_at, acknowledged_at)| acknowledged_at - sent_at);
-                let round_trip = observed_round_trip.unwrap_or_default().clamp(round_trip, 2 * round_trip);
-                oldest + round_trip + round_trip / 4 + TIMEOUT_MARGIN
+            (self.newest_acknowledged, self.timed_out_at) = (Some((newest_number, now - sent_at)), None);
+            self.min_timeout_at = Some(arrival + TIMEOUT_MARGIN);
+        }
+        for packet in self.packets.iter_mut().take_while(|packet| packet.number <= newest_number) {
+            if packet.outcome == Outcome::Lost && acknowledgement.contains(packet.number) {
+                packet.outcome = outcome;
+                if let SentContent::Probe { race_id } = packet.content {
+                    (race, self.timed_out_at) = (Some(race_id), None);
+                }
             }
-        })
+        }
+        race
     }
 
-    /// Removes the oldest fragment if it is acknowledged, or if its deadline is not after `expiry`.
-    pub fn take_resolved(&mut self, round_trip: Duration, expiry: Option<Instant>) -> Option<SentFragment> {
-        let is_expired = Some(self.get_deadline(round_trip)?) <= expiry;
-        let mut fragment =
-            self.fragments.pop_front_if(|fragment| is_expired || fragment.outcome.is_acknowledged())?;
-        if self.newest_acknowledged.is_none_or(|(sent_at, _)| sent_at < fragment.sent_at) {
-            fragment.outcome = Outcome::TimedOut;
+    /// Updates the estimates as in RFC 6298, and returns the least round trip.
+    fn record_sample(&mut self, round_trip: Duration, response_time: Duration, now: Instant) -> Duration {
+        if self.newest_acknowledged.is_none() {
+            (self.round_trip, self.response_time) = (round_trip, response_time);
         }
-        if self.fragments.is_empty() {
-            self.fragments.shrink_to(8);
+        self.round_trip = (7 * self.round_trip + round_trip) / 8;
+        self.response_deviation =
+            (3 * self.response_deviation + self.response_time.abs_diff(response_time)) / 4;
+        self.response_time = (7 * self.response_time + response_time) / 8;
+        self.min_round_trip
+            .take_if(|&mut (least, time)| round_trip <= least || now - time > MIN_ROUND_TRIP_LIFETIME);
+        self.min_round_trip.get_or_insert((round_trip, now)).0
+    }
+
+    fn get_timeout(&self) -> Duration {
+        let least = self.round_trip + self.round_trip / 4 + TIMEOUT_MARGIN;
+        (self.response_time + 4 * self.response_deviation).clamp(least, least + MAX_TIMEOUT_EXTENSION)
+    }
+
+    /// Returns whether nothing was acknowledged for two timeouts.
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.timed_out_at.is_some_and(|time| now >= time + self.get_timeout())
+    }
+
+    /// Returns when the oldest packet counts as lost, if a later one is acknowledged.
+    fn get_loss_time(&self) -> Option<Instant> {
+        let (oldest, (number, response_time)) = (self.packets.front()?, self.newest_acknowledged?);
+        (oldest.number <= number)
+            .then(|| oldest.sent_at + response_time + self.round_trip / 8 + REORDERING_MARGIN)
+    }
+
+    /// Returns the send time of the fragment that times out next.
+    fn find_timeout_start(&self) -> Option<Instant> {
+        if self.timed_out_at.or(self.get_loss_time()).is_some() {
+            return None;
         }
-        Some(fragment)
+        let is_pending = |packet: &&SentPacket| {
+            matches!(packet.content, SentContent::Fragment { .. }) && !packet.has_timed_out
+        };
+        self.packets.iter().find(is_pending).map(|packet| packet.sent_at)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.get_loss_time()
+            .or_else(|| Some(self.find_timeout_start()? + self.get_timeout()).max(self.min_timeout_at))
+    }
+
+    /// Removes the oldest packet if it is acknowledged, or counts as lost at `expiry`.
+    pub fn take_resolved(&mut self, expiry: Option<Instant>) -> Option<SentPacket> {
+        let is_lost = expiry.is_some_and(|expiry| self.get_loss_time().is_some_and(|time| time <= expiry));
+        let packet = self.packets.pop_front_if(|packet| is_lost || packet.outcome.is_acknowledged())?;
+        if self.packets.is_empty() {
+            self.packets.shrink_to(8);
+        }
+        Some(packet)
+    }
+
+    /// Returns the oldest packets if they have timed out. They stay until an acknowledgement resolves them.
+    pub fn take_timed_out(&mut self, now: Instant) -> Vec<SentPacket> {
+        let Some(start) = self.find_timeout_start().filter(|_| self.get_deadline() <= Some(now)) else {
+            return Vec::new();
+        };
+        self.timed_out_at = Some(now);
+        let overdue =
+            self.packets.iter_mut().take_while(|packet| packet.sent_at <= start + TIMEOUT_MARGIN / 2);
+        let mark_packet = |packet: &mut SentPacket| {
+            let report = SentPacket { outcome: Outcome::TimedOut, ..*packet };
+            (!std::mem::replace(&mut packet.has_timed_out, true)).then_some(report)
+        };
+        overdue.filter_map(mark_packet).collect()
     }
 }

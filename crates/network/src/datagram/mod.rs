@@ -1,52 +1,71 @@
-//! Paced, erasure-coded QUIC datagrams to peers in other regions.
+//! Paced, erasure-coded, encrypted datagrams to peers in other regions, free of I/O and of the clock.
 //!
-//! A path is a QUIC connection that belongs to one open TCP connection, and ends with it. Its handshake starts
-//! with a token that both sides export from that connection's TLS session, and no other handshake is answered.
+//! A path belongs to one open TCP connection, takes its keys from that connection's TLS session, and ends with it.
 //!
 //! Messages travel in batches. A batch that its parity does not save has its lost fragments sent once more, and
 //! then goes over TCP. The receiver delivers each batch once, whichever way it arrives.
+//!
+//! The caller passes in messages, packets and the time, and takes out each [`Transmit`] and [`Output`].
 
+mod acknowledgement;
 mod batch;
 mod coding;
 mod congestion;
 mod flight;
 mod outgoing;
-mod quic;
+mod packet;
 mod reassembly;
 mod receiving;
+mod selection;
 mod sending;
-mod socket;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
-    io,
-    net::SocketAddr,
-    os::fd::RawFd,
-    sync::Arc,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    net::{IpAddr, SocketAddr},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionHandle, ConnectionId, EndpointEvent, Incoming};
+use foldhash::HashMap;
 use tiercert_types::ValidatorIndex;
 
-pub use self::batch::decode_batch;
+pub use self::packet::PathSecret;
 use self::{
+    acknowledgement::{Acknowledgement, ReceiveWindow},
     coding::Codecs,
-    congestion::{CircuitBreaker, Pacer, TrainMeter},
+    congestion::{Pacer, TrainMeter},
     flight::Flight,
-    outgoing::{OutgoingBatch, QueueKey},
-    quic::Quic,
+    outgoing::{BatchQueue, OutgoingBatch},
+    packet::{Cipher, PathTag},
     reassembly::Reassembly,
+    selection::Selector,
 };
-use crate::{Priority, limits::Limits, tls::TlsContext};
+use crate::{NetworkStatistics, Priority, limits::Limits};
 
 /// The key of the TCP connection to which a path belongs.
 pub type PathId = usize;
-pub type Token = [u8; 16];
 
 /// The deadlines of paths are rounded up to this, so that they share wake-ups.
 const TIMER_RESOLUTION_US: u64 = 5000;
+/// The dialler renews its NAT mapping after this long without a packet, rounded up so that all paths share one
+/// wake-up. The sum is below the usual NAT timeout of 30 s. The other side's port is public, and needs no renewal.
+const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+const KEEPALIVE_RESOLUTION_US: u64 = 12_500_000;
+
+#[derive(Clone, Copy)]
+pub struct Route {
+    pub local: IpAddr,
+    /// Its port follows the peer's packets. Its host stays that of the TCP connection, so that a peer cannot
+    /// direct packets to a third party.
+    pub remote: SocketAddr,
+}
+
+/// Packets of equal size for one peer, which leave back to back.
+pub struct Transmit {
+    pub route: Route,
+    pub packet_bytes: usize,
+    pub bytes: Vec<u8>,
+}
 
 pub enum Output {
     Message {
@@ -54,128 +73,126 @@ pub enum Output {
         from: ValidatorIndex,
         bytes: Bytes,
     },
-    /// A batch that must go over TCP, as a batch frame.
+    /// A batch that must go over TCP, to the peer's `handle_stream_batch`.
     Fallback {
         peer: ValidatorIndex,
         priority: Priority,
         due: Instant,
         bytes: Bytes,
     },
-    /// The path has had no answer for `silence_timeout`.
-    Silence {
+    /// A probe that must go over the path's TCP connection, to the peer's `handle_stream_probe`. The peer's reply
+    /// goes to `handle_stream_reply`.
+    StreamProbe {
+        path_id: PathId,
+        race_id: u64,
+    },
+    /// The path has settled on TCP, though this side has sent packets.
+    PathFailed {
         peer: ValidatorIndex,
     },
 }
 
-/// A time without an answer: the handshake, or since a batch got no acknowledgement.
-struct Silence {
-    started_at: Instant,
-    probed_at: Instant,
-}
-
 struct Path {
     peer: ValidatorIndex,
-    token: ConnectionId,
-    /// `None` until the peer's first packet, and after a failure.
-    connection: Option<(ConnectionHandle, Box<quinn_proto::Connection>)>,
-    is_authenticated: bool,
-    silence: Option<Silence>,
-    breaker: CircuitBreaker,
+    route: Route,
+    /// The side that accepted the connection learns the peer's UDP port from its first packet.
+    is_port_known: bool,
+    is_dialer: bool,
+    sent_at: Instant,
+    cipher: Cipher,
+    selector: Selector,
+    is_failure_reported: bool,
     /// By sequence number.
     batches: BTreeMap<u64, OutgoingBatch>,
     batch_bytes: usize,
     flight: Flight,
+    window: ReceiveWindow,
+    received_at: Instant,
     meter: TrainMeter,
     /// The peer may report once for each train, so that it cannot crowd out the reports of others.
     expected_report_count: usize,
-    /// When the received datagrams are acknowledged, unless a packet leaves before.
-    acknowledge_at: Option<Instant>,
     timer: Option<Instant>,
 }
 
+impl Path {
+    fn is_usable(&self, now: Instant) -> bool {
+        self.selector.prefers_datagrams && !self.flight.is_silent(now)
+    }
+
+    fn take_acknowledgement(&mut self, now: Instant) -> Option<Acknowledgement> {
+        self.window.take_acknowledgement(self.meter.take_rate(), now)
+    }
+}
+
 pub struct DatagramTransport {
-    quic: Quic,
-    tls: Arc<TlsContext>,
     instance_id: u64,
     limits: Limits,
-    silence_timeout: Duration,
-    paths: HashMap<PathId, Path>,
-    path_ids: HashMap<ConnectionHandle, PathId>,
-    /// The paths that wait for the peer's first packet.
-    awaited_tokens: HashMap<ConnectionId, PathId>,
-    /// First packets with an unknown token, oldest first. One can overtake the end of its TCP handshake.
-    early_handshakes: VecDeque<Incoming>,
+    paths: HashMap<PathId, Box<Path>>,
+    path_ids: HashMap<PathTag, PathId>,
+    /// Packets with an unknown tag, with source and arrival time, oldest first. A path's first probes can overtake
+    /// the end of its TLS handshake.
+    early_packets: VecDeque<(SocketAddr, Vec<u8>, Instant)>,
     next_sequences: HashMap<ValidatorIndex, u64>,
-    /// The batches with unsent fragments, for control and for bulk.
-    queues: [BTreeMap<QueueKey, (PathId, u64)>; 2],
+    queue: BatchQueue,
+    /// Acknowledgements and probes, which are not paced.
+    urgent_transmits: VecDeque<Transmit>,
     batch_count: u64,
     batch_bytes: usize,
     pacer: Pacer,
-    /// When `transmit_batches` has something to do.
-    transmit_at: Option<Instant>,
     codecs: Codecs,
     reassembly: Reassembly,
     timers: BTreeSet<(Instant, PathId)>,
     origin: Instant,
-    read_scratch: Vec<u8>,
     outputs: VecDeque<Output>,
-    /// Messages that arrived as datagrams.
-    pub received_count: u64,
-    /// Batches that were left to TCP.
-    pub fallback_count: u64,
+    sent_bytes: u64,
+    received_count: u64,
+    repair_count: u64,
+    fallback_count: u64,
 }
 
 impl DatagramTransport {
-    pub fn bind(
-        address: SocketAddr,
-        tls: Arc<TlsContext>,
-        instance_id: u64,
-        limits: Limits,
-        max_delay: Duration,
-        silence_timeout: Duration,
-    ) -> io::Result<Self> {
-        let now = Instant::now();
-        Ok(Self {
-            quic: Quic::bind(address, &tls, max_delay)?,
-            tls,
+    pub fn new(instance_id: u64, limits: Limits, now: Instant) -> Self {
+        Self {
             instance_id,
             limits,
-            silence_timeout,
-            paths: HashMap::new(),
-            path_ids: HashMap::new(),
-            awaited_tokens: HashMap::new(),
-            early_handshakes: VecDeque::new(),
-            next_sequences: HashMap::new(),
-            queues: Default::default(),
+            paths: HashMap::default(),
+            path_ids: HashMap::default(),
+            early_packets: VecDeque::new(),
+            next_sequences: HashMap::default(),
+            queue: BatchQueue::default(),
+            urgent_transmits: VecDeque::new(),
             batch_count: 0,
             batch_bytes: 0,
             pacer: Pacer::new(now),
-            transmit_at: None,
             codecs: Codecs::default(),
             reassembly: Reassembly::new(2 * limits.lane_bytes, limits.datagram_bytes),
             timers: BTreeSet::new(),
             origin: now,
-            read_scratch: Vec::new(),
             outputs: VecDeque::new(),
+            sent_bytes: 0,
             received_count: 0,
+            repair_count: 0,
             fallback_count: 0,
-        })
+        }
     }
 
-    pub fn get_descriptor(&self) -> RawFd {
-        self.quic.socket.get_descriptor()
+    pub fn add_statistics(&self, statistics: &mut NetworkStatistics, now: Instant) {
+        statistics.bytes_sent += self.sent_bytes;
+        statistics.cross_region_bytes_sent += self.sent_bytes;
+        statistics.buffered_bytes += (self.batch_bytes + self.reassembly.get_byte_count()) as u64;
+        statistics.datagram_paths = self.paths.values().filter(|path| path.is_usable(now)).count() as u64;
+        statistics.datagram_messages_received = self.received_count;
+        statistics.datagram_repairs = self.repair_count;
+        statistics.datagram_fallbacks = self.fallback_count;
+        statistics.pacing_bytes_per_second =
+            if self.paths.is_empty() { 0 } else { self.pacer.get_rate(now) as u64 };
+        let failed = self.paths.values().filter(|path| path.selector.has_fallen_back());
+        statistics.fallback_validators = Vec::from_iter(BTreeSet::from_iter(failed.map(|path| path.peer)));
     }
 
-    pub fn get_bytes_sent(&self) -> u64 {
-        self.quic.bytes_sent
-    }
-
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.batch_bytes + self.reassembly.get_byte_count()
-    }
-
-    pub fn count_usable_paths(&self) -> usize {
-        self.paths.values().filter(|path| path.silence.is_none()).count()
+    /// Returns `None` unless the path carries messages at present.
+    pub fn get_round_trip(&self, path_id: PathId, now: Instant) -> Option<Duration> {
+        self.paths.get(&path_id).filter(|path| path.is_usable(now)).map(|path| path.flight.round_trip)
     }
 
     pub fn has_batches(&self, path_id: PathId) -> bool {
@@ -186,103 +203,117 @@ impl DatagramTransport {
         self.outputs.pop_front()
     }
 
-    /// Returns when `serve_socket` has timers to run.
+    /// Returns when `run_timers` has work.
     pub fn get_timer(&self) -> Option<Instant> {
         self.timers.first().map(|&(time, _)| time)
     }
 
-    /// Returns when `serve_socket`, `transmit_batches` or `take_output` has work.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        let output_at = (!self.outputs.is_empty()).then(Instant::now);
-        [self.get_timer(), self.transmit_at, output_at].into_iter().flatten().min()
+    /// Returns when `run_timers`, `take_transmit` or `take_output` has work.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        if !(self.outputs.is_empty() && self.urgent_transmits.is_empty()) {
+            return Some(now);
+        }
+        self.get_timer().into_iter().chain(self.find_next_train(now).map(|(time, _)| time)).min()
     }
 
-    /// The side that dialled the TCP connection passes its address, and starts the handshake.
+    /// `route` has the addresses of the TCP connection.
     pub fn add_path(
         &mut self,
         path_id: PathId,
         peer: ValidatorIndex,
-        token: Token,
-        address: Option<SocketAddr>,
+        secret: &PathSecret,
+        route: Route,
+        is_dialer: bool,
+        now: Instant,
     ) {
-        let (token, now) = (ConnectionId::new(&token), Instant::now());
         let path = Path {
             peer,
-            token,
-            connection: None,
-            is_authenticated: false,
-            silence: Some(Silence { started_at: now, probed_at: now }),
-            breaker: CircuitBreaker::new(now),
+            route,
+            is_port_known: is_dialer,
+            is_dialer,
+            sent_at: now,
+            cipher: Cipher::new(secret, is_dialer),
+            selector: Selector::new(now),
+            is_failure_reported: false,
             batches: BTreeMap::new(),
             batch_bytes: 0,
             flight: Flight::default(),
+            window: ReceiveWindow::default(),
+            received_at: now,
             meter: TrainMeter::default(),
             expected_report_count: 0,
-            acknowledge_at: None,
             timer: None,
         };
-        self.paths.insert(path_id, path);
-        if let Some(address) = address {
-            let connection = self.quic.connect(address, token);
-            return self.attach_connection(path_id, connection, now);
+        let tag = path.cipher.receive_tag;
+        self.path_ids.insert(tag, path_id);
+        self.paths.insert(path_id, Box::new(path));
+        let has_tag = |(_, bytes, _): &(_, Vec<u8>, _)| packet::read_tag(bytes) == Some(tag);
+        while let Some(index) = self.early_packets.iter().position(has_tag) {
+            let (source, mut bytes, arrival) = self.early_packets.remove(index).expect("the index was found");
+            self.handle_packet(source, &mut bytes, arrival, now);
         }
-        self.awaited_tokens.insert(token, path_id);
-        let index = self.early_handshakes.iter().position(|incoming| *incoming.orig_dst_cid() == token);
-        if let Some(incoming) = index.and_then(|index| self.early_handshakes.remove(index)) {
-            self.handle_handshake(incoming, now);
-        }
-    }
-
-    fn attach_connection(
-        &mut self,
-        path_id: PathId,
-        connection: Option<(ConnectionHandle, quinn_proto::Connection)>,
-        now: Instant,
-    ) {
-        let Some((handle, connection)) = connection else { return };
-        let path = get_path(&mut self.paths, path_id);
-        self.awaited_tokens.remove(&path.token);
-        self.path_ids.insert(handle, path_id);
-        path.connection = Some((handle, Box::new(connection)));
         self.advance_path(path_id, now);
-        self.transmit_at = Some(now);
     }
 
     /// Leaves the path's batches to TCP. The peer's side ends with its TCP connection, so nothing is sent.
     pub fn remove_path(&mut self, path_id: PathId) {
-        if !self.paths.contains_key(&path_id) {
-            return;
+        self.abandon_batches(path_id);
+        let Some(path) = self.paths.remove(&path_id) else { return };
+        self.path_ids.remove(&path.cipher.receive_tag);
+        if let Some(time) = path.timer {
+            self.timers.remove(&(time, path_id));
         }
-        self.drop_connection(path_id);
-        let Path { peer, token, .. } = self.paths.remove(&path_id).expect("the path exists");
-        self.awaited_tokens.remove(&token);
-        if self.paths.values().all(|path| path.peer != peer) {
-            self.reassembly.clear_peer(peer);
+        self.outputs
+            .retain(|output| !matches!(output, Output::StreamProbe { path_id: id, .. } if *id == path_id));
+        if self.paths.values().all(|other| other.peer != path.peer) {
+            self.reassembly.clear_peer(path.peer);
         }
     }
 
-    fn drop_connection(&mut self, path_id: PathId) {
-        self.abandon_batches(path_id);
+    /// Applies the path's choice of transport, sends the probes and the acknowledgement that are due, and sets its timer.
+    fn advance_path(&mut self, path_id: PathId, now: Instant) {
+        let is_keepalive_due = self.get_keepalive_time(&self.paths[&path_id]).is_some_and(|time| time <= now);
         let path = get_path(&mut self.paths, path_id);
-        let now = Instant::now();
-        path.silence.get_or_insert(Silence { started_at: now, probed_at: now });
-        if let Some((handle, _)) = path.connection.take() {
-            self.path_ids.remove(&handle);
-            self.quic.endpoint.handle_event(handle, EndpointEvent::drained());
+        let has_failed = path.is_port_known && path.selector.has_fallen_back();
+        if !std::mem::replace(&mut path.is_failure_reported, has_failed) && has_failed {
+            self.outputs.push_back(Output::PathFailed { peer: path.peer });
+        }
+        let race_id = path.selector.start_race(now);
+        let is_acknowledgement_due = path.window.deadline.is_some_and(|time| time <= now);
+        if !path.selector.prefers_datagrams && !path.batches.is_empty() {
+            path.flight.clear_packets();
+            self.abandon_batches(path_id);
+        }
+        if is_acknowledgement_due || is_keepalive_due {
+            self.send_acknowledgement(path_id, now);
+        }
+        if let Some(race_id) = race_id {
+            self.send_probes(path_id, race_id, now);
         }
         self.update_timer(path_id);
     }
 
+    fn round_up_time(&self, time: Instant, resolution_us: u64) -> Instant {
+        let offset_us = (time - self.origin).as_micros() as u64 + 1;
+        self.origin + Duration::from_micros(offset_us.next_multiple_of(resolution_us))
+    }
+
+    fn get_keepalive_time(&self, path: &Path) -> Option<Instant> {
+        path.is_dialer
+            .then(|| self.round_up_time(path.sent_at + MIN_KEEPALIVE_INTERVAL, KEEPALIVE_RESOLUTION_US))
+    }
+
     fn update_timer(&mut self, path_id: PathId) {
+        let path = &self.paths[&path_id];
+        let deadlines = [
+            path.selector.get_deadline(),
+            path.window.deadline,
+            path.flight.get_deadline(),
+            self.get_keepalive_time(path),
+        ];
+        let timer =
+            deadlines.into_iter().flatten().min().map(|time| self.round_up_time(time, TIMER_RESOLUTION_US));
         let path = get_path(&mut self.paths, path_id);
-        let deadline = path.connection.as_mut().and_then(|(_, connection)| {
-            let loss_deadline = path.flight.get_deadline(connection.rtt());
-            [connection.poll_timeout(), path.acknowledge_at, loss_deadline].into_iter().flatten().min()
-        });
-        let timer = deadline.map(|time| {
-            let offset_us = (time - self.origin).as_micros() as u64 + 1;
-            self.origin + Duration::from_micros(offset_us.next_multiple_of(TIMER_RESOLUTION_US))
-        });
         if path.timer != timer {
             if let Some(time) = std::mem::replace(&mut path.timer, timer) {
                 self.timers.remove(&(time, path_id));
@@ -292,13 +323,6 @@ impl DatagramTransport {
     }
 }
 
-impl Drop for DatagramTransport {
-    /// quinn logs a warning for each handshake that is dropped without a decision.
-    fn drop(&mut self) {
-        self.early_handshakes.drain(..).for_each(|incoming| self.quic.endpoint.ignore(incoming));
-    }
-}
-
-fn get_path(paths: &mut HashMap<PathId, Path>, path_id: PathId) -> &mut Path {
+fn get_path(paths: &mut HashMap<PathId, Box<Path>>, path_id: PathId) -> &mut Path {
     paths.get_mut(&path_id).expect("a path's id is removed from all indices with it")
 }

@@ -1,6 +1,9 @@
 //! A batch from its first message until enough of its fragments are acknowledged.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Instant,
+};
 
 use bytes::Bytes;
 
@@ -19,6 +22,36 @@ const MAX_SHARED_BYTES: usize = 16 << 10;
 /// The position of a batch in the send order: its due time, then a counter.
 pub type QueueKey = (Instant, u64);
 
+/// The batches with unsent fragments.
+#[derive(Default)]
+pub struct BatchQueue {
+    /// For control and for bulk, the path id and the sequence number of each batch.
+    lanes: [BTreeMap<QueueKey, (usize, u64)>; 2],
+    pub bulk_bytes: usize,
+}
+
+impl BatchQueue {
+    pub fn insert_batch(&mut self, path_id: usize, batch: &OutgoingBatch) {
+        self.lanes[batch.priority as usize].insert(batch.queue_key, (path_id, batch.id.sequence));
+        if batch.priority == Priority::Bulk {
+            self.bulk_bytes += batch.bytes.len();
+        }
+    }
+
+    pub fn remove_batch(&mut self, batch: &OutgoingBatch) {
+        if self.lanes[batch.priority as usize].remove(&batch.queue_key).is_some()
+            && batch.priority == Priority::Bulk
+        {
+            self.bulk_bytes -= batch.bytes.len();
+        }
+    }
+
+    /// Returns the due time, the path id and the sequence number of the first batch with `priority`.
+    pub fn get_first(&self, priority: Priority) -> Option<(Instant, (usize, u64))> {
+        self.lanes[priority as usize].first_key_value().map(|(&(due, _), &batch)| (due, batch))
+    }
+}
+
 pub struct OutgoingBatch {
     pub id: BatchId,
     pub priority: Priority,
@@ -32,7 +65,6 @@ pub struct OutgoingBatch {
 
 pub struct Transmission {
     layout: Layout,
-    pub started_at: Instant,
     unsent: VecDeque<usize>,
     /// The index and the shards of the group that was encoded last.
     encoded_group: Option<(usize, Vec<Bytes>)>,
@@ -68,13 +100,12 @@ impl OutgoingBatch {
     }
 
     /// Returns the unsent fragments of the next train, which then count as in flight.
-    pub fn take_train(&mut self, codecs: &mut Codecs, has_recent_loss: bool, now: Instant) -> Vec<Fragment> {
+    pub fn take_train(&mut self, codecs: &mut Codecs) -> Vec<Fragment> {
         let body = &self.bytes[ID_BYTES..];
         let transmission = self.transmission.get_or_insert_with(|| {
-            let layout = Layout::choose(body.len(), has_recent_loss);
+            let layout = Layout::choose(body.len());
             Transmission {
                 layout,
-                started_at: now,
                 unsent: (0..layout.get_fragment_count()).collect(),
                 encoded_group: None,
                 acknowledged: vec![0; layout.group_count],

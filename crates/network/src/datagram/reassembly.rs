@@ -1,6 +1,6 @@
 //! The fragments of incomplete batches, bounded for each peer and in all.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
@@ -27,7 +27,7 @@ struct PeerState {
 }
 
 pub struct Reassembly {
-    peers: HashMap<ValidatorIndex, PeerState>,
+    peers: BTreeMap<ValidatorIndex, PeerState>,
     byte_count: usize,
     max_peer_bytes: usize,
     max_bytes: usize,
@@ -35,7 +35,7 @@ pub struct Reassembly {
 
 impl Reassembly {
     pub fn new(max_peer_bytes: usize, max_bytes: usize) -> Self {
-        Self { peers: HashMap::new(), byte_count: 0, max_peer_bytes, max_bytes }
+        Self { peers: BTreeMap::new(), byte_count: 0, max_peer_bytes, max_bytes }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -111,14 +111,18 @@ mod tests {
     use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
     use super::*;
-    use crate::datagram::{batch::MAX_BODY_BYTES, coding::Datagram};
+    use crate::datagram::batch::MAX_BODY_BYTES;
 
     fn encode_body(body: &[u8], sequence: u64, codecs: &mut Codecs) -> Vec<Bytes> {
-        let (id, layout) = (BatchId { instance_id: 1, sequence }, Layout::choose(body.len(), true));
+        let (id, layout) = (BatchId { instance_id: 1, sequence }, Layout::choose(body.len()));
         let shards = (0..layout.group_count).flat_map(|index| codecs.encode_group(layout, body, index));
         shards
             .enumerate()
-            .map(|(index, shard)| Datagram::Fragment(Fragment { id, layout, index, shard }).encode())
+            .map(|(index, shard)| {
+                let mut bytes = Vec::new();
+                Fragment { id, layout, index, shard }.encode(&mut bytes);
+                bytes.into()
+            })
             .collect()
     }
 
@@ -128,8 +132,7 @@ mod tests {
         bytes: Bytes,
         codecs: &mut Codecs,
     ) -> Option<Bytes> {
-        let Datagram::Fragment(fragment) = Datagram::decode(bytes)? else { return None };
-        reassembly.add_fragment(ValidatorIndex(peer), fragment, codecs)
+        reassembly.add_fragment(ValidatorIndex(peer), Fragment::decode(bytes)?, codecs)
     }
 
     #[test]
@@ -137,7 +140,7 @@ mod tests {
         let (mut random, mut codecs) = (StdRng::seed_from_u64(1), Codecs::default());
         let mut reassembly = Reassembly::new(usize::MAX, usize::MAX);
         for (sequence, length) in (0..).zip((1..90_000).step_by(649).chain([MAX_BODY_BYTES])) {
-            let (mut body, layout) = (vec![0; length], Layout::choose(length, true));
+            let (mut body, layout) = (vec![0; length], Layout::choose(length));
             random.fill_bytes(&mut body);
             let mut datagrams = Vec::new();
             for group in encode_body(&body, sequence, &mut codecs).chunks_mut(layout.get_group_length()) {
@@ -158,7 +161,7 @@ mod tests {
     fn at_most_about_one_batch_in_1000_needs_a_repair_at_1_percent_loss() {
         let mut random = StdRng::seed_from_u64(1);
         for length in [100, 2500, 5000, 17_000, 50_000, 170_000] {
-            let layout = Layout::choose(length, true);
+            let layout = Layout::choose(length);
             let mut is_group_lost = || {
                 (0..layout.get_group_length()).filter(|_| random.random_bool(0.99)).count()
                     < layout.data_count

@@ -1,176 +1,126 @@
-//! One turn of the UDP socket: its packets, then the timers of the paths.
+//! The inputs of the paths: packets, frames from their TCP connections, and the time.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
-use quinn_proto::{ConnectionEvent, DatagramEvent, Event, Incoming};
-use quinn_udp::RecvMeta;
-use rustls::pki_types::CertificateDer;
+use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
 use super::{
     DatagramTransport, Output, PathId,
     batch::{self, BatchId},
-    coding::{Datagram, PACKET_BYTES},
     get_path,
-    socket::READS_PER_CALL,
+    packet::{self, Content, PACKET_BYTES, Packet},
 };
 
-/// One turn reads about as many packets as a default socket buffer holds.
-const MAX_TURN_PACKETS: usize = 256;
 /// One acknowledgement covers what arrives within this time.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(15);
-const MAX_EARLY_HANDSHAKES: usize = 128;
+/// A batch of one packet needs no repair once it has arrived, so its acknowledgement can wait for a reply to carry it.
+const SINGLE_PACKET_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(75);
+const MAX_EARLY_PACKETS: usize = 256;
 
 impl DatagramTransport {
-    /// Returns whether the socket may hold more packets.
-    pub fn serve_socket(&mut self) -> bool {
-        // Only what was due before the read may expire, or a pause of this process would count as loss.
-        let start = Instant::now();
-        let mut scratch = std::mem::take(&mut self.read_scratch);
-        let (mut packet_count, mut is_readable) = (0, true);
-        while is_readable && packet_count < MAX_TURN_PACKETS {
-            let reads = self.quic.socket.read_packets(&mut scratch);
-            is_readable = reads.len() == READS_PER_CALL;
-            for (metadata, bytes) in reads {
-                let packets = bytes.chunks(metadata.stride.max(1));
-                packet_count += packets.len().max(1);
-                for packet in packets.filter(|packet| packet.len() <= PACKET_BYTES) {
-                    self.handle_packet(&metadata, packet);
-                }
+    /// `arrival` is when the kernel received the packet. One that is not authentic gets no answer.
+    pub fn handle_packet(&mut self, source: SocketAddr, bytes: &mut [u8], arrival: Instant, now: Instant) {
+        let Some(tag) = packet::read_tag(bytes).filter(|_| bytes.len() <= PACKET_BYTES) else { return };
+        let Some(&path_id) = self.path_ids.get(&tag) else {
+            if self.early_packets.len() == MAX_EARLY_PACKETS {
+                self.early_packets.pop_front();
             }
-        }
-        self.read_scratch = scratch;
-        while let Some(&(time, path_id)) = self.timers.first()
-            && time <= start
-        {
-            let now = Instant::now();
-            if let Some((_, connection)) = &mut get_path(&mut self.paths, path_id).connection {
-                connection.handle_timeout(now);
-            }
-            self.resolve_fragments(path_id, Some(start), now);
-            self.advance_path(path_id, now);
-        }
-        if self.quic.socket.has_pending_writes() {
-            self.transmit_at = Some(start);
-        }
-        is_readable
-    }
-
-    /// Records a batch that arrived over TCP, and returns whether this is its first delivery.
-    pub fn finish_batch(&mut self, peer: ValidatorIndex, id: BatchId) -> bool {
-        self.reassembly.finish_batch(peer, id)
-    }
-
-    fn handle_packet(&mut self, metadata: &RecvMeta, packet: &[u8]) {
-        let now = Instant::now();
-        match self.quic.endpoint.handle(
-            now,
-            metadata.addr,
-            metadata.dst_ip,
-            None,
-            packet.into(),
-            &mut Vec::new(),
-        ) {
-            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                if let Some(&path_id) = self.path_ids.get(&handle) {
-                    self.handle_connection_event(path_id, event, packet.len(), metadata.timestamp, now);
-                }
-            }
-            Some(DatagramEvent::NewConnection(incoming)) => self.handle_handshake(incoming, now),
-            // An unauthenticated packet gets no answer.
-            Some(DatagramEvent::Response(_)) | None => {}
-        }
-    }
-
-    pub(super) fn handle_handshake(&mut self, incoming: Incoming, now: Instant) {
-        if let Some(&path_id) = self.awaited_tokens.get(incoming.orig_dst_cid()) {
-            let connection = self.quic.endpoint.accept(incoming, now, &mut Vec::new(), None).ok();
-            return self.attach_connection(path_id, connection, now);
-        }
-        self.early_handshakes.push_back(incoming);
-        if self.early_handshakes.len() > MAX_EARLY_HANDSHAKES {
-            self.quic.endpoint.ignore(self.early_handshakes.pop_front().expect("the queue is full"));
-        }
-    }
-
-    fn handle_connection_event(
-        &mut self,
-        path_id: PathId,
-        event: ConnectionEvent,
-        packet_bytes: usize,
-        arrival: Option<Duration>,
-        now: Instant,
-    ) {
+            return self.early_packets.push_back((source, bytes.to_vec(), arrival));
+        };
         let path = get_path(&mut self.paths, path_id);
-        let (_, connection) = path.connection.as_mut().expect("path_ids holds only attached connections");
-        connection.handle_event(event);
-        let acknowledgements = self.quic.take_acknowledgements();
-        if !path.is_authenticated && !connection.is_handshaking() && !connection.is_closed() {
-            let identity = connection.crypto_session().peer_identity();
-            let keys = identity.and_then(|identity| identity.downcast::<Vec<CertificateDer>>().ok());
-            if keys.and_then(|keys| self.tls.identify_key(keys.first()).ok()) != Some(path.peer) {
-                return self.drop_connection(path_id);
-            }
-            (path.is_authenticated, path.silence) = (true, None);
+        let Some(Packet { number, acknowledgement, content }) = path.cipher.open_packet(bytes) else {
+            return;
+        };
+        if source.ip().to_canonical() != path.route.remote.ip() || !path.window.insert_number(number) {
+            return;
         }
-        for sent_at in acknowledgements.into_iter().filter(|_| path.is_authenticated) {
-            path.flight.acknowledge_packet(sent_at, connection.min_rtt(), now);
-            path.silence = None;
-        }
-        while path.is_authenticated
-            && let Some(bytes) = connection.datagrams().recv()
+        path.received_at = now;
+        if path.window.is_highest(number)
+            && !(path.is_port_known && source.port() == path.route.remote.port())
         {
-            path.acknowledge_at.get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
-            match Datagram::decode(bytes) {
-                Some(Datagram::Fragment(fragment)) => {
-                    if let Some(arrival) = arrival {
-                        path.meter.record_fragment(fragment.id, fragment.index, packet_bytes, arrival);
-                    }
-                    let body = self.reassembly.add_fragment(path.peer, fragment, &mut self.codecs);
-                    for bytes in body.into_iter().flat_map(batch::split_messages) {
-                        self.outputs.push_back(Output::Message { path_id, from: path.peer, bytes });
-                        self.received_count += 1;
-                    }
-                }
-                Some(Datagram::Report { bytes_per_second }) => {
-                    if let Some(count) = path.expected_report_count.checked_sub(1) {
-                        path.expected_report_count = count;
-                        self.pacer.record_report(path.peer, bytes_per_second, now);
-                    }
-                }
-                None => tracing::debug!(peer = %path.peer, "dropped a malformed datagram"),
+            path.route.remote.set_port(source.port());
+            path.is_port_known = true;
+            path.selector.restart_race();
+        }
+        if let Some(acknowledgement) = acknowledgement {
+            if let Some(race_id) = path.flight.handle_acknowledgement(&acknowledgement, arrival, now) {
+                path.selector.record_datagram_reply(race_id);
+            }
+            path.selector.record_round_trip(path.flight.round_trip);
+            if let Some(rate) = acknowledgement.bytes_per_second.filter(|_| path.expected_report_count > 0) {
+                path.expected_report_count -= 1;
+                self.pacer.record_report(path.peer, rate, now);
             }
         }
-        self.resolve_fragments(path_id, None, now);
+        match content {
+            Some(Content::Fragment(fragment)) => {
+                let is_single = fragment.layout.data_count == 1;
+                let delay =
+                    if is_single { SINGLE_PACKET_ACKNOWLEDGEMENT_DELAY } else { ACKNOWLEDGEMENT_DELAY };
+                // A process that was busy reads its whole backlog before it acknowledges.
+                let deadline = (arrival + delay).max(now + Duration::from_millis(1));
+                path.window.schedule_acknowledgement(number, arrival, deadline);
+                if !is_single {
+                    path.meter.record_fragment(fragment.id, fragment.index, bytes.len(), arrival);
+                }
+                let body = self.reassembly.add_fragment(path.peer, fragment, &mut self.codecs);
+                for bytes in body.into_iter().flat_map(batch::split_messages) {
+                    self.outputs.push_back(Output::Message { path_id, from: path.peer, bytes });
+                    self.received_count += 1;
+                }
+            }
+            Some(Content::Probe) => path.window.schedule_acknowledgement(number, arrival, now),
+            None => {}
+        }
+        self.resolve_packets(path_id, None, now);
         self.advance_path(path_id, now);
     }
 
-    /// Handles the events of the path's connection, and transmits its packets unless an acknowledgement waits.
-    pub(super) fn advance_path(&mut self, path_id: PathId, now: Instant) {
-        let path = get_path(&mut self.paths, path_id);
-        let Some((handle, connection)) = &mut path.connection else { return };
-        while let Some(event) = connection.poll() {
-            if let Event::ConnectionLost { reason } = event {
-                tracing::debug!(peer = %path.peer, %reason, "the QUIC connection failed");
+    /// Returns the messages of a batch that arrived over TCP, unless they were already delivered.
+    pub fn handle_stream_batch(
+        &mut self,
+        peer: ValidatorIndex,
+        mut bytes: Bytes,
+    ) -> impl Iterator<Item = Bytes> + use<> {
+        let is_new = BatchId::decode(&mut bytes).is_some_and(|id| self.reassembly.finish_batch(peer, id));
+        batch::split_messages(if is_new { bytes } else { Bytes::new() })
+    }
+
+    /// If the peer's UDP probes have not arrived with this one, a packet to it renews this side's NAT mapping.
+    pub fn handle_stream_probe(&mut self, path_id: PathId, now: Instant) {
+        if self.paths.get(&path_id).is_some_and(|path| now - path.received_at > ACKNOWLEDGEMENT_DELAY) {
+            self.send_acknowledgement(path_id, now);
+        }
+    }
+
+    pub fn handle_stream_reply(&mut self, path_id: PathId, race_id: u64, now: Instant) {
+        if let Some(path) = self.paths.get_mut(&path_id) {
+            path.selector.record_stream_reply(race_id, now);
+            self.update_timer(path_id);
+        }
+    }
+
+    /// Runs the timers up to `expiry`. The caller must first pass in the packets that arrived before `expiry`, or
+    /// a pause of this process would count as loss.
+    pub fn run_timers(&mut self, expiry: Instant, now: Instant) {
+        while let Some(&(_, path_id)) = self.timers.first().filter(|(time, _)| *time <= expiry) {
+            get_path(&mut self.paths, path_id).selector.expire_race(expiry);
+            self.resolve_packets(path_id, Some(expiry), now);
+            for packet in get_path(&mut self.paths, path_id).flight.take_timed_out(expiry) {
+                self.handle_outcome(path_id, packet, now);
             }
+            self.advance_path(path_id, now);
         }
-        if connection.is_closed() {
-            return self.drop_connection(path_id);
+    }
+
+    /// Handles the packets that are acknowledged, and those that count as lost at `expiry`.
+    fn resolve_packets(&mut self, path_id: PathId, expiry: Option<Instant>, now: Instant) {
+        while let Some(packet) = get_path(&mut self.paths, path_id).flight.take_resolved(expiry) {
+            self.handle_outcome(path_id, packet, now);
         }
-        while let Some(event) = connection.poll_endpoint_events() {
-            if let Some(event) = self.quic.endpoint.handle_event(*handle, event) {
-                connection.handle_event(event);
-            }
-        }
-        if path.acknowledge_at.take_if(|time| *time <= now).is_some()
-            && let Some(bytes_per_second) = path.meter.take_rate()
-        {
-            // A peer that accepts no datagrams gets no reports.
-            let _ = connection.datagrams().send(Datagram::Report { bytes_per_second }.encode(), true);
-        }
-        if path.acknowledge_at.is_none() {
-            self.quic.transmit_packets(connection, now);
-        }
-        self.update_timer(path_id);
     }
 }

@@ -1,66 +1,49 @@
 //! The path of a message from `enqueue` to its acknowledgement or its fallback to TCP.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::{
-    DatagramTransport, Output, PathId, Silence,
+    DatagramTransport, Output, PathId, Transmit,
     batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES},
-    coding::Datagram,
-    coding::PACKET_BYTES,
+    coding::MAX_SHARD_BYTES,
+    congestion::Outcome,
+    flight::{SentContent, SentPacket},
     get_path,
     outgoing::{BATCH_OVERHEAD_BYTES, OutgoingBatch},
+    packet::{Content, PACKET_BYTES},
 };
 use crate::Priority;
 
-/// `transmit_batches` returns after this long, so that a long burst does not keep the process from reading.
-const MAX_TRANSMIT_TIME: Duration = Duration::from_millis(2);
-/// The least sleep of the pacer, and the pause after a full socket.
-const MIN_PAUSE: Duration = Duration::from_micros(500);
-/// A silent path that has messages is probed after a quarter of its silence so far, within these bounds.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
-
+/// The least sleep of the pacer.
+const MIN_PAUSE_US: u64 = 500;
 const MAX_EXPECTED_REPORT_COUNT: usize = 8;
+/// Beyond this, which takes a full socket, the oldest is dropped.
+const MAX_URGENT_TRANSMITS: usize = 4096;
 
 impl DatagramTransport {
-    /// Returns whether the path can take a message of `message_bytes` now. Probes a silent path.
-    pub fn check_path(
-        &mut self,
+    /// Returns whether the path can take a message of `message_bytes` now.
+    pub fn accepts_message(
+        &self,
         path_id: PathId,
         priority: Priority,
         message_bytes: usize,
         now: Instant,
     ) -> bool {
-        let Some(path) = self.paths.get_mut(&path_id) else { return false };
-        if let Some(Silence { started_at, probed_at }) = &mut path.silence {
-            if now - *probed_at >= ((now - *started_at) / 4).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL) {
-                *probed_at = now;
-                if now - *started_at >= self.silence_timeout {
-                    self.outputs.push_back(Output::Silence { peer: path.peer });
-                }
-                if let Some((_, connection)) = &mut path.connection {
-                    connection.ping();
-                    self.advance_path(path_id, now);
-                    self.transmit_at = Some(now);
-                }
-            }
-            return false;
-        }
+        let Some(path) = self.paths.get(&path_id).filter(|path| path.is_usable(now)) else { return false };
         let body_bytes = LENGTH_BYTES + message_bytes;
         // Bulk messages leave an eighth of each limit to control messages.
         let is_within = |used_bytes: usize, max_bytes: usize| {
             let reserved_bytes = if priority == Priority::Control { 0 } else { max_bytes / 8 };
             used_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes + reserved_bytes <= max_bytes
         };
-        self.pacer.admits_priority(priority, self.batch_bytes, now)
-            && !path.breaker.is_open(now)
+        self.pacer.admits_priority(priority, self.queue.bulk_bytes, now)
             && body_bytes <= MAX_BODY_BYTES
             && ID_BYTES + body_bytes <= self.limits.message_bytes
             && is_within(path.batch_bytes, self.limits.lane_bytes)
             && is_within(self.batch_bytes, self.limits.datagram_bytes)
     }
 
-    /// Requires `check_path`.
+    /// Requires `accepts_message`.
     pub fn enqueue(
         &mut self,
         path_id: PathId,
@@ -82,97 +65,124 @@ impl DatagramTransport {
             self.batch_count += 1;
             let batch = OutgoingBatch::new(id, priority, (due, self.batch_count), message);
             cost_bytes = batch.get_cost_bytes();
-            self.queues[priority as usize].insert(batch.queue_key, (path_id, id.sequence));
+            self.queue.insert_batch(path_id, &batch);
             path.batches.insert(id.sequence, batch);
         }
         path.batch_bytes += cost_bytes;
         self.batch_bytes += cost_bytes;
-        self.transmit_at = Some(now);
     }
 
-    /// Sends the trains that are due, as far as the pacer and the socket allow.
-    pub fn transmit_batches(&mut self, start: Instant) {
-        if self.transmit_at.is_none_or(|time| time > start) {
-            return;
-        }
-        self.transmit_at = loop {
-            let is_flushed = self.quic.socket.flush();
-            let now = Instant::now();
-            if !is_flushed {
-                break Some(now + MIN_PAUSE);
-            }
-            let heads = [Priority::Control, Priority::Bulk].into_iter().filter_map(|priority| {
-                let (&(due, _), &batch) = self.queues[priority as usize].first_key_value()?;
-                let send_time = self.pacer.get_send_time(priority == Priority::Control, now);
-                let send_time = if send_time <= now { now } else { send_time.max(now + MIN_PAUSE) };
-                Some((due.max(send_time), batch))
-            });
-            match heads.min_by_key(|&(time, _)| time) {
-                Some((time, (path_id, sequence))) if time <= now && now - start < MAX_TRANSMIT_TIME => {
-                    self.transmit_train(path_id, sequence, now);
-                }
-                head => break head.map(|(time, _)| time),
-            }
-        };
+    /// Returns the next packets that are due, as far as the pacer allows.
+    pub fn take_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        self.urgent_transmits.pop_front().or_else(|| {
+            let (_, (path_id, sequence)) = self.find_next_train(now).filter(|&(time, _)| time <= now)?;
+            Some(self.seal_train(path_id, sequence, now))
+        })
     }
 
-    fn transmit_train(&mut self, path_id: PathId, sequence: u64, now: Instant) {
+    /// Returns when the next train may leave, with its path id and sequence number.
+    pub(super) fn find_next_train(&self, now: Instant) -> Option<(Instant, (PathId, u64))> {
+        let heads = [Priority::Control, Priority::Bulk].into_iter().filter_map(|priority| {
+            let (due, batch) = self.queue.get_first(priority)?;
+            let send_time = self.pacer.get_send_time(priority == Priority::Control, now);
+            Some((
+                due.max(if send_time <= now { now } else { self.round_up_time(send_time, MIN_PAUSE_US) }),
+                batch,
+            ))
+        });
+        heads.min_by_key(|&(time, _)| time)
+    }
+
+    fn seal_train(&mut self, path_id: PathId, sequence: u64, now: Instant) -> Transmit {
         let path = get_path(&mut self.paths, path_id);
-        let (_, connection) = path.connection.as_mut().expect("a path with batches has a connection");
         let batch = path.batches.get_mut(&sequence).expect("a queued batch exists");
-        let previous_bytes = self.quic.bytes_sent;
-        for fragment in batch.take_train(&mut self.codecs, self.pacer.has_recent_loss(), now) {
-            let index = fragment.index;
-            // This fails only if the peer does not accept datagrams of this size.
-            if connection.datagrams().send(Datagram::Fragment(fragment).encode(), false).is_err() {
-                return self.drop_connection(path_id);
-            }
-            path.flight.push_fragment(self.quic.transmit_packets(connection, now), sequence, index);
-        }
+        let train = batch.take_train(&mut self.codecs);
         if !batch.has_unsent_fragments() {
-            self.queues[batch.priority as usize].remove(&batch.queue_key);
+            self.queue.remove_batch(batch);
         }
-        let train_bytes = (self.quic.bytes_sent - previous_bytes) as usize;
-        if train_bytes > 2 * PACKET_BYTES {
+        let has_space = train[0].shard.len() + path.window.get_frame_bytes() <= MAX_SHARD_BYTES;
+        let acknowledgement = has_space.then(|| path.take_acknowledgement(now)).flatten();
+        let (packet_count, route) = (train.len(), path.route);
+        let mut bytes = Vec::with_capacity(packet_count * PACKET_BYTES);
+        for fragment in train {
+            let content = SentContent::Fragment { sequence, index: fragment.index };
+            let number = path.cipher.seal_packet(
+                acknowledgement.as_ref(),
+                Some(&Content::Fragment(fragment)),
+                &mut bytes,
+            );
+            path.flight.push_packet(number, content, now);
+        }
+        path.sent_at = now;
+        if packet_count > 2 {
             path.expected_report_count = (path.expected_report_count + 1).min(MAX_EXPECTED_REPORT_COUNT);
         }
-        self.pacer.charge_bytes(train_bytes, now);
+        self.sent_bytes += bytes.len() as u64;
+        self.pacer.charge_bytes(bytes.len(), now);
         self.update_timer(path_id);
+        Transmit { route, packet_bytes: bytes.len() / packet_count, bytes }
     }
 
-    /// Handles the fragments that are acknowledged, and those whose deadline is not after `expiry`.
-    pub(super) fn resolve_fragments(&mut self, path_id: PathId, expiry: Option<Instant>, now: Instant) {
-        loop {
-            let path = get_path(&mut self.paths, path_id);
-            let Some((_, connection)) = &path.connection else { return };
-            let Some(fragment) = path.flight.take_resolved(connection.rtt(), expiry) else { return };
-            self.pacer.record_outcome(path.peer, fragment.outcome, fragment.sent_at, now);
-            path.breaker.record_outcome(fragment.outcome, now);
-            let Some(batch) = path.batches.get_mut(&fragment.sequence) else { continue };
-            let has_unsent_fragments = batch.has_unsent_fragments();
-            let transmission = batch.transmission.as_mut().expect("a fragment of the batch was sent");
-            transmission.in_flight_count -= 1;
-            if fragment.outcome.is_acknowledged() {
-                transmission.acknowledge_fragment(fragment.index);
+    /// The packet is empty if nothing awaits an acknowledgement.
+    pub(super) fn send_acknowledgement(&mut self, path_id: PathId, now: Instant) {
+        let (path, mut bytes) = (get_path(&mut self.paths, path_id), Vec::with_capacity(128));
+        let acknowledgement = path.take_acknowledgement(now);
+        path.cipher.seal_packet(acknowledgement.as_ref(), None, &mut bytes);
+        self.push_urgent_transmit(path_id, bytes.len(), bytes, now);
+    }
+
+    pub(super) fn send_probes(&mut self, path_id: PathId, race_id: u64, now: Instant) {
+        let (path, mut bytes) = (get_path(&mut self.paths, path_id), Vec::new());
+        for _ in 0..path.selector.get_probe_count() {
+            let number = path.cipher.seal_packet(None, Some(&Content::Probe), &mut bytes);
+            path.flight.push_packet(number, SentContent::Probe { race_id }, now);
+        }
+        self.push_urgent_transmit(path_id, PACKET_BYTES, bytes, now);
+        self.outputs.push_back(Output::StreamProbe { path_id, race_id });
+    }
+
+    fn push_urgent_transmit(&mut self, path_id: PathId, packet_bytes: usize, bytes: Vec<u8>, now: Instant) {
+        let path = get_path(&mut self.paths, path_id);
+        path.sent_at = now;
+        if path.is_port_known {
+            if self.urgent_transmits.len() == MAX_URGENT_TRANSMITS {
+                self.urgent_transmits.pop_front();
             }
-            if transmission.is_delivered() {
-                self.remove_batch(path_id, fragment.sequence);
-            } else if transmission.in_flight_count > 0 || has_unsent_fragments {
-                continue;
-            } else if !transmission.is_repeated
-                && self.pacer.admits_priority(batch.priority, self.batch_bytes, now)
-            {
-                transmission.repeat_lost_fragments();
-                self.queues[batch.priority as usize].insert(batch.queue_key, (path_id, fragment.sequence));
-                self.transmit_at = Some(now);
-            } else if !transmission.is_repeated
-                || path.flight.has_acknowledgement_since(transmission.started_at)
-            {
-                self.abandon_batch(path_id, fragment.sequence);
-            } else {
-                path.silence = Some(Silence { started_at: now, probed_at: now });
-                self.abandon_batches(path_id);
-            }
+            self.sent_bytes += bytes.len() as u64;
+            self.urgent_transmits.push_back(Transmit { route: path.route, packet_bytes, bytes });
+        }
+    }
+
+    pub(super) fn handle_outcome(&mut self, path_id: PathId, packet: SentPacket, now: Instant) {
+        let SentContent::Fragment { sequence, index } = packet.content else { return };
+        let path = get_path(&mut self.paths, path_id);
+        self.pacer.record_outcome(path.peer, packet.outcome, packet.sent_at, now);
+        path.selector.record_outcome(packet.outcome, now);
+        if packet.outcome == Outcome::TimedOut {
+            path.selector.record_overdue_batch();
+        }
+        let Some(batch) = path.batches.get_mut(&sequence) else { return };
+        let has_unsent_fragments = batch.has_unsent_fragments();
+        let transmission = batch.transmission.as_mut().expect("a fragment of the batch was sent");
+        if packet.outcome.is_acknowledged() {
+            transmission.acknowledge_fragment(index);
+        }
+        if transmission.is_delivered() {
+            self.remove_batch(path_id, sequence);
+            return;
+        }
+        transmission.in_flight_count -= usize::from(!packet.has_timed_out);
+        if transmission.in_flight_count > 0 || has_unsent_fragments {
+            return;
+        }
+        if !transmission.is_repeated && self.pacer.admits_priority(batch.priority, self.queue.bulk_bytes, now)
+        {
+            transmission.repeat_lost_fragments();
+            self.queue.insert_batch(path_id, batch);
+            self.repair_count += 1;
+        } else {
+            path.selector.record_overdue_batch();
+            self.abandon_batch(path_id, sequence);
         }
     }
 
@@ -193,7 +203,7 @@ impl DatagramTransport {
     fn remove_batch(&mut self, path_id: PathId, sequence: u64) -> OutgoingBatch {
         let path = get_path(&mut self.paths, path_id);
         let batch = path.batches.remove(&sequence).expect("the caller found the batch");
-        self.queues[batch.priority as usize].remove(&batch.queue_key);
+        self.queue.remove_batch(&batch);
         path.batch_bytes -= batch.get_cost_bytes();
         self.batch_bytes -= batch.get_cost_bytes();
         batch

@@ -11,7 +11,7 @@ use std::{
 use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId, Stage, Timer};
-use crate::limits::Timeouts;
+use crate::{limits::Timeouts, socket};
 
 /// The least time between two sweeps, so that nearby timeouts share a wake-up.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,18 +30,39 @@ impl Connection {
             Stage::Connecting => timeouts.connect,
             Stage::Handshaking => timeouts.handshake,
             Stage::Open if !self.is_on_demand() => return None,
-            Stage::Open if is_within_frame => timeouts.transfer,
+            Stage::Open if is_within_frame => return Some(self.stream_active_at + timeouts.transfer),
+            Stage::Open if self.is_recurring => timeouts.recurring_idle,
             Stage::Open => timeouts.idle,
-            Stage::Closing => timeouts.close,
+            Stage::Closing => return Some(self.active_at.max(self.stream_active_at) + timeouts.close),
         };
         Some(self.active_at + timeout)
+    }
+
+    /// Returns when a sweep must examine it.
+    fn get_sweep_time(&self, timeouts: &Timeouts) -> Option<Instant> {
+        let check_at = self.unconfirmed_since.map(|time| time + timeouts.acknowledgement);
+        self.get_deadline(timeouts).into_iter().chain(check_at).min()
+    }
+
+    /// Returns whether the peer's kernel has stopped answering. `TCP_USER_TIMEOUT` would also count a closed window,
+    /// which only shows a slow or paused process.
+    fn detect_silence(&mut self, timeouts: &Timeouts, now: Instant) -> bool {
+        let Some(since) = self.unconfirmed_since.take() else { return false };
+        let Some(state) = socket::read_tcp_state(&self.stream).filter(|state| state.has_unacknowledged_data)
+        else {
+            return false;
+        };
+        let silence = state.time_since_acknowledgement.min(now - since);
+        self.unconfirmed_since = Some(now - silence);
+        let is_transfer = self.transfer_at.is_some_and(|time| now - time < timeouts.transfer);
+        silence >= timeouts.acknowledgement && state.retransmission_count >= 2 && !is_transfer
     }
 }
 
 impl Engine {
     /// Ensures that a sweep runs at the connection's deadline.
     pub(super) fn schedule_timeout(&mut self, id: SocketId) {
-        if let Some(deadline) = self.connections[id].get_deadline(&self.timeouts) {
+        if let Some(deadline) = self.connections[id].get_sweep_time(&self.timeouts) {
             self.schedule_sweep(deadline);
         }
     }
@@ -59,6 +80,13 @@ impl Engine {
         // After this process was descheduled, what arrived in the meantime must prevent the timeout.
         self.poll_sockets();
         let now = Instant::now();
+        let connections = self.connections.iter_mut();
+        let silent = connections
+            .filter_map(|(id, connection)| connection.detect_silence(&self.timeouts, now).then_some(id));
+        for id in Vec::from_iter(silent) {
+            socket::discard_unsent_data(&self.connections[id].stream);
+            self.remove_connection(id, Some(io::Error::other("the peer acknowledges no data")));
+        }
         let is_expired = |(_, connection): &(_, &Connection)| {
             connection.get_deadline(&self.timeouts).is_some_and(|time| time <= now)
         };
@@ -76,7 +104,7 @@ impl Engine {
         if let Some(deadline) = self
             .connections
             .iter()
-            .filter_map(|(_, connection)| connection.get_deadline(&self.timeouts))
+            .filter_map(|(_, connection)| connection.get_sweep_time(&self.timeouts))
             .min()
         {
             self.schedule_sweep(deadline.max(now + SWEEP_INTERVAL));
@@ -88,7 +116,7 @@ impl Engine {
         let has_output = |peer| !self.queues.is_empty(peer) && self.find_primary(peer) == Some(id);
         connection.is_in_ready_queue
             || connection.peer.is_some_and(has_output)
-            || self.datagrams.as_ref().is_some_and(|datagrams| datagrams.has_batches(id))
+            || self.datagrams.has_batches(id)
     }
 
     /// Starts a graceful close.
@@ -104,9 +132,8 @@ impl Engine {
             session.tls.send_close_notify();
             (*stage, *active_at) = (Stage::Closing, Instant::now());
             let peer = *peer;
-            if let Some(datagrams) = &mut self.datagrams {
-                datagrams.abandon_batches(id);
-            }
+            self.peers[peer].closed_at = Some(*active_at);
+            self.datagrams.abandon_batches(id);
             self.schedule_write(peer);
         }
     }
@@ -170,9 +197,7 @@ impl Engine {
     /// Closes the socket at once. `error` is `None` if that says nothing about the peer's reachability.
     pub(super) fn remove_connection(&mut self, id: SocketId, error: Option<io::Error>) {
         let mut connection = self.connections.remove(id);
-        if let Some(datagrams) = &mut self.datagrams {
-            datagrams.remove_path(id);
-        }
+        self.datagrams.remove_path(id);
         if connection.is_in_ready_queue {
             self.ready.retain(|&other| other != id);
         }

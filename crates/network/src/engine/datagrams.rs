@@ -1,22 +1,21 @@
 //! Ties the datagram paths to the TCP connections, and chooses between the two for each message.
 
-use std::{
-    io,
-    time::{Duration, Instant},
-};
+use std::{io, time::Instant};
 
-use bytes::Bytes;
-use mio::{Interest, Token, unix::SourceFd};
+use mio::Token;
 use tiercert_types::ValidatorIndex;
+use zeroize::Zeroizing;
 
-use super::{DATAGRAMS, Engine, SocketId};
+use super::{DATAGRAMS, Engine, SocketId, diagnosis::Warning};
 use crate::{
-    Event, Priority,
-    datagram::{DatagramTransport, Output, decode_batch},
+    Event, PeerTransport, Priority,
+    control::Control,
+    datagram::{Output, PathSecret, Route},
     session::Payload,
+    socket,
 };
 
-const TOKEN_LABEL: &[u8] = b"EXPORTER-tiercert-datagram-path";
+const SECRET_LABEL: &[u8] = b"EXPORTER-tiercert-datagram-path";
 
 impl Engine {
     /// Opens the UDP port with the number of the listener, if any peer can use it.
@@ -25,36 +24,39 @@ impl Engine {
             return Ok(());
         }
         let address = self.listener.local_addr()?;
-        let max_delay = Duration::from_millis(self.genesis.parameters.max_delay_ms);
-        let (tls, instance_id) = (self.tls.clone(), self.hello.instance_id);
-        match DatagramTransport::bind(
-            address,
-            tls,
-            instance_id,
-            self.limits,
-            max_delay,
-            self.timeouts.silence,
-        ) {
-            Ok(datagrams) => {
-                let source = &mut SourceFd(&datagrams.get_descriptor());
-                self.poll.registry().register(source, Token(DATAGRAMS), Interest::READABLE)?;
-                self.datagrams = Some(Box::new(datagrams));
-            }
-            Err(error) => tracing::warn!(
+        if let Err(error) = self.udp.bind_socket(address, self.poll.registry(), Token(DATAGRAMS)) {
+            tracing::warn!(
                 "cannot bind UDP {address}: {error}. Messages to other regions go over TCP, which is slower"
-            ),
+            );
         }
         Ok(())
     }
 
     pub(super) fn open_path(&mut self, id: SocketId, peer: ValidatorIndex) {
         let connection = &self.connections[id];
-        if let Some(datagrams) = self.datagrams.as_mut().filter(|_| self.peers[peer].is_cross_region)
+        let (remote, mut secret) = (connection.remote_address, Zeroizing::<PathSecret>::new([0; _]));
+        if self.peers[peer].is_cross_region
+            && !self.udp.is_empty()
             && let Some(session) = &connection.session
-            && let Ok(token) = session.tls.export_keying_material([0; _], TOKEN_LABEL, None)
+            && session.tls.export_keying_material(&mut secret[..], SECRET_LABEL, None).is_ok()
+            && let Ok(local) = connection.stream.local_addr()
+            && self.udp.ensure_socket(remote.ip(), self.poll.registry(), Token(DATAGRAMS)).is_ok()
         {
-            datagrams.add_path(id, peer, token, connection.is_dialed.then_some(connection.remote_address));
+            let route = Route { local: local.ip().to_canonical(), remote };
+            self.datagrams.add_path(id, peer, &secret, route, connection.is_dialed, Instant::now());
         }
+    }
+
+    pub fn list_peer_transports(&self) -> Vec<PeerTransport> {
+        let now = Instant::now();
+        let describe_peer = |peer| {
+            let id = self.find_primary(peer)?;
+            let path_round_trip = self.datagrams.get_round_trip(id, now);
+            let round_trip = path_round_trip
+                .or_else(|| Some(socket::read_tcp_state(&self.connections[id].stream)?.round_trip))?;
+            Some(PeerTransport { peer, uses_datagrams: path_round_trip.is_some(), round_trip })
+        };
+        ValidatorIndex::iter_all(self.peers.len()).filter_map(describe_peer).collect()
     }
 
     /// Returns the connection whose datagram path can take the message.
@@ -66,19 +68,13 @@ impl Engine {
         now: Instant,
     ) -> Option<SocketId> {
         let id = self.peers[peer].is_cross_region.then(|| self.find_primary(peer))??;
-        self.datagrams.as_mut()?.check_path(id, priority, message_bytes, now).then_some(id)
+        self.datagrams.accepts_message(id, priority, message_bytes, now).then_some(id)
     }
 
-    /// Keeps a connection open while its path is in use.
+    /// Keeps a connection open while its path is in use. A received message can outlast its connection.
     pub(super) fn record_path_activity(&mut self, id: SocketId, now: Instant) {
-        let connection = &mut self.connections[id];
-        (connection.has_carried_message, connection.active_at) = (true, now);
-        // One lost keepalive probe would reset the connection, and the path with it. A frame is retransmitted.
-        if now - connection.stream_active_at >= self.timeouts.keepalive / 2
-            && let Some(peer) = connection.peer
-        {
-            (connection.announced_keep_open, connection.stream_active_at) = (None, now);
-            self.schedule_write(peer);
+        if let Some(connection) = self.connections.get_mut(id) {
+            (connection.has_carried_message, connection.active_at) = (true, now);
         }
     }
 
@@ -90,7 +86,7 @@ impl Engine {
 
     pub(super) fn serve_datagrams(&mut self) {
         self.is_datagram_socket_scheduled = false;
-        if self.datagrams.as_mut().is_some_and(|datagrams| datagrams.serve_socket()) {
+        if self.udp.read_packets(&mut self.datagrams) {
             self.schedule_datagrams();
         }
         self.handle_datagram_outputs();
@@ -98,24 +94,19 @@ impl Engine {
 
     /// Sends what is due, and gives the socket a turn if a timer has expired.
     pub(super) fn flush_datagrams(&mut self) {
-        let Some(datagrams) = &mut self.datagrams else { return };
+        if self.udp.is_empty() {
+            return;
+        }
         let now = Instant::now();
-        datagrams.transmit_batches(now);
-        if datagrams.get_timer().is_some_and(|time| time <= now) {
+        self.udp.write_packets(&mut self.datagrams, now);
+        if self.datagrams.get_timer().is_some_and(|time| time <= now) {
             self.schedule_datagrams();
         }
         self.handle_datagram_outputs();
     }
 
-    pub(super) fn deliver_batch(&mut self, from: ValidatorIndex, bytes: Bytes) {
-        let Some((id, messages)) = decode_batch(bytes) else { return };
-        if self.datagrams.as_mut().is_none_or(|datagrams| datagrams.finish_batch(from, id)) {
-            self.events.extend(messages.map(|bytes| Event::Message { from, bytes }));
-        }
-    }
-
     fn handle_datagram_outputs(&mut self) {
-        while let Some(output) = self.datagrams.as_mut().and_then(|datagrams| datagrams.take_output()) {
+        while let Some(output) = self.datagrams.take_output() {
             match output {
                 Output::Message { path_id, from, bytes } => {
                     self.record_path_activity(path_id, Instant::now());
@@ -134,11 +125,18 @@ impl Engine {
                         self.statistics.dropped_messages += 1;
                     }
                 }
-                Output::Silence { peer } => {
-                    if !std::mem::replace(&mut self.peers[peer].is_silence_logged, true) {
+                Output::StreamProbe { path_id, race_id } => {
+                    let connection = &mut self.connections[path_id];
+                    connection.queue_control(Control::Probe(race_id));
+                    let peer = connection.peer.expect("a path's connection is authenticated");
+                    self.schedule_write(peer);
+                }
+                Output::PathFailed { peer } => {
+                    if self.warnings.acquire_permit(Warning::Fallback) {
                         tracing::warn!(
-                            "validator {peer} at {} answers no datagrams, so messages to it go over TCP, which is \
-                             slower: open the peer port for UDP on both sides, with an MTU of at least 1408",
+                            "validator {peer} at {} answers no datagrams in time, though it answers over TCP, which \
+                             now carries its messages: open the peer port for UDP on both sides, with an MTU of at \
+                             least 1280 and no rate limit",
                             self.genesis.validators[peer].address
                         );
                     }

@@ -5,7 +5,7 @@
 //! after it, were both running at the time of that ping.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     io,
     time::{Duration, Instant},
 };
@@ -23,11 +23,12 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// An accepted handshake is unauthenticated, so its warnings must not suppress those about dialled peers.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Warning {
+pub enum Warning {
     ForeignChain { is_dialed: bool },
     OtherVersion { is_dialed: bool },
     OtherParameters,
     DuplicateKey,
+    Fallback,
 }
 
 #[derive(Default)]
@@ -37,7 +38,7 @@ pub struct WarningLimiter {
 
 impl WarningLimiter {
     /// Returns true at most once in `WARNING_INTERVAL` for each kind of warning.
-    fn acquire_permit(&mut self, warning: Warning) -> bool {
+    pub fn acquire_permit(&mut self, warning: Warning) -> bool {
         let is_permitted = self.logged_at.get(&warning).is_none_or(|time| time.elapsed() >= WARNING_INTERVAL);
         if is_permitted {
             self.logged_at.insert(warning, Instant::now());
@@ -54,6 +55,7 @@ pub struct Instance {
     answered_ping: u64,
     /// Whether it was running at the same time as another instance.
     is_duplicate: bool,
+    has_other_parameters: bool,
 }
 
 impl Engine {
@@ -104,8 +106,9 @@ impl Engine {
         if self.connections[id].instance.id.replace(hello.instance_id).is_some() {
             return Err(io::Error::other("the peer sent a second hello"));
         }
-        if hello.parameters != self.hello.parameters && self.warnings.acquire_permit(Warning::OtherParameters)
-        {
+        let has_other_parameters = hello.parameters != self.hello.parameters;
+        self.connections[id].instance.has_other_parameters = has_other_parameters;
+        if has_other_parameters && self.warnings.acquire_permit(Warning::OtherParameters) {
             let pairs = list_parameters(&self.genesis.parameters).into_iter().zip(hello.parameters);
             let differences: Vec<_> = pairs
                 .filter(|((_, own), other)| own != other)
@@ -120,7 +123,7 @@ impl Engine {
         if self.has_two_instances(&ids) {
             self.peers[peer].last_ping += 1;
             for id in ids {
-                self.connections[id].pending_ping = Some(Control::Ping(self.peers[peer].last_ping));
+                self.connections[id].queue_control(Control::Ping(self.peers[peer].last_ping));
             }
             self.schedule_write(peer);
         }
@@ -144,6 +147,12 @@ impl Engine {
                  its operator must stop one"
             );
         }
+    }
+
+    pub(super) fn find_other_parameters(&self) -> Vec<ValidatorIndex> {
+        let connections =
+            self.connections.iter().filter(|(_, connection)| connection.instance.has_other_parameters);
+        Vec::from_iter(BTreeSet::from_iter(connections.filter_map(|(_, connection)| connection.peer)))
     }
 
     pub(super) fn find_duplicate_keys(&self) -> Vec<ValidatorIndex> {

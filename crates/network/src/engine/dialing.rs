@@ -17,6 +17,9 @@ use crate::{Event, session::Session, socket};
 /// The backoff is the least time between the starts of two dials.
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(750);
+/// The upper bound for the first failed dials, which cover the 10 s in which a restarted peer usually returns.
+const RESTART_BACKOFF: Duration = Duration::from_millis(300);
+const RESTART_RETRY_COUNT: u32 = 36;
 /// The backoff starts anew after this long without a dial. Success alone does not reset it, or a peer that
 /// closes every connection would be redialled in a tight loop.
 const BACKOFF_RESET_TIME: Duration = Duration::from_secs(2);
@@ -86,7 +89,10 @@ impl Engine {
         let state = &mut self.peers[peer];
         let now = Instant::now();
         let is_retry = state.last_dial_at.replace(now).is_some_and(|time| now - time < BACKOFF_RESET_TIME);
-        state.backoff = if is_retry { (state.backoff * 2).min(MAX_BACKOFF) } else { MIN_BACKOFF };
+        state.retry_count = if is_retry { state.retry_count.saturating_add(1) } else { 0 };
+        let may_be_restarting = state.is_unreachable && state.retry_count < RESTART_RETRY_COUNT;
+        let max_backoff = if may_be_restarting { RESTART_BACKOFF } else { MAX_BACKOFF };
+        state.backoff = if is_retry { (state.backoff * 2).min(max_backoff) } else { MIN_BACKOFF };
         match self.genesis.validators[peer].address.parse() {
             Ok(address) => state.addresses = vec![address],
             // The last known addresses are dialled while the name is resolved again.
@@ -152,10 +158,11 @@ impl Engine {
     fn connect_to_addresses(&mut self, peer: ValidatorIndex) {
         let mut last_error = None;
         let mut has_started = false;
+        let source = self.listener.local_addr().ok();
         for address in self.peers[peer].addresses.clone() {
-            let stream = socket::start_connect(address, &self.timeouts).or_else(|error| {
+            let stream = socket::start_connect(source, address, &self.timeouts).or_else(|error| {
                 let can_retry = socket::is_descriptor_exhaustion(&error) && self.release_descriptor();
-                if can_retry { socket::start_connect(address, &self.timeouts) } else { Err(error) }
+                if can_retry { socket::start_connect(source, address, &self.timeouts) } else { Err(error) }
             });
             match stream.and_then(|stream| self.add_connection(stream, address, Some(peer))) {
                 Ok(id) => {

@@ -44,6 +44,7 @@ use crate::{
     shaping::Shaper,
     socket,
     tls::TlsContext,
+    udp::UdpSockets,
 };
 
 /// A key of `Engine::connections`, or one of the four constants below.
@@ -80,13 +81,13 @@ struct Connection {
     remote_address: SocketAddr,
     instance: Instance,
     is_dialed: bool,
-    is_hello_sent: bool,
     /// The control frames to send, of which only the latest of each kind matters.
-    pending_ping: Option<Control>,
-    pending_pong: Option<Control>,
+    pending_controls: Vec<Control>,
     /// The last keep-open state sent to the peer, or `None` if it must be sent again.
     announced_keep_open: Option<bool>,
     has_carried_message: bool,
+    /// Whether its peer is likely to be needed again: either side has kept it open, or it replaces an idle one.
+    is_recurring: bool,
     is_readable: bool,
     has_hangup: bool,
     is_in_ready_queue: bool,
@@ -94,10 +95,20 @@ struct Connection {
     active_at: Instant,
     /// The same without the traffic of its datagram path.
     stream_active_at: Instant,
-    /// The last write of a large transfer, while the socket has the timeout for those.
+    /// The last write of a large transfer.
     transfer_at: Option<Instant>,
+    /// The oldest write, or progress after it, since the kernel was last seen without unacknowledged data.
+    unconfirmed_since: Option<Instant>,
     /// When the receive buffer was last empty, or last yielded a message.
     drained_at: Instant,
+}
+
+impl Connection {
+    fn queue_control(&mut self, control: Control) {
+        self.pending_controls
+            .retain(|other| std::mem::discriminant(other) != std::mem::discriminant(&control));
+        self.pending_controls.push(control);
+    }
 }
 
 #[derive(Default)]
@@ -110,6 +121,8 @@ struct Peer {
     next_dial_at: Option<Instant>,
     last_dial_at: Option<Instant>,
     backoff: Duration,
+    /// The number of dials in the present sequence of retries.
+    retry_count: u32,
     is_persistent: bool,
     /// Whether a connection broke, and no dial has since shown if the peer is reachable.
     needs_probe: bool,
@@ -119,7 +132,8 @@ struct Peer {
     /// The number of the last ping, or 0.
     last_ping: u64,
     is_cross_region: bool,
-    is_silence_logged: bool,
+    /// When a connection to it was last closed gracefully.
+    closed_at: Option<Instant>,
     needs_write: bool,
 }
 
@@ -143,10 +157,10 @@ pub struct Engine {
     genesis: Arc<Genesis>,
     index: ValidatorIndex,
     limits: Limits,
-    timeouts: Timeouts,
+    pub timeouts: Timeouts,
     hello: Hello,
     warnings: WarningLimiter,
-    tls: Arc<TlsContext>,
+    tls: TlsContext,
     pub shaper: Shaper,
     pub waker: Waker,
     /// Whether `waker` was used since the last wait. Any poll may collect its readiness, which is reported once.
@@ -157,7 +171,9 @@ pub struct Engine {
     polled_at: Instant,
     listener: TcpListener,
     is_listener_scheduled: bool,
-    datagrams: Option<Box<DatagramTransport>>,
+    datagrams: Box<DatagramTransport>,
+    /// Empty if datagrams are not in use.
+    udp: UdpSockets,
     is_datagram_socket_scheduled: bool,
     /// Accepted connections that are not yet authenticated, oldest first.
     unauthenticated: VecDeque<SocketId>,
@@ -216,12 +232,13 @@ impl Engine {
             .iter()
             .map(|validator| Peer { is_cross_region: validator.region != *region, ..Peer::default() });
         let parameters = list_parameters(&genesis.parameters).map(|(_, value)| value);
+        let instance_id = rand::random();
         let mut engine = Self {
             index,
             timeouts,
-            hello: Hello { instance_id: rand::random(), parameters },
+            hello: Hello { instance_id, parameters },
             warnings: WarningLimiter::default(),
-            tls: Arc::new(tls),
+            tls,
             shaper,
             resolver: Resolver::new(waker.clone()),
             waker,
@@ -231,7 +248,8 @@ impl Engine {
             polled_at: Instant::now(),
             listener,
             is_listener_scheduled: false,
-            datagrams: None,
+            datagrams: Box::new(DatagramTransport::new(instance_id, limits, Instant::now())),
+            udp: UdpSockets::default(),
             is_datagram_socket_scheduled: false,
             unauthenticated: VecDeque::new(),
             connections: Slab::new(),
@@ -270,16 +288,10 @@ impl Engine {
         let mut statistics = NetworkStatistics {
             buffered_bytes,
             duplicate_key_validators: self.find_duplicate_keys(),
-            ..self.statistics
+            other_parameter_validators: self.find_other_parameters(),
+            ..self.statistics.clone()
         };
-        if let Some(datagrams) = &self.datagrams {
-            statistics.bytes_sent += datagrams.get_bytes_sent();
-            statistics.cross_region_bytes_sent += datagrams.get_bytes_sent();
-            statistics.buffered_bytes += datagrams.get_buffered_bytes() as u64;
-            statistics.datagram_paths = datagrams.count_usable_paths() as u64;
-            statistics.datagram_messages_received = datagrams.received_count;
-            statistics.datagram_fallbacks = datagrams.fallback_count;
-        }
+        self.datagrams.add_statistics(&mut statistics, Instant::now());
         statistics
     }
 
@@ -381,7 +393,8 @@ impl Engine {
         if !(self.ready.is_empty() && self.events.is_empty() && self.peers_to_write.is_empty()) {
             return false;
         }
-        let datagram_deadline = self.datagrams.as_ref().and_then(|datagrams| datagrams.get_deadline());
+        let datagram_deadline =
+            self.udp.get_retry_time().or_else(|| self.datagrams.get_deadline(Instant::now()));
         let deadlines = [self.timers.first().map(|&(time, _)| time), datagram_deadline, deadline];
         if let Some(time) = deadlines.into_iter().flatten().min()
             && self.timer_armed_for.replace(time) != Some(time)
@@ -416,17 +429,17 @@ impl Engine {
             remote_address: SocketAddr::new(remote_address.ip().to_canonical(), remote_address.port()),
             instance: Instance::default(),
             is_dialed,
-            is_hello_sent: false,
-            pending_ping: None,
-            pending_pong: None,
+            pending_controls: vec![Control::Hello(self.hello)],
             announced_keep_open: Some(false),
             has_carried_message: false,
+            is_recurring: false,
             is_readable: !is_dialed,
             has_hangup: false,
             is_in_ready_queue: false,
             active_at: now,
             stream_active_at: now,
             transfer_at: None,
+            unconfirmed_since: None,
             drained_at: now,
         });
         self.schedule_timeout(id);

@@ -70,6 +70,8 @@ impl Engine {
         }
         let connection = &mut self.connections[id];
         (connection.stage, connection.peer, connection.active_at) = (Stage::Open, Some(peer), Instant::now());
+        connection.is_recurring =
+            state.closed_at.is_some_and(|time| time.elapsed() < self.timeouts.recurring_idle);
         self.statistics.connections += 1;
         self.statistics.handshakes += 1;
         self.open_path(id, peer);
@@ -112,9 +114,7 @@ impl Engine {
         if previous_bytes == 0 {
             connection.drained_at = now;
         }
-        if connection.stage != Stage::Handshaking {
-            (connection.active_at, connection.stream_active_at) = (now, now);
-        }
+        connection.stream_active_at = now;
         let result = session.read_socket(&mut connection.stream, &mut self.read_scratch);
         self.receive_buffer_bytes += session.get_buffered_bytes() - previous_bytes;
         // A short read empties the socket, but no further edge reports a hangup that has already arrived.
@@ -133,19 +133,33 @@ impl Engine {
             match frame {
                 None => return Ok(false),
                 Some(Frame::Payload(Payload { bytes, is_batch })) => {
+                    connection.active_at = connection.stream_active_at;
                     (connection.has_carried_message, connection.drained_at) = (true, connection.active_at);
                     if is_batch {
-                        self.deliver_batch(from, bytes);
+                        let messages = self.datagrams.handle_stream_batch(from, bytes);
+                        self.events.extend(messages.map(|bytes| Event::Message { from, bytes }));
                     } else {
                         self.events.push_back(Event::Message { from, bytes });
                     }
                     return Ok(true);
                 }
-                Some(Frame::Control(Control::KeepOpen(is_kept))) => session.is_kept_by_peer = is_kept,
+                Some(Frame::Control(Control::KeepOpen(is_kept))) => {
+                    session.is_kept_by_peer = is_kept;
+                    connection.is_recurring |= is_kept;
+                    connection.active_at = connection.stream_active_at;
+                }
                 Some(Frame::Control(Control::Hello(hello))) => self.handle_hello(id, from, hello)?,
                 Some(Frame::Control(Control::Ping(number))) => {
-                    connection.pending_pong = Some(Control::Pong(number));
+                    connection.queue_control(Control::Pong(number));
                     self.schedule_write(from);
+                }
+                Some(Frame::Control(Control::Probe(race_id))) => {
+                    connection.queue_control(Control::ProbeReply(race_id));
+                    self.datagrams.handle_stream_probe(id, Instant::now());
+                    self.schedule_write(from);
+                }
+                Some(Frame::Control(Control::ProbeReply(race_id))) => {
+                    self.datagrams.handle_stream_reply(id, race_id, Instant::now())
                 }
                 Some(Frame::Control(Control::Pong(number))) => self.handle_pong(id, from, number),
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId, Stage, Timer};
-use crate::{Priority, control::Control, limits::Timeouts, session::Payload, socket};
+use crate::{Priority, control::Control, session::Payload};
 
 /// A write to a peer with this many queued bytes is part of a large transfer.
 const MIN_TRANSFER_BYTES: usize = 1 << 20;
@@ -35,8 +35,8 @@ impl Engine {
         let departure =
             if is_unreachable { now } else { self.shaper.reserve_uplink(bytes.len(), priority, now) };
         let due = self.shaper.draw_due_time(peer, departure, now);
-        if let Some((id, datagrams)) = path_id.zip(self.datagrams.as_mut()) {
-            datagrams.enqueue(id, &bytes, priority, due, now);
+        if let Some(id) = path_id {
+            self.datagrams.enqueue(id, &bytes, priority, due, now);
             return self.record_path_activity(id, now);
         }
         self.queue_payload(peer, Payload { bytes, is_batch: false }, priority, due, now);
@@ -106,60 +106,46 @@ impl Engine {
     fn write_frames(&mut self, id: SocketId, peer: ValidatorIndex, is_primary: bool) -> io::Result<()> {
         let is_kept = is_primary && self.peers[peer].is_persistent;
         let now = Instant::now();
-        self.update_acknowledgement_timeout(id, peer, now)?;
+        self.record_transfer(id, peer, now);
         while self.write_records(id)? && self.connections[id].stage == Stage::Open {
             let connection = &mut self.connections[id];
             let session = connection.session.as_mut().expect("an open connection has a session");
             let batch = &mut self.write_scratch;
             batch.clear();
             if !session.is_writing_frame() {
-                let needs_hello = !std::mem::replace(&mut connection.is_hello_sent, true);
-                let needs_keep_open = connection.announced_keep_open.replace(is_kept) != Some(is_kept);
-                let controls = [
-                    needs_hello.then_some(Control::Hello(self.hello)),
-                    needs_keep_open.then_some(Control::KeepOpen(is_kept)),
-                    connection.pending_ping.take(),
-                    connection.pending_pong.take(),
-                ];
-                controls.iter().flatten().for_each(|control| control.encode(batch));
+                connection.pending_controls.drain(..).for_each(|control| control.encode(batch));
+                if connection.announced_keep_open.replace(is_kept) != Some(is_kept) {
+                    Control::KeepOpen(is_kept).encode(batch);
+                    connection.is_recurring |= is_kept;
+                    connection.active_at = now;
+                }
             }
             while is_primary
                 && let Some(message) = self.queues.select_message(peer, now)
                 && session.append_message(batch, message)
             {
                 self.queues.finish_message(peer);
-                connection.has_carried_message = true;
+                (connection.has_carried_message, connection.active_at) = (true, now);
             }
             if batch.is_empty() {
                 break;
             }
             session.tls.writer().write_all(batch)?;
-            (connection.active_at, connection.stream_active_at) = (now, now);
+            connection.stream_active_at = now;
+            connection.unconfirmed_since.get_or_insert(now);
         }
         Ok(())
     }
 
-    /// The longer timeout outlasts the transfer's last write by its own length, because that data is then still
-    /// in flight.
-    fn update_acknowledgement_timeout(
-        &mut self,
-        id: SocketId,
-        peer: ValidatorIndex,
-        now: Instant,
-    ) -> io::Result<()> {
-        let Timeouts { acknowledgement, transfer, .. } = self.timeouts;
-        let Connection { stream, session, transfer_at, .. } = &mut self.connections[id];
+    fn record_transfer(&mut self, id: SocketId, peer: ValidatorIndex, now: Instant) {
+        let Connection { session, transfer_at, .. } = &mut self.connections[id];
         let is_blocked = session.as_ref().is_some_and(|session| session.tls.wants_write());
         if self.queues.get_peer_byte_count(peer) >= MIN_TRANSFER_BYTES
             || (is_blocked && transfer_at.is_some())
         {
-            if transfer_at.replace(now).is_none() {
-                socket::set_acknowledgement_timeout(stream, transfer)?;
-            }
-        } else if transfer_at.take_if(|time| now - *time >= transfer).is_some() {
-            socket::set_acknowledgement_timeout(stream, acknowledgement)?;
+            *transfer_at = Some(now);
         }
-        Ok(())
+        transfer_at.take_if(|time| now - *time >= self.timeouts.transfer);
     }
 
     /// Writes the connection's encrypted records, and returns whether the socket took all of them.

@@ -1,6 +1,6 @@
 //! Delivery, and the life cycle of connections.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tiercert_network::{Event, Priority};
@@ -83,8 +83,14 @@ async fn idle_connections_close_unless_one_side_is_persistent() {
     cluster.run_for(1500).await;
     assert_eq!(cluster.nodes[2].network.get_statistics(), before, "no heartbeat and no reconnection");
     assert_eq!(before.handshakes, 1);
+    cluster.nodes.iter().for_each(|node| node.network.set_recurring_idle_timeout(Duration::from_secs(6)));
+    let start = Instant::now();
     cluster.nodes[2].network.set_persistent_peers(&[]);
     cluster.run_until(|cluster| cluster.count_connections() == [0, 0, 0]).await;
+    assert!(
+        start.elapsed() >= Duration::from_secs(6),
+        "a formerly persistent connection has the longer timeout"
+    );
     assert!(cluster.nodes.iter().all(|node| node.reachability.is_empty()));
 }
 

@@ -46,7 +46,7 @@ async fn check_delivery(cluster: &mut Cluster, from: usize, to: usize, sizes: &[
 #[tokio::test]
 async fn control_and_bulk_between_regions_are_datagrams_and_the_rest_is_tcp() {
     let (mut cluster, _relay) = start_relayed(3, Conditions::default()).await;
-    let sizes = [0, 1, 1294, 1295, 5000, 41_532, 41_533, 170_000];
+    let sizes = [0, 1, 1172, 1173, 5000, 37_628, 37_629, 170_000];
     for (from, to) in [(0, 1), (1, 0), (0, 2)] {
         check_delivery(&mut cluster, from, to, &sizes).await;
     }
@@ -178,7 +178,7 @@ async fn a_dual_stack_validator_has_paths_with_ipv4_peers_in_both_directions() {
 }
 
 #[tokio::test]
-async fn an_idle_path_sends_nothing() {
+async fn an_idle_path_sends_nothing_between_keepalives() {
     let (mut cluster, _relay) = start_relayed(2, Conditions::default()).await;
     check_delivery(&mut cluster, 0, 1, &[100, 20_000]).await;
     cluster.run_for(1000).await;
@@ -263,8 +263,8 @@ async fn unacknowledged_messages_are_bounded() {
 }
 
 #[tokio::test]
-async fn a_handshake_without_a_tcp_connection_gets_no_answer() {
-    // The stranger's port receives a real first packet, whose token belongs to another validator's connection.
+async fn a_probe_without_a_tcp_connection_gets_no_answer() {
+    // The stranger's port receives a real first packet, whose tag belongs to another validator's connection.
     let mut cluster = Cluster::new(4);
     let stranger = UdpSocket::bind(cluster.get_address(3)).unwrap();
     (0..2).for_each(|index| start_node(&mut cluster, index));

@@ -1,5 +1,6 @@
 //! Tests of the transport through its public interface, over loopback sockets.
 
+mod addresses;
 mod authentication;
 mod catch_up;
 mod connections;
@@ -11,4 +12,6 @@ mod names;
 mod partition;
 mod relay;
 mod shaping;
+mod slowness;
+mod virtual_paths;
 mod waiting;

@@ -1,0 +1,225 @@
+//! A proposer's bursts to 12 peers at 150 ms, on virtual time.
+
+use std::time::Duration;
+
+use tiercert_network::{
+    Priority,
+    testing::{Arrival, ExcessPolicy, Path, Topology, VirtualNetwork},
+};
+
+const PEER_COUNT: usize = 12;
+const DELAY: Duration = Duration::from_millis(150);
+const INTERVAL: Duration = Duration::from_millis(500);
+
+/// Runs `test` on three seeds. The MTU is 1,280, and all paths are open.
+fn run_seeds(path: Path, test: impl Fn(&mut VirtualNetwork)) {
+    for seed in 0..3 {
+        let topology = Topology {
+            node_regions: (0..=PEER_COUNT).map(|node| node.min(1)).collect(),
+            paths: vec![vec![Path { delay: DELAY, udp_mtu: Some(1280), ..path }; 2]; 2],
+            node_mbit_s: vec![None; 2],
+            excess_policy: ExcessPolicy::Queue(Duration::from_millis(50)),
+            mtu: 1280,
+            congestion_control: String::new(),
+        };
+        let mut network = VirtualNetwork::new(topology, seed);
+        network.run_until(Duration::from_secs(3));
+        assert_eq!(network.get_statistics(0).datagram_paths, PEER_COUNT as u64);
+        test(&mut network);
+    }
+}
+
+fn change_paths(network: &mut VirtualNetwork, change: impl Fn(&mut Path)) {
+    network.links.topology.paths.iter_mut().flatten().for_each(change);
+}
+
+#[derive(Debug)]
+struct Measurement {
+    /// The part of the messages that arrived as datagrams.
+    datagram_fraction: f64,
+    /// The 90th percentile of their latency, less `DELAY`.
+    p90_ms: u128,
+    max_ms: u128,
+    drop_fraction: f64,
+    repair_count: u64,
+    fallback_count: u64,
+}
+
+/// Sends a message on each flow in every interval.
+fn send_on_flows(
+    network: &mut VirtualNetwork,
+    flows: &[(usize, usize)],
+    message_bytes: usize,
+    burst_count: usize,
+) -> Measurement {
+    let before = network.get_statistics(flows[0].0);
+    (network.packet_count, network.drop_count) = (0, 0);
+    for _ in 0..burst_count {
+        let mut message = network.get_time().as_millis().to_be_bytes().to_vec();
+        message.resize(message_bytes, 0);
+        for &(from, to) in flows {
+            network.try_send(from, to, &message, Priority::Bulk);
+        }
+        network.run_until(network.get_time() + INTERVAL);
+    }
+    let mut latencies_ms = Vec::new();
+    for (time, _, _, arrival) in network.arrivals.drain(..) {
+        if let Arrival::Datagram(bytes) = arrival {
+            latencies_ms
+                .push((time - DELAY).as_millis() - u128::from_be_bytes(*bytes.first_chunk().unwrap()));
+        }
+    }
+    latencies_ms.sort_unstable();
+    let after = network.get_statistics(flows[0].0);
+    let measurement = Measurement {
+        datagram_fraction: latencies_ms.len() as f64 / (flows.len() * burst_count) as f64,
+        p90_ms: latencies_ms.get(latencies_ms.len() * 9 / 10).copied().unwrap_or(u128::MAX),
+        max_ms: latencies_ms.last().copied().unwrap_or(u128::MAX),
+        drop_fraction: network.drop_count as f64 / network.packet_count as f64,
+        repair_count: after.datagram_repairs - before.datagram_repairs,
+        fallback_count: after.datagram_fallbacks - before.datagram_fallbacks,
+    };
+    println!("{measurement:?}, pacing at {} Mbit/s", after.pacing_bytes_per_second / 125_000);
+    measurement
+}
+
+fn send_bursts(network: &mut VirtualNetwork, message_bytes: usize, burst_count: usize) -> Measurement {
+    send_on_flows(
+        network,
+        &Vec::from_iter((1..=PEER_COUNT).map(|peer| (0, peer))),
+        message_bytes,
+        burst_count,
+    )
+}
+
+#[test]
+fn random_loss_and_bursts_of_loss_do_not_slow_a_burst() {
+    for loss_burst_length in [None, Some(8.0)] {
+        run_seeds(Path { loss_probability: 0.01, loss_burst_length, ..Path::default() }, |network| {
+            let result = send_bursts(network, 17_000, 60);
+            assert!(result.datagram_fraction > 0.95 && result.p90_ms <= 5);
+        });
+    }
+}
+
+#[test]
+fn a_single_packet_waits_for_no_repair_at_the_usual_loss_rate() {
+    run_seeds(Path { loss_probability: 0.001, ..Path::default() }, |network| {
+        let result = send_bursts(network, 300, 400);
+        assert_eq!((result.datagram_fraction, result.max_ms), (1.0, 0));
+        // Only a lost acknowledgement causes a repetition, and a third of the packets are acknowledgements.
+        assert!(result.repair_count < network.drop_count as u64);
+    });
+}
+
+#[test]
+fn reordering_is_not_loss() {
+    for reordering_ms in [1, 5, 10] {
+        run_seeds(Path { reordering: Duration::from_millis(reordering_ms), ..Path::default() }, |network| {
+            assert_eq!(send_bursts(network, 50_000, 10).repair_count, 0);
+            assert_eq!(network.get_statistics(0).pacing_bytes_per_second, 125_000_000);
+        });
+    }
+}
+
+#[test]
+fn the_rate_settles_below_a_queue_or_a_policer_and_recovers_without_it() {
+    let [short, long] = [10, 500].map(|time_ms| ExcessPolicy::Queue(Duration::from_millis(time_ms)));
+    for policy in [short, long, ExcessPolicy::Policer { bucket_bytes: 64_000 }] {
+        run_seeds(Path::default(), |network| {
+            (network.links.topology.excess_policy, network.links.topology.node_mbit_s[0]) =
+                (policy, Some(100.0));
+            send_bursts(network, 42_000, 8);
+            let result = send_bursts(network, 42_000, 40);
+            assert!(result.datagram_fraction > 0.98 && result.drop_fraction < 0.03 && result.p90_ms < 150);
+            network.links.topology.node_mbit_s[0] = None;
+            send_bursts(network, 17_000, 40);
+            assert!(send_bursts(network, 42_000, 1).p90_ms <= 5);
+        });
+    }
+}
+
+#[test]
+fn sustained_overload_fills_the_link_with_little_loss() {
+    for queue_ms in [50, 5000] {
+        run_seeds(Path::default(), |network| {
+            network.links.topology.excess_policy = ExcessPolicy::Queue(Duration::from_millis(queue_ms));
+            network.links.topology.node_mbit_s[0] = Some(10.0);
+            // With headers and parity, these bursts are twice the link's rate.
+            send_bursts(network, 83_000, 20);
+            let result = send_bursts(network, 83_000, 40);
+            assert!(
+                result.datagram_fraction > 0.75 / 2.0 && result.drop_fraction < 0.03 && result.p90_ms < 1000
+            );
+        });
+    }
+}
+
+#[test]
+fn delayed_blocked_or_truncating_udp_yields_to_tcp_until_it_is_repaired() {
+    for (udp_delay, mtu) in [(2 * DELAY, 1280), (Duration::ZERO, 0), (Duration::ZERO, 1000)] {
+        run_seeds(Path::default(), |network| {
+            change_paths(network, |path| (path.udp_delay, path.udp_mtu) = (udp_delay, Some(mtu)));
+            send_bursts(network, 17_000, 3);
+            let result = send_bursts(network, 17_000, 120);
+            assert_eq!((result.datagram_fraction, result.fallback_count), (0.0, 0));
+            assert_eq!(network.get_statistics(0).fallback_validators.len(), PEER_COUNT);
+            change_paths(network, |path| (path.udp_delay, path.udp_mtu) = (Duration::ZERO, None));
+            send_bursts(network, 100, 42);
+            assert_eq!(send_bursts(network, 17_000, 1).datagram_fraction, 1.0);
+            assert_eq!(network.get_statistics(0).fallback_validators, []);
+        });
+    }
+}
+
+#[test]
+fn sustained_loss_moves_a_path_to_tcp_for_most_of_the_time() {
+    run_seeds(Path::default(), |network| {
+        network.links.topology.paths[0][1].loss_probability = 0.25;
+        assert!(send_on_flows(network, &[(0, 1)], 50_000, 200).datagram_fraction < 0.25);
+    });
+}
+
+#[test]
+fn a_delay_of_both_transports_changes_neither_the_choice_nor_the_rate() {
+    run_seeds(Path::default(), |network| {
+        change_paths(network, |path| path.delay = 2 * DELAY);
+        send_bursts(network, 17_000, 20);
+        let result = send_bursts(network, 17_000, 40);
+        assert!(result.datagram_fraction == 1.0 && result.repair_count == 0 && result.p90_ms <= 152);
+    });
+}
+
+#[test]
+fn a_nat_rebinding_costs_one_repair_in_either_direction() {
+    for flow in [(0, 1), (1, 0)] {
+        run_seeds(Path::default(), |network| {
+            network.nodes[0].port += 1;
+            assert!(send_on_flows(network, &[flow], 17_000, 4).repair_count <= 2);
+            let result = send_on_flows(network, &[flow], 17_000, 10);
+            assert!(result.datagram_fraction == 1.0 && result.repair_count == 0);
+        });
+    }
+}
+
+#[test]
+fn an_idle_path_sends_one_keepalive_in_25_seconds() {
+    run_seeds(Path::default(), |network| {
+        network.packet_count = 0;
+        network.run_until(network.get_time() + Duration::from_secs(100));
+        assert_eq!(network.packet_count, 4 * PEER_COUNT);
+    });
+}
+
+#[test]
+fn a_paused_peer_costs_one_repetition_and_is_no_fallback() {
+    run_seeds(Path::default(), |network| {
+        network.nodes[1].paused_until = network.get_time() + 60 * INTERVAL;
+        send_bursts(network, 17_000, 59);
+        assert_eq!(network.get_statistics(0).fallback_validators, []);
+        send_bursts(network, 17_000, 2);
+        assert_eq!(send_bursts(network, 17_000, 4).datagram_fraction, 1.0);
+        let statistics = network.get_statistics(0);
+        assert_eq!((statistics.datagram_repairs, statistics.datagram_fallbacks), (1, 0));
+    });
+}
