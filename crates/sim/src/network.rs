@@ -1,9 +1,10 @@
 //! Delay, loss, duplication, reordering and partitions.
 
-use std::{rc::Rc, sync::OnceLock};
+use std::{rc::Rc, sync::OnceLock, time::Duration};
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
+use tiercert_network::{Priority, testing::VirtualNetwork};
 use tiercert_protocol::Message;
 use tiercert_types::Statement;
 
@@ -125,6 +126,9 @@ pub struct Network {
     pub bulk_bytes_per_second: Option<u64>,
     /// By sender.
     pub uplinks: Vec<Uplink>,
+    /// Carries the messages as packets, with the real pacer, parity and repair. Its nodes are the processes. Its
+    /// topology replaces the delays, rates, holds and duplicates here, and its paths outlast restarts.
+    pub packet_network: Option<VirtualNetwork>,
     /// By sender and recipient.
     links: Vec<Vec<Link>>,
 }
@@ -175,6 +179,7 @@ impl Network {
             conditions: Conditions::default(),
             drop_rules: Vec::new(),
             filter: None,
+            packet_network: None,
             bulk_bytes_per_second: None,
             uplinks: vec![Uplink::default(); regions.len()],
             links: regions.iter().map(build_links).collect(),
@@ -189,7 +194,7 @@ impl Network {
         self.links[sender][recipient].delay_us = delay_us;
     }
 
-    /// Returns the arrival times of the copies of one message, of which there are at most two.
+    /// Returns the arrival times of the copies of one message, at most two, or leaves it to `packet_network`.
     pub(crate) fn draw_arrivals(
         &mut self,
         rng: &mut impl Rng,
@@ -209,6 +214,15 @@ impl Network {
                     && rule.recipients.contains(&recipient)
             });
         if is_dropped || rng.random_bool(loss_probability) {
+            return [None; 2];
+        }
+        if let Some(network) = &mut self.packet_network {
+            let priority = match message {
+                Message::Final { .. } => Priority::Stored,
+                _ if message.is_bulk() => Priority::Bulk,
+                _ => Priority::Control,
+            };
+            network.send_message(Duration::from_micros(now_us), (sender, recipient), bytes.clone(), priority);
             return [None; 2];
         }
         let earliest_us =

@@ -3,6 +3,7 @@
 mod connections;
 mod hosts;
 mod outputs;
+mod packets;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -222,7 +223,11 @@ impl Simulation {
         while self.checker.violation.is_none() {
             let event_us = self.queue.first_key_value().map_or(u64::MAX, |((time_us, _), _)| *time_us);
             let attack_us = self.adversary.attack_at_us.max(self.now_us);
-            self.now_us = event_us.min(attack_us).min(end_us);
+            let next_us = event_us.min(attack_us).min(end_us);
+            if self.run_packet_network(next_us) {
+                continue;
+            }
+            self.now_us = next_us;
             self.checker.now_us = self.now_us;
             if event_us <= self.now_us {
                 match *self.queue.pop_first().expect("event_us is finite").1 {

@@ -20,6 +20,7 @@ mod outages;
 mod overlay;
 mod overload;
 mod pacemaker;
+mod packets;
 mod parameters;
 mod pending_depth;
 mod readiness;
