@@ -84,7 +84,7 @@ impl Network {
         self.engine.borrow_mut().flush();
     }
 
-    /// Blocks until [`Self::try_next_event`] may have work, the waker is used, or `deadline` has passed.
+    /// Blocks until [`Self::try_next_event`] has an event, the waker is used, or `deadline` has passed.
     pub fn wait_for_work(&mut self, deadline: Instant) {
         self.engine.get_mut().wait_for_work(deadline);
     }

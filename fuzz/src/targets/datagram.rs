@@ -11,7 +11,7 @@ use std::{
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use tiercert_network::{
     NetworkStatistics, Priority,
-    testing::{DatagramTransport, Limits, Output, Route},
+    testing::{DatagramTransport, Limits, Route},
 };
 use tiercert_types::ValidatorIndex;
 
@@ -70,8 +70,8 @@ fn run_chunk(transport: &mut DatagramTransport, chunk: &[u8], now: &mut Instant)
             chunks.push([&[5], &header[8..], frames].concat());
         }
     }
-    let outputs = Vec::from_iter(std::iter::from_fn(|| transport.take_output()));
-    (chunks, outputs.iter().any(|output| matches!(output, Output::Message { .. })))
+    while transport.take_output().is_some() {}
+    (chunks, !transport.take_messages().is_empty())
 }
 
 impl Target for DatagramTarget {
@@ -97,6 +97,9 @@ impl Target for DatagramTarget {
             has_delivered |= run_chunk(&mut transport, chunk, &mut now).1;
         }
         transport.remove_path(0);
+        while transport.has_messages() {
+            transport.take_messages();
+        }
         let mut statistics = NetworkStatistics::default();
         transport.add_statistics(&mut statistics, now);
         assert_eq!(statistics.buffered_bytes, 0);

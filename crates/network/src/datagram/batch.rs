@@ -10,6 +10,8 @@ pub const ID_BYTES: usize = 16;
 pub const LENGTH_BYTES: usize = 4;
 pub const MAX_BODY_BYTES: usize = (2 << 20) + (256 << 10);
 pub const MAX_MESSAGE_COUNT: usize = 256;
+/// Control messages share a batch up to this size.
+pub const MAX_SHARED_BYTES: usize = 16 << 10;
 /// The processes of one validator whose batches are remembered.
 const MAX_INSTANCES: usize = 4;
 /// Beyond this many gaps in the sequence numbers, the oldest counts as delivered.
@@ -39,15 +41,39 @@ pub fn append_message(body: &mut Vec<u8>, message: &[u8]) {
     body.put_slice(message);
 }
 
-/// Ends at a malformed length. A small message is copied, so that it does not retain a much larger body.
-pub fn split_messages(mut body: Bytes) -> impl Iterator<Item = Bytes> {
-    let body_bytes = body.len();
-    let take_message = move || {
-        let length = body.try_get_u32().ok()? as usize;
-        let message = (length <= body.len()).then(|| body.split_to(length))?;
-        Some(if 2 * length < body_bytes { Bytes::copy_from_slice(&message) } else { message })
-    };
-    std::iter::from_fn(take_message).take(MAX_MESSAGE_COUNT)
+/// The messages of a body. It ends at a malformed length.
+#[derive(Default)]
+pub struct Messages {
+    remainder: Bytes,
+    body_bytes: usize,
+    remaining_count: usize,
+}
+
+impl Messages {
+    pub fn new(body: Bytes) -> Self {
+        let remaining_count = if body.len() > MAX_SHARED_BYTES { 1 } else { MAX_MESSAGE_COUNT };
+        Self { body_bytes: body.len(), remainder: body, remaining_count }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.remainder.is_empty()
+    }
+}
+
+impl Iterator for Messages {
+    type Item = Bytes;
+
+    /// A small message is copied, so that it does not retain a much larger body.
+    fn next(&mut self) -> Option<Bytes> {
+        let mut remainder = std::mem::take(&mut self.remainder);
+        let length = remainder.try_get_u32().ok()? as usize;
+        let message = (length <= remainder.len()).then(|| remainder.split_to(length))?;
+        self.remaining_count -= 1;
+        if self.remaining_count > 0 && !remainder.is_empty() {
+            self.remainder = remainder;
+        }
+        Some(if 2 * length < self.body_bytes { Bytes::copy_from_slice(&message) } else { message })
+    }
 }
 
 /// The batches of one peer that were delivered, by datagrams or over TCP.
@@ -123,7 +149,8 @@ mod tests {
 
     #[test]
     fn a_body_yields_a_bounded_number_of_messages_up_to_a_malformed_length() {
-        assert_eq!(split_messages(vec![0; 1 << 20].into()).count(), MAX_MESSAGE_COUNT);
-        assert_eq!(Vec::from_iter(split_messages(Bytes::from_static(b"\0\0\0\x01a\0\0\0\x02b"))), ["a"]);
+        assert_eq!(Messages::new(vec![0; MAX_SHARED_BYTES].into()).count(), MAX_MESSAGE_COUNT);
+        assert_eq!(Messages::new(vec![0; 1 << 20].into()).count(), 1);
+        assert_eq!(Vec::from_iter(Messages::new(Bytes::from_static(b"\0\0\0\x01a\0\0\0\x02b"))), ["a"]);
     }
 }

@@ -13,7 +13,7 @@ use super::batch::{BatchId, ID_BYTES, MAX_BODY_BYTES};
 /// The space for frames in one packet.
 pub const MAX_FRAME_BYTES: usize = 1200;
 /// With the frame's type.
-const HEADER_BYTES: usize = 1 + ID_BYTES + 4 + 1 + 2;
+const HEADER_BYTES: usize = 1 + ID_BYTES + 4 + 2;
 pub const MAX_SHARD_BYTES: usize = MAX_FRAME_BYTES - HEADER_BYTES;
 /// Coding time per byte grows with the parity count, and so with the size of a group.
 const MAX_DATA_COUNT: usize = 32;
@@ -21,7 +21,6 @@ pub const MAX_PARITY_COUNT: usize = 5;
 /// The parity keeps the share of batches that need a repair below `MAX_FAILURE_RATE` at this packet loss rate.
 pub const DESIGN_LOSS_RATE: f64 = 0.01;
 const MAX_FAILURE_RATE: f64 = 0.001;
-const MAX_CACHED_CODECS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -76,7 +75,6 @@ impl Fragment {
     pub fn encode(&self, output: &mut Vec<u8>) {
         self.id.encode(output);
         output.put_u32(self.layout.body_bytes as u32);
-        output.put_u8(self.layout.parity_count as u8);
         output.put_u16(self.index as u16);
         output.put_slice(&self.shard);
     }
@@ -84,10 +82,8 @@ impl Fragment {
     pub fn decode(mut input: Bytes) -> Option<Self> {
         let id = BatchId::decode(&mut input)?;
         let body_bytes = input.try_get_u32().ok()? as usize;
-        let parity_count = usize::from(input.try_get_u8().ok()?);
         let index = usize::from(input.try_get_u16().ok()?);
-        let is_valid = (1..=MAX_BODY_BYTES).contains(&body_bytes) && parity_count <= MAX_PARITY_COUNT;
-        let layout = is_valid.then(|| Layout::new(body_bytes, parity_count))?;
+        let layout = (1..=MAX_BODY_BYTES).contains(&body_bytes).then(|| Layout::choose(body_bytes))?;
         (index < layout.get_fragment_count() && input.len() == layout.shard_bytes).then_some(Self {
             id,
             layout,
@@ -97,28 +93,26 @@ impl Fragment {
     }
 }
 
-/// The codecs by data count and parity count. Creating one inverts a matrix.
+/// The codecs by data count and parity count. Creating one inverts a matrix. `Layout::choose` yields under 80.
 #[derive(Default)]
 pub struct Codecs(HashMap<(usize, usize), ReedSolomon>);
 
 impl Codecs {
     fn get_codec(&mut self, layout: Layout) -> &ReedSolomon {
         let key = (layout.data_count, layout.parity_count);
-        if self.0.len() >= MAX_CACHED_CODECS && !self.0.contains_key(&key) {
-            self.0.clear();
-        }
         self.0.entry(key).or_insert_with(|| ReedSolomon::new(key.0, key.1).expect("both counts are 1 to 32"))
     }
 
     /// Returns the shards of one group of `body`, parity last.
     pub fn encode_group(&mut self, layout: Layout, body: &[u8], group_index: usize) -> Vec<Bytes> {
+        if layout.data_count == 1 {
+            return vec![Bytes::copy_from_slice(body); layout.get_group_length()];
+        }
         let mut groups = body.chunks(layout.data_count * layout.shard_bytes);
         let mut buffer = groups.nth(group_index).unwrap_or_default().to_vec();
         buffer.resize(layout.get_group_length() * layout.shard_bytes, 0);
-        if layout.parity_count > 0 {
-            let shards: Vec<_> = buffer.chunks_mut(layout.shard_bytes).collect();
-            self.get_codec(layout).encode(shards).expect("the shards match the codec");
-        }
+        let shards: Vec<_> = buffer.chunks_mut(layout.shard_bytes).collect();
+        self.get_codec(layout).encode(shards).expect("the shards match the codec");
         let mut buffer = Bytes::from(buffer);
         (0..layout.get_group_length()).map(|_| buffer.split_to(layout.shard_bytes)).collect()
     }

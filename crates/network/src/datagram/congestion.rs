@@ -16,7 +16,6 @@ use std::{
 use tiercert_types::ValidatorIndex;
 
 use super::{
-    batch::BatchId,
     coding::{DESIGN_LOSS_RATE, MAX_PARITY_COUNT},
     packet::PACKET_BYTES,
 };
@@ -50,8 +49,6 @@ const MIN_QUEUE_TIME: Duration = Duration::from_millis(100);
 /// The least duration over which outcomes are counted together.
 pub const SAMPLE_TIME: Duration = Duration::from_millis(500);
 pub const MIN_SAMPLE_PACKETS: usize = 32;
-/// The least number of gaps between packets that make a report.
-const MIN_REPORTED_GAPS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -144,6 +141,9 @@ struct Decrease {
     previous_rate: f64,
     /// The rate after it, as a fraction of the capacity, so that it follows a change of the capacity.
     fraction: f64,
+    /// When most peers last lost packets, and the rate that was delivered then: by the earlier cuts, and with this one.
+    previous_bottleneck: Option<(Instant, f64)>,
+    bottleneck: Option<(Instant, f64)>,
     /// The sample that caused it, with the later outcomes of packets that were sent before it.
     sample: Sample,
 }
@@ -158,8 +158,7 @@ pub struct Pacer {
     /// proposal minutes later.
     expires_at: Instant,
     capacity: f64,
-    /// When most peers last lost packets, and the rate that was delivered then.
-    delivered_rate: Option<(Instant, f64)>,
+    pub path_count: usize,
     sample: Sample,
 }
 
@@ -171,7 +170,7 @@ impl Pacer {
             reports: VecDeque::new(),
             expires_at: now,
             capacity: MAX_RATE,
-            delivered_rate: None,
+            path_count: 0,
             sample: Sample::default(),
         }
     }
@@ -230,7 +229,16 @@ impl Pacer {
         if is_congested {
             self.extend_estimate(now);
             let (previous_rate, sample) = (self.get_rate(now), std::mem::take(&mut self.sample));
-            self.decrease = Some(Decrease { time: now, previous_rate, fraction: 1.0, sample });
+            let bottleneck = self.decrease.take().and_then(|decrease| decrease.bottleneck);
+            let bottleneck = bottleneck.filter(|&(time, _)| now < time + BOTTLENECK_LIFETIME);
+            self.decrease = Some(Decrease {
+                time: now,
+                previous_rate,
+                fraction: 1.0,
+                previous_bottleneck: bottleneck,
+                bottleneck,
+                sample,
+            });
             self.update_decrease();
             tracing::debug!(rate = self.get_rate(now), self.capacity, "congestion lowered the datagram rate");
         }
@@ -250,22 +258,28 @@ impl Pacer {
             && (total.delayed_count * PACKET_BYTES) as f64 >= queue_bytes
     }
 
-    /// Derives the depth of the latest cut from its sample.
+    /// Derives the depth of the latest cut from its sample. Later outcomes can withdraw what the first ones showed.
     fn update_decrease(&mut self) {
-        let Some(Decrease { time, previous_rate, fraction, sample }) = &mut self.decrease else { return };
-        let mut rate = DECREASE_FACTOR * *previous_rate;
+        let Some(Decrease { time, previous_rate, fraction, previous_bottleneck, bottleneck, sample }) =
+            &mut self.decrease
+        else {
+            return;
+        };
+        let (mut rate, lossy_count) = (DECREASE_FACTOR * *previous_rate, sample.count_lossy_peers());
+        *bottleneck = *previous_bottleneck;
         if sample.is_loss_shared() {
             let delivered_part =
                 sample.total.acknowledged_count as f64 / sample.total.get_packet_count() as f64;
             let delivered_rate = delivered_part.max(MIN_CAPACITY_FRACTION) * *previous_rate;
-            self.delivered_rate = Some((*time, delivered_rate.max(get_min_capacity(sample.peers.len()))));
+            if lossy_count >= MIN_PEER_COUNT.min(self.path_count) {
+                *bottleneck = Some((*time, delivered_rate.max(get_min_capacity(lossy_count))));
+            }
             rate = DECREASE_FACTOR * delivered_rate;
         }
-        if sample.count_lossy_peers() >= MIN_PEER_COUNT.max(sample.peers.len() / 3) {
+        if lossy_count >= MIN_PEER_COUNT.max(sample.peers.len() / 3) {
             self.expires_at = self.expires_at.max(*time + BOTTLENECK_LIFETIME);
         }
-        self.delivered_rate.take_if(|(measured_at, _)| *measured_at + BOTTLENECK_LIFETIME < *time);
-        let usable_rate = self.delivered_rate.map_or(self.capacity, |(_, rate)| rate.min(self.capacity));
+        let usable_rate = bottleneck.map_or(self.capacity, |(_, rate)| rate.min(self.capacity));
         *fraction = rate.max(MIN_CAPACITY_FRACTION * usable_rate) / self.capacity;
     }
 
@@ -289,36 +303,6 @@ impl Pacer {
     }
 }
 
-/// Measures the arrival rate within trains. It uses the kernel's timestamps, which a busy process does not distort.
-#[derive(Default)]
-pub struct TrainMeter {
-    /// The train and the arrival time of the last fragment.
-    previous: Option<((BatchId, usize), Instant)>,
-    gap_count: usize,
-    byte_count: usize,
-    duration: Duration,
-}
-
-impl TrainMeter {
-    pub fn record_fragment(&mut self, id: BatchId, index: usize, packet_bytes: usize, arrival: Instant) {
-        let train = (id, index / TRAIN_LENGTH);
-        if let Some((previous_train, previous_arrival)) = self.previous.replace((train, arrival))
-            && previous_train == train
-            && 2 * packet_bytes > PACKET_BYTES
-        {
-            self.gap_count += 1;
-            self.byte_count += packet_bytes;
-            self.duration += arrival - previous_arrival;
-        }
-    }
-
-    /// Returns the bytes a second since the last call, if enough packets have arrived.
-    pub fn take_rate(&mut self) -> Option<u32> {
-        let Self { gap_count, byte_count, duration, .. } = std::mem::take(self);
-        (gap_count >= MIN_REPORTED_GAPS).then(|| (byte_count as f64 / duration.as_secs_f64()) as u32)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -337,6 +321,23 @@ mod tests {
     }
 
     #[test]
+    fn a_minority_that_reports_its_losses_first_or_alone_leaves_a_quarter_of_the_rate() {
+        for (lossy_count, peer_count) in [(1, 1), (2, 3), (3, 12)] {
+            let mut now = Instant::now();
+            let mut pacer = Pacer { path_count: 12, ..Pacer::new(now) };
+            for _ in 0..10 {
+                let sent_at = now;
+                now += SAMPLE_TIME;
+                for peer in (0..peer_count).flat_map(|peer| [peer; 70]) {
+                    let outcome = if peer < lossy_count { Outcome::Lost } else { Outcome::Delivered };
+                    pacer.record_outcome(ValidatorIndex(peer), outcome, sent_at, now);
+                }
+            }
+            assert_eq!(pacer.get_rate(now), MAX_RATE / 4.0);
+        }
+    }
+
+    #[test]
     fn a_minority_of_peers_leaves_a_quarter_of_the_rate() {
         let mut now = Instant::now();
         let mut pacer = Pacer::new(now);
@@ -351,17 +352,5 @@ mod tests {
         let admits = |priority, backlog_bytes| pacer.admits_priority(priority, backlog_bytes, now);
         assert!(admits(Priority::Bulk, 15_000_000) && !admits(Priority::Bulk, 21_000_000));
         assert!(admits(Priority::Control, 21_000_000));
-    }
-
-    #[test]
-    fn the_meter_ignores_the_pauses_between_trains() {
-        let (mut meter, id) = (TrainMeter::default(), BatchId { instance_id: 0, sequence: 0 });
-        let start = Instant::now();
-        for index in 0..3 * TRAIN_LENGTH {
-            let arrival = start + Duration::from_millis((index + 100 * (index / TRAIN_LENGTH)) as u64);
-            meter.record_fragment(id, index, 1000, arrival);
-        }
-        assert!(meter.take_rate().is_some_and(|rate| rate.abs_diff(1_000_000) <= 1));
-        assert_eq!(meter.take_rate(), None);
     }
 }

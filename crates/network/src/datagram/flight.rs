@@ -12,6 +12,8 @@ use super::{acknowledgement::Acknowledgement, congestion::Outcome};
 
 /// What a packet is allowed beyond 1.25 round trips: the delay of the acknowledgement, and a queue.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+/// Bounds the timeouts that a peer can cause by answering late.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(4);
 /// The most that slow responses add to the timeout.
 const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
 /// A reordered packet that misses one acknowledgement is in the next, up to this much later.
@@ -87,15 +89,18 @@ impl Flight {
     ) -> Option<u64> {
         let (newest_number, mut outcome, mut race) =
             (acknowledgement.newest_number, Outcome::Delivered, None);
-        if self.newest_acknowledged.is_none_or(|(number, _)| number < newest_number)
-            && let Ok(index) = self.packets.binary_search_by_key(&newest_number, |packet| packet.number)
-        {
-            let sent_at = self.packets[index].sent_at;
-            let round_trip = (arrival - sent_at).saturating_sub(acknowledgement.delay);
-            if round_trip > self.record_sample(round_trip, now - sent_at, now) + MAX_EXTRA_DELAY {
+        let covered_count = self.packets.partition_point(|packet| packet.number <= newest_number);
+        let SentPacket { number, sent_at, .. } =
+            *self.packets.range(..covered_count).rfind(|packet| acknowledgement.contains(packet.number))?;
+        if self.newest_acknowledged.is_none_or(|(previous_number, _)| previous_number < number) {
+            let response_time = (now - sent_at).min(MAX_ROUND_TRIP);
+            let round_trip = (arrival - sent_at).saturating_sub(acknowledgement.delay).min(MAX_ROUND_TRIP);
+            if number == newest_number
+                && round_trip > self.record_sample(round_trip, response_time, now) + MAX_EXTRA_DELAY
+            {
                 outcome = Outcome::Delayed;
             }
-            (self.newest_acknowledged, self.timed_out_at) = (Some((newest_number, now - sent_at)), None);
+            (self.newest_acknowledged, self.timed_out_at) = (Some((number, response_time)), None);
             self.min_timeout_at = Some(arrival + TIMEOUT_MARGIN);
         }
         for packet in self.packets.iter_mut().take_while(|packet| packet.number <= newest_number) {
@@ -111,7 +116,7 @@ impl Flight {
 
     /// Updates the estimates as in RFC 6298, and returns the least round trip.
     fn record_sample(&mut self, round_trip: Duration, response_time: Duration, now: Instant) -> Duration {
-        if self.newest_acknowledged.is_none() {
+        if self.min_round_trip.is_none() {
             (self.round_trip, self.response_time) = (round_trip, response_time);
         }
         self.round_trip = (7 * self.round_trip + round_trip) / 8;

@@ -5,13 +5,16 @@
 //! Messages travel in batches. A batch that its parity does not save has its lost fragments sent once more, and
 //! then goes over TCP. The receiver delivers each batch once, whichever way it arrives.
 //!
-//! The caller passes in messages, packets and the time, and takes out each [`Transmit`] and [`Output`].
+//! The caller passes in messages, packets and the time, and takes out each message, [`Transmit`] and [`Output`].
 
 mod acknowledgement;
 mod batch;
 mod coding;
 mod congestion;
+#[cfg(test)]
+mod faulty_peer_tests;
 mod flight;
+mod meter;
 mod outgoing;
 mod packet;
 mod reassembly;
@@ -29,17 +32,18 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use tiercert_types::ValidatorIndex;
 
-pub use self::packet::PathSecret;
 use self::{
     acknowledgement::{Acknowledgement, ReceiveWindow},
     coding::Codecs,
-    congestion::{Pacer, TrainMeter},
+    congestion::Pacer,
     flight::Flight,
+    meter::TrainMeter,
     outgoing::{BatchQueue, OutgoingBatch},
     packet::{Cipher, PathTag},
     reassembly::Reassembly,
     selection::Selector,
 };
+pub use self::{batch::Messages, packet::PathSecret};
 use crate::{NetworkStatistics, Priority, limits::Limits};
 
 /// The key of the TCP connection to which a path belongs.
@@ -55,7 +59,7 @@ const KEEPALIVE_RESOLUTION_US: u64 = 12_500_000;
 #[derive(Clone, Copy)]
 pub struct Route {
     pub local: IpAddr,
-    /// Its port follows the peer's packets. Its host stays that of the TCP connection, so that a peer cannot
+    /// The acceptor's port follows the dialler's packets. The host stays that of the TCP connection, so that a peer cannot
     /// direct packets to a third party.
     pub remote: SocketAddr,
 }
@@ -68,27 +72,24 @@ pub struct Transmit {
 }
 
 pub enum Output {
-    Message {
-        path_id: PathId,
-        from: ValidatorIndex,
-        bytes: Bytes,
-    },
     /// A batch that must go over TCP, to the peer's `handle_stream_batch`.
-    Fallback {
-        peer: ValidatorIndex,
-        priority: Priority,
-        due: Instant,
-        bytes: Bytes,
-    },
+    Fallback { peer: ValidatorIndex, priority: Priority, due: Instant, bytes: Bytes },
     /// A probe that must go over the path's TCP connection, to the peer's `handle_stream_probe`. The peer's reply
     /// goes to `handle_stream_reply`.
-    StreamProbe {
-        path_id: PathId,
-        race_id: u64,
-    },
+    StreamProbe { path_id: PathId, race_id: u64 },
     /// The path has settled on TCP, though this side has sent packets.
-    PathFailed {
-        peer: ValidatorIndex,
+    PathFailed { peer: ValidatorIndex },
+}
+
+/// What a path sends without pacing. Each kind also serves as the ones before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum UrgentPacket {
+    /// An empty packet, as a keepalive, if nothing awaits one.
+    Acknowledgement,
+    /// An acknowledgement in two copies, because its loss would decide a race.
+    ProbeReply,
+    Probes {
+        race_id: u64,
     },
 }
 
@@ -99,6 +100,7 @@ struct Path {
     is_port_known: bool,
     is_dialer: bool,
     sent_at: Instant,
+    urgent_packet: Option<UrgentPacket>,
     cipher: Cipher,
     selector: Selector,
     is_failure_reported: bool,
@@ -134,8 +136,8 @@ pub struct DatagramTransport {
     early_packets: VecDeque<(SocketAddr, Vec<u8>, Instant)>,
     next_sequences: HashMap<ValidatorIndex, u64>,
     queue: BatchQueue,
-    /// Acknowledgements and probes, which are not paced.
-    urgent_transmits: VecDeque<Transmit>,
+    /// The paths that have an `urgent_packet`.
+    urgent_paths: VecDeque<PathId>,
     batch_count: u64,
     batch_bytes: usize,
     pacer: Pacer,
@@ -160,12 +162,12 @@ impl DatagramTransport {
             early_packets: VecDeque::new(),
             next_sequences: HashMap::default(),
             queue: BatchQueue::default(),
-            urgent_transmits: VecDeque::new(),
+            urgent_paths: VecDeque::new(),
             batch_count: 0,
             batch_bytes: 0,
             pacer: Pacer::new(now),
             codecs: Codecs::default(),
-            reassembly: Reassembly::new(2 * limits.lane_bytes, limits.datagram_bytes),
+            reassembly: Reassembly::new(limits.datagram_bytes),
             timers: BTreeSet::new(),
             origin: now,
             outputs: VecDeque::new(),
@@ -208,9 +210,9 @@ impl DatagramTransport {
         self.timers.first().map(|&(time, _)| time)
     }
 
-    /// Returns when `run_timers`, `take_transmit` or `take_output` has work.
+    /// Returns when `run_timers`, `take_transmit`, `take_messages` or `take_output` has work.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        if !(self.outputs.is_empty() && self.urgent_transmits.is_empty()) {
+        if !(self.outputs.is_empty() && self.urgent_paths.is_empty()) || self.has_messages() {
             return Some(now);
         }
         self.get_timer().into_iter().chain(self.find_next_train(now).map(|(time, _)| time)).min()
@@ -232,6 +234,7 @@ impl DatagramTransport {
             is_port_known: is_dialer,
             is_dialer,
             sent_at: now,
+            urgent_packet: None,
             cipher: Cipher::new(secret, is_dialer),
             selector: Selector::new(now),
             is_failure_reported: false,
@@ -247,6 +250,7 @@ impl DatagramTransport {
         let tag = path.cipher.receive_tag;
         self.path_ids.insert(tag, path_id);
         self.paths.insert(path_id, Box::new(path));
+        self.pacer.path_count = self.paths.len();
         let has_tag = |(_, bytes, _): &(_, Vec<u8>, _)| packet::read_tag(bytes) == Some(tag);
         while let Some(index) = self.early_packets.iter().position(has_tag) {
             let (source, mut bytes, arrival) = self.early_packets.remove(index).expect("the index was found");
@@ -260,6 +264,8 @@ impl DatagramTransport {
         self.abandon_batches(path_id);
         let Some(path) = self.paths.remove(&path_id) else { return };
         self.path_ids.remove(&path.cipher.receive_tag);
+        self.urgent_paths.retain(|&other| other != path_id);
+        self.pacer.path_count = self.paths.len();
         if let Some(time) = path.timer {
             self.timers.remove(&(time, path_id));
         }
@@ -285,10 +291,11 @@ impl DatagramTransport {
             self.abandon_batches(path_id);
         }
         if is_acknowledgement_due || is_keepalive_due {
-            self.send_acknowledgement(path_id, now);
+            self.queue_urgent_packet(path_id, UrgentPacket::Acknowledgement, now);
         }
         if let Some(race_id) = race_id {
-            self.send_probes(path_id, race_id, now);
+            self.queue_urgent_packet(path_id, UrgentPacket::Probes { race_id }, now);
+            self.outputs.push_back(Output::StreamProbe { path_id, race_id });
         }
         self.update_timer(path_id);
     }
@@ -307,7 +314,7 @@ impl DatagramTransport {
         let path = &self.paths[&path_id];
         let deadlines = [
             path.selector.get_deadline(),
-            path.window.deadline,
+            path.window.deadline.filter(|_| path.urgent_packet.is_none()),
             path.flight.get_deadline(),
             self.get_keepalive_time(path),
         ];

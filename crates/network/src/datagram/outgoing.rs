@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    batch::{self, BatchId, ID_BYTES, LENGTH_BYTES, MAX_MESSAGE_COUNT},
+    batch::{self, BatchId, ID_BYTES, LENGTH_BYTES, MAX_MESSAGE_COUNT, MAX_SHARED_BYTES},
     coding::{Codecs, Fragment, Layout},
     congestion::TRAIN_LENGTH,
 };
@@ -16,8 +16,6 @@ use crate::Priority;
 
 /// The memory of a batch besides its bytes.
 pub const BATCH_OVERHEAD_BYTES: usize = 512;
-/// Control messages share a batch up to this size.
-const MAX_SHARED_BYTES: usize = 16 << 10;
 
 /// The position of a batch in the send order: its due time, then a counter.
 pub type QueueKey = (Instant, u64);

@@ -107,7 +107,7 @@ impl Cipher {
         }
         let content = match input.try_get_u8() {
             Ok(FRAGMENT_TYPE) => Some(Content::Fragment(Fragment::decode(input)?)),
-            Ok(PROBE_TYPE) => Some(Content::Probe),
+            Ok(PROBE_TYPE) if frames.len() == MAX_FRAME_BYTES => Some(Content::Probe),
             Ok(_) => return None,
             Err(_) => None,
         };

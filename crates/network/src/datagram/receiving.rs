@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
 use super::{
-    DatagramTransport, Output, PathId,
-    batch::{self, BatchId},
+    DatagramTransport, PathId, UrgentPacket,
+    batch::{BatchId, Messages},
     get_path,
     packet::{self, Content, PACKET_BYTES, Packet},
 };
@@ -26,20 +26,23 @@ impl DatagramTransport {
     pub fn handle_packet(&mut self, source: SocketAddr, bytes: &mut [u8], arrival: Instant, now: Instant) {
         let Some(tag) = packet::read_tag(bytes).filter(|_| bytes.len() <= PACKET_BYTES) else { return };
         let Some(&path_id) = self.path_ids.get(&tag) else {
-            if self.early_packets.len() == MAX_EARLY_PACKETS {
-                self.early_packets.pop_front();
-            }
-            return self.early_packets.push_back((source, bytes.to_vec(), arrival));
+            return self.store_early_packet(source, bytes, arrival);
         };
-        let path = get_path(&mut self.paths, path_id);
-        let Some(Packet { number, acknowledgement, content }) = path.cipher.open_packet(bytes) else {
+        let (path_count, path) = (self.paths.len(), get_path(&mut self.paths, path_id));
+        let is_from_peer = source.ip().to_canonical() == path.route.remote.ip();
+        let Some(Packet { number, acknowledgement, content }) =
+            is_from_peer.then(|| path.cipher.open_packet(bytes)).flatten()
+        else {
             return;
         };
-        if source.ip().to_canonical() != path.route.remote.ip() || !path.window.insert_number(number) {
+        let is_refused = matches!(content, Some(Content::Fragment(_)))
+            && !self.reassembly.admit_fragment(path.peer, path_count, now);
+        if is_refused || !path.window.insert_number(number) {
             return;
         }
         path.received_at = now;
-        if path.window.is_highest(number)
+        if !path.is_dialer
+            && path.window.is_highest(number)
             && !(path.is_port_known && source.port() == path.route.remote.port())
         {
             path.route.remote.set_port(source.port());
@@ -65,35 +68,52 @@ impl DatagramTransport {
                 let deadline = (arrival + delay).max(now + Duration::from_millis(1));
                 path.window.schedule_acknowledgement(number, arrival, deadline);
                 if !is_single {
-                    path.meter.record_fragment(fragment.id, fragment.index, bytes.len(), arrival);
+                    path.meter.record_fragment(fragment.id.sequence, fragment.index, bytes.len(), arrival);
                 }
-                let body = self.reassembly.add_fragment(path.peer, fragment, &mut self.codecs);
-                for bytes in body.into_iter().flat_map(batch::split_messages) {
-                    self.outputs.push_back(Output::Message { path_id, from: path.peer, bytes });
-                    self.received_count += 1;
-                }
+                self.reassembly.add_fragment(path.peer, fragment, &mut self.codecs, now);
             }
-            Some(Content::Probe) => path.window.schedule_acknowledgement(number, arrival, now),
+            Some(Content::Probe) => {
+                path.window.schedule_acknowledgement(number, arrival, now);
+                self.queue_urgent_packet(path_id, UrgentPacket::ProbeReply, now);
+            }
             None => {}
         }
         self.resolve_packets(path_id, None, now);
         self.advance_path(path_id, now);
     }
 
+    fn store_early_packet(&mut self, source: SocketAddr, bytes: &[u8], arrival: Instant) {
+        if bytes.len() == PACKET_BYTES {
+            if self.early_packets.len() == MAX_EARLY_PACKETS {
+                self.early_packets.pop_front();
+            }
+            self.early_packets.push_back((source, bytes.to_vec(), arrival));
+        }
+    }
+
+    pub fn has_messages(&self) -> bool {
+        self.reassembly.count_ready_peers() > 0
+    }
+
+    /// Returns one message of each peer that has any, so that a flooding peer gets no more turns than another.
+    pub fn take_messages(&mut self) -> Vec<(ValidatorIndex, Bytes)> {
+        let messages = Vec::from_iter(
+            (0..self.reassembly.count_ready_peers()).filter_map(|_| self.reassembly.take_message()),
+        );
+        self.received_count += messages.len() as u64;
+        messages
+    }
+
     /// Returns the messages of a batch that arrived over TCP, unless they were already delivered.
-    pub fn handle_stream_batch(
-        &mut self,
-        peer: ValidatorIndex,
-        mut bytes: Bytes,
-    ) -> impl Iterator<Item = Bytes> + use<> {
+    pub fn handle_stream_batch(&mut self, peer: ValidatorIndex, mut bytes: Bytes) -> Messages {
         let is_new = BatchId::decode(&mut bytes).is_some_and(|id| self.reassembly.finish_batch(peer, id));
-        batch::split_messages(if is_new { bytes } else { Bytes::new() })
+        Messages::new(if is_new { bytes } else { Bytes::new() })
     }
 
     /// If the peer's UDP probes have not arrived with this one, a packet to it renews this side's NAT mapping.
     pub fn handle_stream_probe(&mut self, path_id: PathId, now: Instant) {
         if self.paths.get(&path_id).is_some_and(|path| now - path.received_at > ACKNOWLEDGEMENT_DELAY) {
-            self.send_acknowledgement(path_id, now);
+            self.queue_urgent_packet(path_id, UrgentPacket::Acknowledgement, now);
         }
     }
 

@@ -93,7 +93,7 @@ impl Selector {
     }
 
     /// Each lost race adds probes to the next, so that they outlast a burst of loss.
-    pub fn get_probe_count(&self) -> u32 {
+    pub fn get_probe_count(&self) -> usize {
         2 << self.lost_race_count.min(2)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use super::{
-    DatagramTransport, Output, PathId, Transmit,
+    DatagramTransport, Output, PathId, Transmit, UrgentPacket,
     batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES},
     coding::MAX_SHARD_BYTES,
     congestion::Outcome,
@@ -17,8 +17,6 @@ use crate::Priority;
 /// The least sleep of the pacer.
 const MIN_PAUSE_US: u64 = 500;
 const MAX_EXPECTED_REPORT_COUNT: usize = 8;
-/// Beyond this, which takes a full socket, the oldest is dropped.
-const MAX_URGENT_TRANSMITS: usize = 4096;
 
 impl DatagramTransport {
     /// Returns whether the path can take a message of `message_bytes` now.
@@ -31,19 +29,16 @@ impl DatagramTransport {
     ) -> bool {
         let Some(path) = self.paths.get(&path_id).filter(|path| path.is_usable(now)) else { return false };
         let body_bytes = LENGTH_BYTES + message_bytes;
-        // Bulk messages leave an eighth of each limit to control messages.
-        let is_within = |used_bytes: usize, max_bytes: usize| {
-            let reserved_bytes = if priority == Priority::Control { 0 } else { max_bytes / 8 };
-            used_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes + reserved_bytes <= max_bytes
-        };
+        // Bulk messages leave an eighth of the limit to control messages.
+        let reserved_bytes = if priority == Priority::Control { 0 } else { self.limits.lane_bytes / 8 };
         self.pacer.admits_priority(priority, self.queue.bulk_bytes, now)
             && body_bytes <= MAX_BODY_BYTES
             && ID_BYTES + body_bytes <= self.limits.message_bytes
-            && is_within(path.batch_bytes, self.limits.lane_bytes)
-            && is_within(self.batch_bytes, self.limits.datagram_bytes)
+            && path.batch_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes + reserved_bytes
+                <= self.limits.lane_bytes
     }
 
-    /// Requires `accepts_message`.
+    /// Requires `accepts_message`. At the limit for all paths, the one that holds most leaves its batches to TCP.
     pub fn enqueue(
         &mut self,
         path_id: PathId,
@@ -70,14 +65,22 @@ impl DatagramTransport {
         }
         path.batch_bytes += cost_bytes;
         self.batch_bytes += cost_bytes;
+        while self.batch_bytes > self.limits.datagram_bytes
+            && let Some((_, largest_id)) = self.paths.iter().map(|(&id, path)| (path.batch_bytes, id)).max()
+        {
+            self.abandon_batches(largest_id);
+        }
     }
 
-    /// Returns the next packets that are due, as far as the pacer allows.
+    /// Returns the next packets that are due, as far as the pacer allows: control, then urgent, then bulk.
     pub fn take_transmit(&mut self, now: Instant) -> Option<Transmit> {
-        self.urgent_transmits.pop_front().or_else(|| {
-            let (_, (path_id, sequence)) = self.find_next_train(now).filter(|&(time, _)| time <= now)?;
-            Some(self.seal_train(path_id, sequence, now))
-        })
+        let train = self.find_next_train(now).filter(|&(time, _)| time <= now).map(|(_, batch)| batch);
+        let is_control =
+            |(path_id, sequence)| self.paths[&path_id].batches[&sequence].priority == Priority::Control;
+        match train.filter(|&batch| self.urgent_paths.is_empty() || is_control(batch)) {
+            Some((path_id, sequence)) => Some(self.seal_train(path_id, sequence, now)),
+            None => self.urgent_paths.pop_front().map(|path_id| self.seal_urgent_packets(path_id, now)),
+        }
     }
 
     /// Returns when the next train may leave, with its path id and sequence number.
@@ -123,34 +126,37 @@ impl DatagramTransport {
         Transmit { route, packet_bytes: bytes.len() / packet_count, bytes }
     }
 
-    /// The packet is empty if nothing awaits an acknowledgement.
-    pub(super) fn send_acknowledgement(&mut self, path_id: PathId, now: Instant) {
-        let (path, mut bytes) = (get_path(&mut self.paths, path_id), Vec::with_capacity(128));
-        let acknowledgement = path.take_acknowledgement(now);
-        path.cipher.seal_packet(acknowledgement.as_ref(), None, &mut bytes);
-        self.push_urgent_transmit(path_id, bytes.len(), bytes, now);
-    }
-
-    pub(super) fn send_probes(&mut self, path_id: PathId, race_id: u64, now: Instant) {
-        let (path, mut bytes) = (get_path(&mut self.paths, path_id), Vec::new());
-        for _ in 0..path.selector.get_probe_count() {
-            let number = path.cipher.seal_packet(None, Some(&Content::Probe), &mut bytes);
-            path.flight.push_packet(number, SentContent::Probe { race_id }, now);
-        }
-        self.push_urgent_transmit(path_id, PACKET_BYTES, bytes, now);
-        self.outputs.push_back(Output::StreamProbe { path_id, race_id });
-    }
-
-    fn push_urgent_transmit(&mut self, path_id: PathId, packet_bytes: usize, bytes: Vec<u8>, now: Instant) {
+    pub(super) fn queue_urgent_packet(&mut self, path_id: PathId, packet: UrgentPacket, now: Instant) {
         let path = get_path(&mut self.paths, path_id);
-        path.sent_at = now;
         if path.is_port_known {
-            if self.urgent_transmits.len() == MAX_URGENT_TRANSMITS {
-                self.urgent_transmits.pop_front();
+            if path.urgent_packet.is_none() {
+                self.urgent_paths.push_back(path_id);
             }
-            self.sent_bytes += bytes.len() as u64;
-            self.urgent_transmits.push_back(Transmit { route: path.route, packet_bytes, bytes });
+            (path.urgent_packet, path.sent_at) = (path.urgent_packet.max(Some(packet)), now);
         }
+    }
+
+    fn seal_urgent_packets(&mut self, path_id: PathId, now: Instant) -> Transmit {
+        let (path, mut bytes) = (get_path(&mut self.paths, path_id), Vec::with_capacity(128));
+        let (packet_count, race_id) = match path.urgent_packet.take() {
+            Some(UrgentPacket::Probes { race_id }) => (path.selector.get_probe_count(), Some(race_id)),
+            Some(UrgentPacket::ProbeReply) => (2, None),
+            _ => (1, None),
+        };
+        let (acknowledgement, route) = (path.take_acknowledgement(now), path.route);
+        for _ in 0..packet_count {
+            let number = path.cipher.seal_packet(
+                acknowledgement.as_ref(),
+                race_id.and(Some(&Content::Probe)),
+                &mut bytes,
+            );
+            if let Some(race_id) = race_id {
+                path.flight.push_packet(number, SentContent::Probe { race_id }, now);
+            }
+        }
+        self.sent_bytes += bytes.len() as u64;
+        self.update_timer(path_id);
+        Transmit { route, packet_bytes: bytes.len() / packet_count, bytes }
     }
 
     pub(super) fn handle_outcome(&mut self, path_id: PathId, packet: SentPacket, now: Instant) {

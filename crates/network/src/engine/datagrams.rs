@@ -71,11 +71,10 @@ impl Engine {
         self.datagrams.accepts_message(id, priority, message_bytes, now).then_some(id)
     }
 
-    /// Keeps a connection open while its path is in use. A received message can outlast its connection.
+    /// Keeps a connection open while its path is in use.
     pub(super) fn record_path_activity(&mut self, id: SocketId, now: Instant) {
-        if let Some(connection) = self.connections.get_mut(id) {
-            (connection.has_carried_message, connection.active_at) = (true, now);
-        }
+        let connection = &mut self.connections[id];
+        (connection.has_carried_message, connection.active_at) = (true, now);
     }
 
     pub(super) fn schedule_datagrams(&mut self) {
@@ -86,20 +85,32 @@ impl Engine {
 
     pub(super) fn serve_datagrams(&mut self) {
         self.is_datagram_socket_scheduled = false;
-        if self.udp.read_packets(&mut self.datagrams) {
+        let has_later_timer = |time| self.timer_fired_for < Some(time) && time <= Instant::now();
+        if self.is_udp_readable || self.datagrams.get_timer().is_some_and(has_later_timer) {
+            self.is_udp_readable = self.udp.read_packets(&mut self.datagrams);
+        } else if let Some(expiry) = self.timer_fired_for {
+            self.datagrams.run_timers(expiry, Instant::now());
+        }
+        for (from, bytes) in self.datagrams.take_messages() {
+            if let Some(id) = self.find_primary(from) {
+                self.record_path_activity(id, self.polled_at);
+            }
+            self.events.push_back(Event::Message { from, bytes });
+        }
+        if self.is_udp_readable || self.datagrams.has_messages() {
             self.schedule_datagrams();
         }
         self.handle_datagram_outputs();
     }
 
-    /// Sends what is due, and gives the socket a turn if a timer has expired.
+    /// Sends what is due, and gives the socket a turn if a message waits or a timer has expired.
     pub(super) fn flush_datagrams(&mut self) {
         if self.udp.is_empty() {
             return;
         }
         let now = Instant::now();
         self.udp.write_packets(&mut self.datagrams, now);
-        if self.datagrams.get_timer().is_some_and(|time| time <= now) {
+        if self.datagrams.has_messages() || self.datagrams.get_timer().is_some_and(|time| time <= now) {
             self.schedule_datagrams();
         }
         self.handle_datagram_outputs();
@@ -108,10 +119,6 @@ impl Engine {
     fn handle_datagram_outputs(&mut self) {
         while let Some(output) = self.datagrams.take_output() {
             match output {
-                Output::Message { path_id, from, bytes } => {
-                    self.record_path_activity(path_id, Instant::now());
-                    self.events.push_back(Event::Message { from, bytes });
-                }
                 Output::Fallback { peer, priority, due, bytes } => {
                     if self.queues.has_capacity(peer, priority, bytes.len()) {
                         self.queue_payload(

@@ -36,7 +36,7 @@ use self::diagnosis::{Instance, WarningLimiter};
 use crate::{
     Error, Event, NetworkConfig, NetworkStatistics,
     control::{Control, Hello, list_parameters},
-    datagram::DatagramTransport,
+    datagram::{DatagramTransport, Messages},
     limits::{Limits, Timeouts},
     resolver::Resolver,
     send_queue::SendQueues,
@@ -85,6 +85,8 @@ struct Connection {
     pending_controls: Vec<Control>,
     /// The last keep-open state sent to the peer, or `None` if it must be sent again.
     announced_keep_open: Option<bool>,
+    /// The rest of the last batch that it carried.
+    batch: Messages,
     has_carried_message: bool,
     /// Whether its peer is likely to be needed again: either side has kept it open, or it replaces an idle one.
     is_recurring: bool,
@@ -175,6 +177,7 @@ pub struct Engine {
     /// Empty if datagrams are not in use.
     udp: UdpSockets,
     is_datagram_socket_scheduled: bool,
+    is_udp_readable: bool,
     /// Accepted connections that are not yet authenticated, oldest first.
     unauthenticated: VecDeque<SocketId>,
     connections: Slab<Connection>,
@@ -187,6 +190,8 @@ pub struct Engine {
     timers: BTreeSet<(Instant, Timer)>,
     timer_descriptor: OwnedFd,
     timer_armed_for: Option<Instant>,
+    /// The last such time that a poll has reported. That poll also reported all packets from before it.
+    timer_fired_for: Option<Instant>,
     sweep_at: Option<Instant>,
     read_scratch: Vec<u8>,
     write_scratch: Vec<u8>,
@@ -251,6 +256,7 @@ impl Engine {
             datagrams: Box::new(DatagramTransport::new(instance_id, limits, Instant::now())),
             udp: UdpSockets::default(),
             is_datagram_socket_scheduled: false,
+            is_udp_readable: false,
             unauthenticated: VecDeque::new(),
             connections: Slab::new(),
             peers: peers.collect(),
@@ -262,6 +268,7 @@ impl Engine {
             timers: BTreeSet::new(),
             timer_descriptor,
             timer_armed_for: None,
+            timer_fired_for: None,
             sweep_at: None,
             read_scratch: vec![0; MAX_READ_BYTES],
             write_scratch: Vec::new(),
@@ -322,12 +329,21 @@ impl Engine {
         self.collect_readiness(Some(Duration::ZERO));
     }
 
-    /// As `poll_sockets`, but without work it first blocks until there is some, or until `deadline`.
+    /// Drives the network until it has an event, `waker` is used, or `deadline` has passed. So an acknowledgement, a
+    /// part of a message or a handshake costs the caller no pass over its own state.
     pub fn wait_for_work(&mut self, deadline: Instant) {
-        let may_sleep = !self.is_woken && deadline > Instant::now() && self.prepare_to_sleep(Some(deadline));
-        // A timeout of `epoll_wait` would start and cancel a kernel timer in each call.
-        self.collect_readiness((!may_sleep).then_some(Duration::ZERO));
-        self.is_woken = false;
+        loop {
+            let may_sleep =
+                !self.is_woken && deadline > Instant::now() && self.prepare_to_sleep(Some(deadline));
+            // A timeout of `epoll_wait` would start and cancel a kernel timer in each call.
+            self.collect_readiness((!may_sleep).then_some(Duration::ZERO));
+            if std::mem::take(&mut self.is_woken) || deadline <= self.polled_at {
+                return;
+            }
+            if let Some(event) = self.poll_event() {
+                return self.events.push_front(event);
+            }
+        }
     }
 
     fn collect_readiness(&mut self, mut timeout: Option<Duration>) {
@@ -340,12 +356,18 @@ impl Engine {
             for event in &self.readiness_events {
                 let id = event.token().0;
                 let was_scheduled = match id {
-                    TIMER => true,
+                    TIMER => {
+                        self.timer_fired_for = self.timer_armed_for;
+                        true
+                    }
                     WAKER => {
                         self.is_woken = true;
                         self.ready.contains(&WAKER)
                     }
-                    DATAGRAMS => std::mem::replace(&mut self.is_datagram_socket_scheduled, true),
+                    DATAGRAMS => {
+                        self.is_udp_readable = true;
+                        std::mem::replace(&mut self.is_datagram_socket_scheduled, true)
+                    }
                     LISTENER => std::mem::replace(&mut self.is_listener_scheduled, true),
                     _ => {
                         // A child process holds closed sockets, and their registrations, until its `exec`.
@@ -431,6 +453,7 @@ impl Engine {
             is_dialed,
             pending_controls: vec![Control::Hello(self.hello)],
             announced_keep_open: Some(false),
+            batch: Messages::default(),
             has_carried_message: false,
             is_recurring: false,
             is_readable: !is_dialed,

@@ -89,7 +89,7 @@ impl Engine {
         }
         let connection = &mut self.connections[id];
         let session = connection.session.as_ref().expect("an open connection has a session");
-        let has_input = (has_message && session.get_buffered_bytes() > 0)
+        let has_input = (has_message && (session.get_buffered_bytes() > 0 || !connection.batch.is_empty()))
             || (connection.is_readable && !session.is_closed_by_peer);
         if session.is_closed_by_peer {
             self.close_connection(id);
@@ -124,6 +124,10 @@ impl Engine {
 
     /// Handles the buffered control frames up to the next message, and returns whether there was a message.
     fn deliver_message(&mut self, id: SocketId, from: ValidatorIndex) -> io::Result<bool> {
+        if let Some(bytes) = self.connections[id].batch.next() {
+            self.events.push_back(Event::Message { from, bytes });
+            return Ok(true);
+        }
         loop {
             let connection = &mut self.connections[id];
             let session = connection.session.as_mut().expect("an open connection has a session");
@@ -136,8 +140,9 @@ impl Engine {
                     connection.active_at = connection.stream_active_at;
                     (connection.has_carried_message, connection.drained_at) = (true, connection.active_at);
                     if is_batch {
-                        let messages = self.datagrams.handle_stream_batch(from, bytes);
-                        self.events.extend(messages.map(|bytes| Event::Message { from, bytes }));
+                        connection.batch = self.datagrams.handle_stream_batch(from, bytes);
+                        self.events
+                            .extend(connection.batch.next().map(|bytes| Event::Message { from, bytes }));
                     } else {
                         self.events.push_back(Event::Message { from, bytes });
                     }

@@ -328,11 +328,11 @@ impl VirtualNetwork {
                 self.send_packet(node, remote.ip().to_bits() as usize, Payload::Datagram { ports, bytes });
             }
         }
+        for (from, bytes) in self.nodes[node].transport.take_messages() {
+            self.arrivals.push((time, from.as_usize(), node, Arrival::Datagram(bytes)));
+        }
         while let Some(output) = self.nodes[node].transport.take_output() {
             match output {
-                Output::Message { from, bytes, .. } => {
-                    self.arrivals.push((time, from.as_usize(), node, Arrival::Datagram(bytes)))
-                }
                 Output::Fallback { peer, bytes, priority, .. } => {
                     self.send_frame(node, peer.as_usize(), Frame::Batch(bytes), priority)
                 }

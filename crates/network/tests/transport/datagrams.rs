@@ -46,7 +46,7 @@ async fn check_delivery(cluster: &mut Cluster, from: usize, to: usize, sizes: &[
 #[tokio::test]
 async fn control_and_bulk_between_regions_are_datagrams_and_the_rest_is_tcp() {
     let (mut cluster, _relay) = start_relayed(3, Conditions::default()).await;
-    let sizes = [0, 1, 1172, 1173, 5000, 37_628, 37_629, 170_000];
+    let sizes = [0, 1, 1173, 1174, 5000, 37_660, 37_661, 170_000];
     for (from, to) in [(0, 1), (1, 0), (0, 2)] {
         check_delivery(&mut cluster, from, to, &sizes).await;
     }
