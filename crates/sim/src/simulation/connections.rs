@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use super::{Event, Simulation};
+use super::{Event, Scheduled, Simulation};
 use crate::{Counters, MILLISECOND, ProcessId, costs, network::Packet};
 
 pub(super) struct Connection {
@@ -101,10 +101,19 @@ impl Simulation {
 
     fn transmit_packet(&mut self, process: ProcessId, peer: ProcessId, packet: &Rc<Packet>) {
         let (sender, delay_ms) = (self.processes[process].index, self.processes[process].faults.delay_ms);
-        let arrivals = self.network.draw_arrivals(&mut self.rng, self.now_us, (process, peer), packet);
+        let hosts = self.find_limited_hosts([process, peer], packet);
+        let sent_at_us =
+            hosts.map_or(self.now_us, |[host, _]| self.hosts[host].reserve_link(self.now_us, packet, false));
+        let arrivals = self.network.draw_arrivals(&mut self.rng, sent_at_us, (process, peer), packet);
         for arrival_us in arrivals.into_iter().flatten() {
-            let event = Event::Message { sender, packet: packet.clone() };
-            self.schedule(arrival_us + delay_ms * MILLISECOND, peer, event);
+            let (arrival_us, packet) = (arrival_us + delay_ms * MILLISECOND, packet.clone());
+            match hosts {
+                Some([_, host]) => self.push_scheduled(
+                    arrival_us,
+                    Scheduled::InboundLink { host, sender, recipient: peer, packet },
+                ),
+                None => self.schedule(arrival_us, peer, Event::Message { sender, packet }),
+            }
         }
     }
 }

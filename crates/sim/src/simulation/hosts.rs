@@ -1,4 +1,4 @@
-//! Machines whose cores and disk are shared by several processes.
+//! Machines whose cores, disk and link are shared by several processes.
 //!
 //! The threads of a host take time slices in round-robin order. A slice of a protocol thread is computed at its start,
 //! while the simulation's clock runs ahead by the cost of each operation. So its outputs leave at the right times.
@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::{Event, Scheduled, Simulation};
-use crate::{Counters, HostConfig, MILLISECOND, ProcessId, costs};
+use crate::{Counters, HostConfig, MILLISECOND, ProcessId, SECOND, costs, network::Packet};
 
 const TIME_SLICE_US: u64 = 3 * MILLISECOND;
 /// The latency of a sync on an idle disk.
@@ -32,6 +32,12 @@ pub struct Host {
     pub cpu_stalled_until_us: u64,
     /// No sync starts before this time.
     pub disk_stalled_until_us: u64,
+    /// Limits the blocks and transactions to other hosts, and likewise those from them. Other messages overtake them.
+    pub link_bytes_per_second: Option<u64>,
+    /// The bytes that have arrived under that limit.
+    pub received_bytes: u64,
+    /// For sending, and for receiving.
+    link_idle_at_us: [u64; 2],
     idle_core_count: usize,
     run_queue: VecDeque<Thread>,
     disk_idle_at_us: u64,
@@ -48,6 +54,9 @@ impl Host {
             disk_slowdown: 1.0,
             cpu_stalled_until_us: 0,
             disk_stalled_until_us: 0,
+            link_bytes_per_second: None,
+            received_bytes: 0,
+            link_idle_at_us: [0; 2],
             idle_core_count: config.cores_per_host,
             run_queue: VecDeque::new(),
             disk_idle_at_us: 0,
@@ -68,12 +77,29 @@ impl Host {
         self.disk_idle_at_us = self.disk_idle_at_us.max(self.disk_stalled_until_us).max(now_us) + service_us;
         self.disk_idle_at_us + scale_duration(SYNC_LATENCY_US, self.disk_slowdown)
     }
+
+    /// Returns the time at which `packet` has passed the link.
+    pub(super) fn reserve_link(&mut self, now_us: u64, packet: &Packet, is_inbound: bool) -> u64 {
+        let Some(rate) = self.link_bytes_per_second else { return now_us };
+        let (byte_count, idle_at_us) =
+            (packet.bytes.len() as u64, &mut self.link_idle_at_us[usize::from(is_inbound)]);
+        self.received_bytes += if is_inbound { byte_count } else { 0 };
+        *idle_at_us = now_us.max(*idle_at_us) + byte_count * SECOND / rate;
+        *idle_at_us
+    }
 }
 
 impl Simulation {
     /// Returns `None` without [`Config::hosts`](crate::Config::hosts).
     pub fn get_host_index(&self, process: ProcessId) -> Option<usize> {
         process.checked_rem(self.hosts.len())
+    }
+
+    /// Returns the hosts of `ends`, if `packet` passes a limited link between them.
+    pub(super) fn find_limited_hosts(&self, ends: [ProcessId; 2], packet: &Packet) -> Option<[usize; 2]> {
+        let hosts = [self.get_host_index(ends[0])?, self.get_host_index(ends[1])?];
+        let is_limited = hosts.iter().any(|&host| self.hosts[host].link_bytes_per_second.is_some());
+        (is_limited && hosts[0] != hosts[1] && packet.message.is_bulk()).then_some(hosts)
     }
 
     /// Holds `event` until the protocol thread of `process` gets a core.

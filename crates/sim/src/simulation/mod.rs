@@ -56,6 +56,7 @@ pub(crate) enum Event {
 enum Scheduled {
     Process { process: ProcessId, instance_id: u64, event: Event },
     Host { host: usize, preempted: Option<Thread> },
+    InboundLink { host: usize, sender: ValidatorIndex, recipient: ProcessId, packet: Rc<Packet> },
 }
 
 /// What a crash discards.
@@ -237,6 +238,10 @@ impl Simulation {
                         }
                     }
                     Scheduled::Host { host, preempted } => self.run_host(host, preempted),
+                    Scheduled::InboundLink { host, sender, recipient, packet } => {
+                        let end_us = self.hosts[host].reserve_link(self.now_us, &packet, true);
+                        self.schedule(end_us, recipient, Event::Message { sender, packet });
+                    }
                 }
             } else if attack_us <= self.now_us {
                 self.adversary.attack(&self.checker);
