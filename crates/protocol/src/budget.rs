@@ -122,7 +122,11 @@ impl Budget {
             FinalRequest { .. } | BlockRequest { .. } | StripeRequest { .. } => {
                 return Some(Account::Transfers);
             }
-            Progress(_) | Probe { .. } | ResendRequest { .. } | RecoveryRequest { .. } => {
+            Progress(_)
+            | HeightQuery { .. }
+            | Probe { .. }
+            | ResendRequest { .. }
+            | RecoveryRequest { .. } => {
                 return Some(Account::Requests);
             }
             _ => return None,

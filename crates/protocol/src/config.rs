@@ -62,6 +62,19 @@ impl Config {
         &self.topology.shards[self.shard].members
     }
 
+    pub fn get_cell_members(&self) -> &[ValidatorIndex] {
+        &self.topology.cells[self.topology.get_cell(self.index)].members
+    }
+
+    /// Whether `peer` is another validator of this region on the same host, and that host has cells of its own.
+    pub fn shares_host(&self, peer: ValidatorIndex) -> bool {
+        let topology = &self.topology;
+        peer != self.index
+            && topology.get_host(peer) == topology.get_host(self.index)
+            && topology.get_region(peer) == self.region
+            && topology.is_host_cell(topology.get_cell(self.index))
+    }
+
     pub fn is_shard_member(&self, validator: ValidatorIndex) -> bool {
         self.topology.get_shard(validator) == self.shard
     }

@@ -224,6 +224,8 @@ impl Ingress<'_> {
                 Message::FinalRequest { from_height, block_count }
             }
             Message::FinalAcknowledgement { from_height } => Message::FinalAcknowledgement { from_height },
+            Message::HeightQuery { height, reason } => Message::HeightQuery { height, reason },
+            Message::StoredHeights { first, last } => Message::StoredHeights { first, last },
             Message::BlockRequest { block_hash, ancestor_count } => {
                 Message::BlockRequest { block_hash, ancestor_count }
             }

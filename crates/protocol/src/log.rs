@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tiercert_types::Record;
+use tiercert_types::{Height, Record};
 
 use crate::interface::{Output, SyncId};
 
@@ -14,15 +14,22 @@ pub struct Log {
     outputs: VecDeque<Output>,
     requested_sync: SyncId,
     completed_sync: SyncId,
-    /// The bytes of final blocks that each outstanding sync covers, the oldest first.
-    syncing_bytes: VecDeque<usize>,
+    /// The bytes of final blocks that each outstanding sync covers, and their last height. The oldest is first.
+    syncs: VecDeque<(usize, Height)>,
     appended_bytes: usize,
+    appended_height: Height,
+    synced_height: Height,
 }
 
 impl Log {
+    pub fn new(tip_height: Height) -> Self {
+        Self { appended_height: tip_height, synced_height: tip_height, ..Self::default() }
+    }
+
     pub fn append(&mut self, record: Record) {
         if let Record::Final(stored) = &record {
             self.appended_bytes += stored.block.body.len();
+            self.appended_height = self.appended_height.max(stored.block.header.get_height());
         }
         self.outputs.push_back(Output::Append(record));
         if self.appended_bytes >= SYNC_INTERVAL_BYTES {
@@ -32,14 +39,16 @@ impl Log {
 
     pub fn request_sync(&mut self) -> SyncId {
         self.requested_sync += 1;
-        self.syncing_bytes.push_back(std::mem::take(&mut self.appended_bytes));
+        self.syncs.push_back((std::mem::take(&mut self.appended_bytes), self.appended_height));
         self.outputs.push_back(Output::Sync(self.requested_sync));
         self.requested_sync
     }
 
     pub fn handle_synced(&mut self, sync_id: SyncId) {
-        while self.completed_sync < sync_id && self.syncing_bytes.pop_front().is_some() {
-            self.completed_sync += 1;
+        while self.completed_sync < sync_id
+            && let Some((_, height)) = self.syncs.pop_front()
+        {
+            (self.completed_sync, self.synced_height) = (self.completed_sync + 1, height);
         }
     }
 
@@ -53,7 +62,12 @@ impl Log {
 
     /// The bytes of final blocks that wait for a requested sync.
     pub fn get_syncing_bytes(&self) -> usize {
-        self.syncing_bytes.iter().sum()
+        self.syncs.iter().map(|(byte_count, _)| byte_count).sum()
+    }
+
+    /// The height up to which all final blocks are durable.
+    pub fn get_synced_height(&self) -> Height {
+        self.synced_height
     }
 
     pub fn has_output(&self) -> bool {

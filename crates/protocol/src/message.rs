@@ -169,6 +169,24 @@ pub struct MergeRequest {
     pub recheck: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum QueryReason {
+    Repair,
+    /// The sender is behind. It asks its `parent` on the same host to announce each new block.
+    CatchUp {
+        parent: Option<ValidatorIndex>,
+    },
+}
+
+impl QueryReason {
+    pub fn get_parent(self) -> Option<ValidatorIndex> {
+        match self {
+            Self::Repair => None,
+            Self::CatchUp { parent } => parent,
+        }
+    }
+}
+
 /// How far the sender has come. The recipient answers with whatever it has beyond that.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
@@ -306,6 +324,16 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     /// Precedes the blocks that answer a `FinalRequest`, so that a slow answer differs from a lost request.
     FinalAcknowledgement {
         from_height: Height,
+    },
+    /// Asks for `StoredHeights`, if the recipient stores `height`.
+    HeightQuery {
+        height: Height,
+        reason: QueryReason,
+    },
+    /// The sender would serve the blocks from `first` through `last`.
+    StoredHeights {
+        first: Height,
+        last: Height,
     },
 }
 

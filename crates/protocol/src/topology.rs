@@ -134,6 +134,10 @@ impl Topology {
         self.placements[validator].cell as usize
     }
 
+    pub fn get_host(&self, validator: ValidatorIndex) -> usize {
+        self.placements[validator].host as usize
+    }
+
     pub fn is_host_cell(&self, cell: usize) -> bool {
         let members = &self.cells[cell].members;
         members.len() >= MIN_HOST_CELL_SIZE

@@ -96,7 +96,7 @@ impl Validator {
         let verifier = Verifier::new(config.clone(), node.scheme);
         let chain =
             Chain::restore(config.clone(), &durable_state, transaction_index, Damage::new(unindexed_heights));
-        let (mut rng, mut log) = (ChaCha8Rng::seed_from_u64(seed), Log::default());
+        let (mut rng, mut log) = (ChaCha8Rng::seed_from_u64(seed), Log::new(chain.get_full_height()));
         let mut context = Context::new(config.clone(), rng.random());
         context.set_time(now);
         Self {
@@ -375,13 +375,24 @@ impl Validator {
                 }
             }
             Message::FinalRequest { from_height, block_count } => {
-                if from_height.0 > 0 && from_height <= chain.get_full_height() {
+                let is_damaged = chain.damage.get_heights().contains(&from_height);
+                if from_height.0 > 0 && from_height <= chain.get_full_height() && !is_damaged {
                     outbox.send([sender], Message::FinalAcknowledgement { from_height });
                     outbox.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
                 }
             }
             Message::FinalAcknowledgement { from_height } => {
                 self.fetcher.handle_acknowledgement(sender, from_height)
+            }
+            Message::HeightQuery { height, reason } => self.fetcher.neighbours.handle_query(
+                (sender, height, reason),
+                chain,
+                &self.log,
+                context,
+                outbox,
+            ),
+            Message::StoredHeights { first, last } => {
+                self.fetcher.neighbours.handle_announcement(sender, first..=last, context)
             }
             Message::BlockRequest { block_hash, ancestor_count } => {
                 serve_blocks(sender, block_hash, ancestor_count, chain, outbox)
@@ -641,7 +652,7 @@ impl Validator {
             proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.context),
             missing: self.agreement.get_missing(),
         };
-        self.fetcher.poll(status, &self.chain, &self.log, &self.context, &mut self.outbox);
+        self.fetcher.poll(status, &self.chain, &mut self.log, &self.context, &mut self.outbox);
     }
 
     fn advance_recovery(&mut self) {

@@ -189,6 +189,16 @@ impl Chain {
         height <= self.get_full_height() || self.full_proofs.contains_key(&height)
     }
 
+    /// Whether `height` is full, or will be as soon as all lower heights are.
+    pub fn has_full_block(&self, height: Height) -> bool {
+        let proof = self.full_proofs.get(&height);
+        height <= self.get_full_height()
+            || proof.is_some_and(|proof| {
+                self.get_block(&proof.block_id.block_hash).is_some()
+                    && self.get_certificate(&proof.block_id.to_statement()).is_some()
+            })
+    }
+
     pub fn get_saved_certificate(&self) -> Option<&Verified<Certificate>> {
         self.saved.as_ref()
     }

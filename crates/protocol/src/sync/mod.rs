@@ -1,13 +1,16 @@
 //! Fetches what the chain lacks, and serves what peers lack. It needs no keys.
 
 mod history;
+mod host_tree;
+mod neighbours;
 mod pending;
 mod repair;
+mod transfers;
 
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
-use self::{history::HistoryFetcher, pending::PendingFetcher, repair::Repair};
-pub use self::{history::StoredBlock, pending::ViewStatus};
+use self::{history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher, repair::Repair};
+pub use self::{pending::ViewStatus, transfers::StoredBlock};
 use crate::{
     chain::Chain,
     log::Log,
@@ -20,6 +23,7 @@ pub struct Fetcher {
     pending: PendingFetcher,
     history: HistoryFetcher,
     repair: Repair,
+    pub neighbours: Neighbours,
 }
 
 impl Fetcher {
@@ -41,7 +45,13 @@ impl Fetcher {
         chain: &Chain,
         context: &Context,
     ) {
-        self.history.record_arrival(sender, height, chain, context);
+        let is_damaged = chain.damage.get_heights().contains(&height);
+        if is_damaged || self.repair.transfers.is_requested_from(sender, height) {
+            self.repair.transfers.record_arrival(sender, height, !is_damaged, context);
+        } else {
+            let is_duplicate = !self.history.lacks(height, chain);
+            self.history.transfers.record_arrival(sender, height, is_duplicate, context);
+        }
     }
 
     pub fn handle_stored_block(
@@ -53,15 +63,16 @@ impl Fetcher {
         context: &Context,
     ) {
         if chain.damage.get_heights().contains(&stored.1.block_id.height) {
-            self.repair.record_block(stored.0.body.len(), context);
+            self.repair.transfers.record_block(sender, &stored, context);
             chain.repair_block(stored.0, &stored.1, log);
         } else {
             self.history.handle_block(sender, stored, context);
         }
     }
 
+    /// A repair ignores it, since the peer may have the same damage without knowing, which is no sign of a slow link.
     pub fn handle_acknowledgement(&mut self, sender: ValidatorIndex, from_height: Height) {
-        self.history.handle_acknowledgement(sender, from_height);
+        self.history.transfers.handle_acknowledgement(sender, from_height);
     }
 
     pub fn take_next_block(&mut self, chain: &Chain, log: &Log) -> Option<StoredBlock> {
@@ -72,13 +83,14 @@ impl Fetcher {
         &mut self,
         status: ViewStatus,
         chain: &Chain,
-        log: &Log,
+        log: &mut Log,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        self.history.poll(self.pending.source, chain, context, outbox);
+        self.neighbours.announce_to_children(chain, log, context, outbox);
+        self.history.poll(self.pending.source, &mut self.neighbours, chain, context, outbox);
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
-            self.repair.poll(chain, context, outbox);
+            self.repair.poll(&mut self.neighbours, chain, context, outbox);
         }
         self.pending.pull_blocks(status, !self.history.is_expecting_blocks(chain), chain, context, outbox);
         self.pending.pull_certificates(status, chain, context, outbox)

@@ -3,6 +3,7 @@
 use tiercert_consensus::Missing;
 use tiercert_types::{Hash, Height, Statement, ValidatorIndex, View};
 
+use super::host_tree::select_host_source;
 use crate::{
     chain::Chain,
     message::{MAX_ANSWER_BLOCKS, Message, Progress},
@@ -152,7 +153,8 @@ impl PendingFetcher {
         let attempt = self.block.poll(missing_hash, first_delay_us, context, outbox);
         match missing_hash.zip(attempt) {
             Some((block_hash, attempt)) => {
-                let signer = select_holder(block_hash, attempt, chain, context);
+                let signer = select_host_source(block_hash, attempt, context)
+                    .or_else(|| select_holder(block_hash, attempt, chain, context));
                 let peer = signer.unwrap_or_else(|| self.select_peer(attempt, context));
                 outbox
                     .send([peer], Message::BlockRequest { block_hash, ancestor_count: self.ancestor_count });

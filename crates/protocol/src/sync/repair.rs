@@ -4,52 +4,48 @@ use std::ops::RangeInclusive;
 
 use tiercert_types::Height;
 
-use super::history::get_batch_length;
+use super::{neighbours::Neighbours, transfers::Transfers};
 use crate::{
     chain::Chain,
-    message::Message,
-    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
+    overlay::{context::Context, outbox::Outbox},
 };
 
 #[derive(Default)]
 pub struct Repair {
-    requested: Option<RangeInclusive<Height>>,
-    /// Whether a block has arrived since the last request.
-    has_progress: bool,
-    block_bytes: usize,
-    retry: Backoff,
+    pub transfers: Transfers,
+    /// The first height of the last request.
+    requested_height: Height,
 }
 
 impl Repair {
-    pub fn record_block(&mut self, block_bytes: usize, context: &Context) {
-        (self.has_progress, self.block_bytes) = (true, block_bytes);
-        self.retry = Backoff::starting_at(context.get_deadline_us(context.timeouts.pull_us));
+    fn select_heights(&self, chain: &Chain) -> Option<RangeInclusive<Height>> {
+        let damaged = chain.damage.get_heights();
+        // After a timeout the next lower heights get their turn, in case no peer has these.
+        let lower = damaged.range(..self.requested_height).next_back();
+        let last = *lower.filter(|_| self.transfers.get_timeout_count() > 0).or(damaged.last())?;
+        let run = damaged.range(..=last).rev().zip(0..self.transfers.get_batch_length() as u64);
+        let (first, _) = run.take_while(|(height, offset)| **height + *offset == last).last()?;
+        Some(*first..=last)
     }
 
-    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
-        let damaged = chain.damage.get_heights();
-        if self.requested.take_if(|heights| damaged.range(heights.clone()).next().is_none()).is_some() {
-            self.retry = Backoff::default();
+    pub fn poll(
+        &mut self,
+        neighbours: &mut Neighbours,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let is_damaged = |height| chain.damage.get_heights().contains(&height);
+        self.transfers.close_requests(is_damaged, context, &mut outbox.timers);
+        let Some(heights) = self.select_heights(chain) else { return self.transfers.reset_timeouts() };
+        let (first, signers) = (*heights.start(), chain.get_holders(*heights.end()));
+        neighbours.poll_repair(first, context, outbox);
+        if self.transfers.has_request_capacity(1)
+            && let holders =
+                neighbours.find_holders(first, self.transfers.get_overdue_peers(), chain, context)
+            && self.transfers.send_request(heights, &holders, (signers, None), context, outbox).is_some()
+        {
+            self.requested_height = first;
         }
-        let Some(&highest) = damaged.last() else { return };
-        let Some(attempt) = self.retry.poll(context.timeouts.pull_us, &mut outbox.timers) else {
-            return;
-        };
-        // After a failure the next lower heights get their turn, in case no peer has these.
-        let failed = self.requested.as_ref().filter(|_| !self.has_progress);
-        let last = failed
-            .and_then(|heights| damaged.range(..heights.start()).next_back().copied())
-            .unwrap_or(highest);
-        // A peer's answer ends at its own first damaged block, so repeated requests are ever shorter.
-        let max_count = get_batch_length(self.block_bytes) >> attempt.min(6);
-        let run = damaged.range(..=last).rev().zip(0..max_count.max(1) as u64);
-        let block_count = run.take_while(|(height, offset)| **height + *offset == last).count() as u32;
-        let from_height = last - u64::from(block_count - 1);
-        (self.requested, self.has_progress) = (Some(from_height..=last), false);
-        // Every other request may go to any validator, since the nearest holders may be faulty or damaged.
-        let holders = chain.get_holders(last).filter(|_| attempt.is_multiple_of(2));
-        let holder = holders.and_then(|holders| context.select_signer(holders));
-        let peer = holder.unwrap_or_else(|| context.select_pull_peer(attempt.saturating_add(4)));
-        outbox.send([peer], Message::FinalRequest { from_height, block_count });
     }
 }

@@ -27,6 +27,7 @@ mod readiness;
 mod restart;
 mod roles;
 mod seeds;
+mod shared_links;
 mod slow_clock;
 mod slowness;
 mod start;

@@ -1,0 +1,309 @@
+//! The open requests for stored blocks: their peers, their sizes and their timeouts.
+//!
+//! An overdue request stays open, and its heights are also requested from another peer. Only two peers that are
+//! both slow, and acknowledge their requests, show a slow link and postpone that. See `journal/catch-up-hedging.md`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
+
+use rand::seq::IndexedRandom;
+use tiercert_consensus::Verified;
+use tiercert_types::{Bitmap, Block, Height, ValidatorIndex};
+
+use super::neighbours::Holders;
+use crate::{
+    message::{FullProof, MAX_ANSWER_BLOCKS, MAX_ANSWER_BYTES, Message},
+    overlay::{context::Context, outbox::Outbox},
+    time::Timers,
+};
+
+/// The most requests that are not overdue. The transport's receive buffers hold their answers.
+pub const MAX_REQUEST_COUNT: usize = 4;
+const MAX_TIMEOUT_US: u64 = 60_000_000;
+const MAX_BACKOFF_LEVEL: u32 = 16;
+
+pub type StoredBlock = (Arc<Block>, Verified<FullProof>);
+
+struct Request {
+    peer: ValidatorIndex,
+    heights: RangeInclusive<Height>,
+    received_bytes: usize,
+    received_count: u64,
+    sent_at_us: u64,
+    is_acknowledged: bool,
+    is_overdue: bool,
+    /// When the request was sent, or its last block arrived.
+    progress_at_us: u64,
+}
+
+impl Request {
+    fn covers(&self, peer: ValidatorIndex, height: Height) -> bool {
+        self.peer == peer && self.heights.contains(&height)
+    }
+
+    fn record_progress(&mut self, now_us: u64) {
+        self.received_count += 1;
+        (self.progress_at_us, self.is_acknowledged) = (now_us, true);
+    }
+}
+
+/// The last block that a peer sent outside its request.
+struct LateBlock {
+    arrived_at_us: u64,
+    /// The estimated time that one such block takes.
+    duration_us: u64,
+}
+
+/// The time that a block took from each of the last two distinct peers, the latest first.
+#[derive(Default)]
+struct BlockDurations([Option<(ValidatorIndex, u64)>; 2]);
+
+impl BlockDurations {
+    fn record_duration(&mut self, peer: ValidatorIndex, duration_us: u64) {
+        if let Some(previous) = self.0[0].replace((peer, duration_us)).filter(|(other, _)| *other != peer) {
+            self.0[1] = Some(previous);
+        }
+    }
+
+    fn get_latest_us(&self) -> u64 {
+        self.0[0].map_or(0, |(_, duration_us)| duration_us)
+    }
+
+    /// The part of the duration that is due to the link. No single peer can raise it.
+    fn get_common_us(&self) -> u64 {
+        self.0[1].map_or(0, |(_, duration_us)| duration_us.min(self.get_latest_us()))
+    }
+}
+
+#[derive(Default)]
+pub struct Transfers {
+    requests: Vec<Request>,
+    /// The peers that completed their last request.
+    responsive_peers: Vec<ValidatorIndex>,
+    /// The peers that still send answers to closed requests. A new request would wait behind those answers, time
+    /// out, and add another.
+    busy_peers: BTreeMap<ValidatorIndex, LateBlock>,
+    block_bytes: usize,
+    durations: BlockDurations,
+    /// The timeouts since the last completed request.
+    timeout_count: u32,
+    /// The acknowledged requests that were given up since then.
+    backoff_level: u32,
+    /// The peers that have sent no needed block since a request to them became overdue.
+    overdue_peers: BTreeSet<ValidatorIndex>,
+}
+
+impl Transfers {
+    pub fn get_timeout_count(&self) -> u32 {
+        self.timeout_count
+    }
+
+    pub fn get_overdue_peers(&self) -> &BTreeSet<ValidatorIndex> {
+        &self.overdue_peers
+    }
+
+    /// Forgets the timeouts, once no block is missing.
+    pub fn reset_timeouts(&mut self) {
+        (self.timeout_count, self.backoff_level) = (0, 0);
+        self.overdue_peers.clear();
+    }
+
+    /// Whether `height` is in a request that is not overdue.
+    pub fn is_requested(&self, height: Height) -> bool {
+        self.requests.iter().any(|request| !request.is_overdue && request.heights.contains(&height))
+    }
+
+    pub fn is_requested_from(&self, peer: ValidatorIndex, height: Height) -> bool {
+        self.requests.iter().any(|request| request.covers(peer, height))
+    }
+
+    /// The blocks that fit into one answer, and half as many after each timeout.
+    pub fn get_batch_length(&self) -> usize {
+        let length = (MAX_ANSWER_BYTES / (self.block_bytes + 4096)).min(MAX_ANSWER_BLOCKS as usize);
+        (length >> self.timeout_count.min(6)).max(1)
+    }
+
+    /// Tracks the blocks that occupy the link of `sender` without being progress of its request.
+    pub fn record_arrival(
+        &mut self,
+        sender: ValidatorIndex,
+        height: Height,
+        is_duplicate: bool,
+        context: &Context,
+    ) {
+        let expected_us = self.durations.get_latest_us().max(context.timeouts.pull_us);
+        let now_us = context.now.monotonic_us;
+        match self.requests.iter_mut().find(|request| request.covers(sender, height)) {
+            // The range shrinks, so a peer cannot keep its request open by repeating a block.
+            Some(request) if is_duplicate => {
+                request.heights = height + 1..=*request.heights.end();
+                request.record_progress(now_us);
+            }
+            Some(_) => {}
+            None => {
+                let duration_us = self.busy_peers.get(&sender).map_or(expected_us, |previous| {
+                    (now_us - previous.arrived_at_us).max(previous.duration_us / 2)
+                });
+                self.busy_peers.insert(sender, LateBlock { arrived_at_us: now_us, duration_us });
+            }
+        }
+    }
+
+    pub fn record_block(&mut self, sender: ValidatorIndex, (block, proof): &StoredBlock, context: &Context) {
+        let (height, now_us) = (proof.block_id.height, context.now.monotonic_us);
+        if let Some(request) = self.requests.iter_mut().find(|request| request.covers(sender, height)) {
+            request.received_bytes +=
+                borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
+            request.record_progress(now_us);
+            self.durations.record_duration(sender, (now_us - request.sent_at_us) / request.received_count);
+        } else if let Some(late) = self.busy_peers.get(&sender) {
+            self.durations.record_duration(sender, late.duration_us);
+        }
+        self.block_bytes = block.body.len();
+        self.overdue_peers.remove(&sender);
+    }
+
+    pub fn handle_acknowledgement(&mut self, sender: ValidatorIndex, from_height: Height) {
+        for request in &mut self.requests {
+            request.is_acknowledged |= request.peer == sender && *request.heights.start() == from_height;
+        }
+    }
+
+    /// The times at which `request` becomes overdue, and at which it is given up.
+    ///
+    /// The first counts from its start, so that a peer cannot postpone it by sending each block just in time.
+    fn get_deadlines_us(&self, request: &Request, context: &Context) -> (u64, u64) {
+        let timeouts = context.timeouts;
+        let min_us = 3 * timeouts.pull_us;
+        let max_us = min_us.max(MAX_TIMEOUT_US);
+        let expected_us = min_us + 3 * self.durations.get_common_us() * (request.received_count + 1);
+        let (overdue_at_us, timeout_us) = if request.is_acknowledged {
+            let timeout_us = (min_us + 3 * self.durations.get_latest_us()) << self.backoff_level.div_ceil(2);
+            ((request.sent_at_us + expected_us).min(request.progress_at_us + max_us), timeout_us.min(max_us))
+        } else {
+            (request.sent_at_us + expected_us.min(2 * timeouts.connect_us), 4 * timeouts.connect_us)
+        };
+        (overdue_at_us, overdue_at_us.max(request.progress_at_us + timeout_us))
+    }
+
+    /// Drops the requests that are answered or given up, and marks the overdue ones.
+    pub fn close_requests(
+        &mut self,
+        is_missing: impl Fn(Height) -> bool,
+        context: &Context,
+        timers: &mut Timers,
+    ) {
+        self.busy_peers.retain(|_, late| {
+            let busy_us = (3 * (context.timeouts.pull_us + late.duration_us)).min(MAX_TIMEOUT_US);
+            !timers.poll(late.arrived_at_us + busy_us)
+        });
+        for mut request in std::mem::take(&mut self.requests) {
+            let mut heights = request.heights.start().iter_through(*request.heights.end());
+            let is_truncated = request.received_bytes >= MAX_ANSWER_BYTES;
+            if is_truncated || !heights.any(&is_missing) {
+                (self.timeout_count, self.backoff_level) = (0, 0);
+                if !request.is_overdue {
+                    self.responsive_peers.insert(0, request.peer);
+                    self.responsive_peers.truncate(MAX_REQUEST_COUNT);
+                }
+                continue;
+            }
+            let (overdue_at_us, end_us) = self.get_deadlines_us(&request, context);
+            if !request.is_overdue && timers.poll(overdue_at_us) {
+                (request.is_overdue, self.timeout_count) = (true, self.timeout_count.saturating_add(1));
+                self.overdue_peers.insert(request.peer);
+                if request.is_acknowledged {
+                    let elapsed_us = timers.now.monotonic_us - request.sent_at_us;
+                    self.durations.record_duration(request.peer, elapsed_us / (request.received_count + 2));
+                }
+            }
+            if !request.is_overdue || !timers.poll(end_us) {
+                self.requests.push(request);
+            } else if request.is_acknowledged {
+                self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+            }
+        }
+    }
+
+    /// Whether another request may be sent. Overdue answers that are on their way also load the link.
+    pub fn has_request_capacity(&self, max_count: usize) -> bool {
+        let count_requests = |matches: fn(&&Request) -> bool| self.requests.iter().filter(matches).count();
+        // Timeouts may show that the link is saturated.
+        let max_count = max_count.saturating_sub(self.timeout_count as usize / 2).max(1);
+        count_requests(|request| !request.is_overdue) < max_count
+            && count_requests(|request| request.is_acknowledged) < 2 * MAX_REQUEST_COUNT
+    }
+
+    /// Returns one of `signers` that has no open request. After every other timeout it returns none, since the
+    /// nearest ones may all be faulty.
+    fn select_signer(&self, signers: Option<&Bitmap>, context: &Context) -> Option<ValidatorIndex> {
+        let mut signers = signers.filter(|_| self.timeout_count.is_multiple_of(2))?.clone();
+        let occupied = self.requests.iter().map(|request| &request.peer).chain(self.busy_peers.keys());
+        occupied.for_each(|&peer| signers.remove(peer));
+        context.select_signer(&signers)
+    }
+
+    fn is_idle(&self, peer: ValidatorIndex) -> bool {
+        let mut requests = self.requests.iter().filter(|request| request.peer == peer);
+        !self.busy_peers.contains_key(&peer)
+            && requests.all(|request| request.is_overdue && !request.is_acknowledged)
+    }
+
+    /// Returns one of the nearby `holders`, with its last height. One that has just answered is preferred.
+    fn select_holder(&self, holders: &Holders, context: &Context) -> Option<(ValidatorIndex, Height)> {
+        let idle = Vec::from_iter(holders.last_heights.iter().filter(|(peer, _)| self.is_idle(**peer)));
+        let responsive = idle.iter().find(|(peer, _)| self.responsive_peers.contains(peer));
+        let (peer, last_height) = responsive.or_else(|| idle.choose(&mut context.create_rng(0)))?;
+        Some((**peer, **last_height))
+    }
+
+    /// Prefers a peer that has just answered, and then one of the `signers` of the saved certificate. After a timeout
+    /// it tries the `source` of the certificates.
+    fn select_other_peer(
+        &self,
+        (signers, source): (Option<&Bitmap>, Option<ValidatorIndex>),
+        context: &Context,
+    ) -> Option<ValidatorIndex> {
+        let source = source.filter(|_| self.timeout_count % 4 == 1);
+        let responsive = self.responsive_peers.iter().rev().copied();
+        let others = (0..8).map(|offset| context.select_pull_peer(4 + self.timeout_count % 2 + offset));
+        let signer = self.select_signer(signers, context);
+        source.into_iter().chain(responsive).chain(signer).chain(others).find(|&peer| self.is_idle(peer))
+    }
+
+    /// Requests `heights`, as far as the peer stores them. Returns the last requested one, unless no peer is available.
+    pub fn send_request(
+        &mut self,
+        heights: RangeInclusive<Height>,
+        holders: &Holders,
+        other_peers: (Option<&Bitmap>, Option<ValidatorIndex>),
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Height> {
+        let (peer, stored_height) = match self.select_holder(holders, context) {
+            None if !holders.is_exclusive => (self.select_other_peer(other_peers, context)?, Height::MAX),
+            holder => holder?,
+        };
+        let (from_height, last_height) = (*heights.start(), stored_height.min(*heights.end()));
+        let block_count = last_height.distance_from(from_height) as u32 + 1;
+        outbox.send([peer], Message::FinalRequest { from_height, block_count });
+        let request = Request {
+            peer,
+            heights: from_height..=last_height,
+            received_bytes: 0,
+            received_count: 0,
+            sent_at_us: context.now.monotonic_us,
+            is_acknowledged: false,
+            is_overdue: false,
+            progress_at_us: context.now.monotonic_us,
+        };
+        outbox.timers.poll(self.get_deadlines_us(&request, context).0);
+        self.requests.retain(|other| other.peer != peer);
+        self.requests.push(request);
+        self.responsive_peers.retain(|&other| other != peer);
+        Some(last_height)
+    }
+}
