@@ -7,7 +7,7 @@ use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use reed_solomon_erasure::galois_8::ReedSolomon;
+use tiercert_erasure::ReedSolomon;
 use tiercert_types::{ByteArray, Hash, Parameters};
 
 /// In one segment.
@@ -21,6 +21,8 @@ const MIN_STRIPE_COUNT: usize = 3;
 const MAX_COPIED_BYTES: usize = 1024;
 const MIN_PARITY_COUNT: usize = MAX_STRIPE_COUNT - MAX_DATA_STRIPE_COUNT;
 const MAX_SEGMENT_COUNT: usize = 4;
+/// The parity is computed from this many bytes of each stripe at a time, which stay in the processor's cache.
+const COLUMN_BYTES: usize = 4096;
 
 /// A set of stripe indices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -100,6 +102,29 @@ fn build_codec(data_count: usize, stripe_count: usize) -> ReedSolomon {
     ReedSolomon::new(data_count, stripe_count - data_count).expect("there are 1 to 255 stripes of each kind")
 }
 
+/// Shares the memory of `body`, unless the stripe extends beyond its end and is padded with zeros.
+fn cut_stripe(body: &Bytes, index: usize, stripe_bytes: usize) -> Bytes {
+    let [start, end] = [index, index + 1].map(|index| body.len().min(index * stripe_bytes));
+    match stripe_bytes - (end - start) {
+        0 => body.slice(start..end),
+        padding_bytes => [&body[start..end], &vec![0; padding_bytes]].concat().into(),
+    }
+}
+
+fn compute_parity(codec: &ReedSolomon, data: &[Bytes]) -> Vec<Vec<u8>> {
+    let stripe_bytes = data[0].len();
+    let mut parity =
+        Vec::from_iter((0..codec.parity_shard_count()).map(|_| Vec::with_capacity(stripe_bytes)));
+    for start in (0..stripe_bytes).step_by(COLUMN_BYTES) {
+        let end = stripe_bytes.min(start + COLUMN_BYTES);
+        let inputs = Vec::from_iter(data.iter().map(|stripe| &stripe[start..end]));
+        parity.iter_mut().for_each(|stripe| stripe.resize(end, 0));
+        let mut outputs = Vec::from_iter(parity.iter_mut().map(|stripe| &mut stripe[start..]));
+        codec.encode_sep(&inputs, &mut outputs).expect("the stripes have one size");
+    }
+    parity
+}
+
 fn choose_data_count(body_bytes: usize, parameters: &Parameters) -> usize {
     let is_whole = parameters.stripe_bytes >= parameters.max_block_bytes;
     if is_whole || body_bytes <= MAX_COPIED_BYTES.min(parameters.stripe_bytes) {
@@ -135,18 +160,10 @@ impl StripeLayout {
         }
 
         let (parity_count, stripe_bytes) = (parity_count.min(region_size), body.len().div_ceil(data_count));
-        let mut buffer = vec![0; (data_count + data_count / width * parity_count) * stripe_bytes];
-        buffer[..body.len()].copy_from_slice(body);
-        let (codec, (data, parity)) =
-            (build_codec(width, width + parity_count), buffer.split_at_mut(data_count * stripe_bytes));
-        for (data, parity) in
-            data.chunks_mut(width * stripe_bytes).zip(parity.chunks_mut(parity_count * stripe_bytes))
-        {
-            let stripes = data.chunks_mut(stripe_bytes).chain(parity.chunks_mut(stripe_bytes));
-            codec.encode(Vec::from_iter(stripes)).expect("the stripes have one size");
-        }
-        let buffer = Bytes::from(buffer);
-        let stripes: Vec<_> = buffer.chunks(stripe_bytes).map(|stripe| buffer.slice_ref(stripe)).collect();
+        let mut stripes = Vec::from_iter((0..data_count).map(|index| cut_stripe(body, index, stripe_bytes)));
+        let codec = build_codec(width, width + parity_count);
+        let parity = Vec::from_iter(stripes.chunks(width).flat_map(|data| compute_parity(&codec, data)));
+        stripes.extend(parity.into_iter().map(Bytes::from));
         (Self::new(body, data_count, &stripes), stripes)
     }
 
