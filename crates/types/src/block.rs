@@ -79,6 +79,8 @@ pub struct Block {
     /// The encoded transactions.
     pub body: Bytes,
     pub transaction_ids: Vec<Hash>,
+    /// A walk over `body` would miss the processor's cache for each of these.
+    expiries_ms: Vec<u64>,
     upper_tree: UpperTree,
 }
 
@@ -92,10 +94,12 @@ fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8; 8])> {
     Some((payload, expiry))
 }
 
-/// Splits all well-formed transactions off the start of `body`, and returns their ids.
-fn take_ids(body: &mut &[u8]) -> Vec<Hash> {
-    let entries = std::iter::from_fn(|| take_entry(body));
-    Hash::compute_all(entries.map(|(payload, expiry)| encode_id_message(payload, expiry)))
+/// Splits all well-formed transactions off the start of `body`, and returns their ids and their expiries.
+fn take_ids(body: &mut &[u8]) -> (Vec<Hash>, Vec<u64>) {
+    let mut expiries_ms = Vec::new();
+    let entries = std::iter::from_fn(|| take_entry(body))
+        .inspect(|(_, expiry)| expiries_ms.push(u64::from_be_bytes(**expiry)));
+    (Hash::compute_all(entries.map(|(payload, expiry)| encode_id_message(payload, expiry))), expiries_ms)
 }
 
 impl Block {
@@ -112,7 +116,8 @@ impl Block {
             body.put_u32(transaction.payload.len() as u32);
             body.put_slice(&transaction.payload);
         }
-        let expiries = Vec::from_iter(transactions.iter().map(|entry| entry.expires_at_ms.to_be_bytes()));
+        let expiries_ms = Vec::from_iter(transactions.iter().map(|entry| entry.expires_at_ms));
+        let expiries = Vec::from_iter(expiries_ms.iter().map(|expiry_ms| expiry_ms.to_be_bytes()));
         let entries = transactions.iter().zip(&expiries);
         let transaction_ids =
             Hash::compute_all(entries.map(|(entry, expiry)| encode_id_message(&entry.payload, expiry)));
@@ -120,7 +125,15 @@ impl Block {
         let upper_tree = UpperTree::new(&transaction_ids);
         header.transactions_root = upper_tree.get_root();
         header.metadata_hash = Hash::compute(&[&metadata]);
-        Self { hash: header.compute_hash(), header, metadata, body: body.into(), transaction_ids, upper_tree }
+        Self {
+            hash: header.compute_hash(),
+            header,
+            metadata,
+            body: body.into(),
+            transaction_ids,
+            expiries_ms,
+            upper_tree,
+        }
     }
 
     /// Checks `metadata` and `body` against `header`.
@@ -129,7 +142,7 @@ impl Block {
             return Err(BlockError::MetadataMismatch);
         }
         let mut remaining = &body[..];
-        let transaction_ids = take_ids(&mut remaining);
+        let (transaction_ids, expiries_ms) = take_ids(&mut remaining);
         if !remaining.is_empty() {
             return Err(BlockError::MalformedBody(transaction_ids.len()));
         }
@@ -139,13 +152,26 @@ impl Block {
         {
             return Err(BlockError::BodyMismatch);
         }
-        Ok(Self { hash: header.compute_hash(), header, metadata, body, transaction_ids, upper_tree })
+        Ok(Self {
+            hash: header.compute_hash(),
+            header,
+            metadata,
+            body,
+            transaction_ids,
+            expiries_ms,
+            upper_tree,
+        })
     }
 
     /// Returns the index and the audit path of `id`, with one scan of the ids and 31 hashes.
     pub fn find_audit_path(&self, id: &Hash) -> Option<(u32, Vec<Hash>)> {
         let index = self.transaction_ids.iter().position(|other| other == id)?;
-        Some((index as u32, self.upper_tree.compute_path(&self.transaction_ids, index)))
+        Some((index as u32, self.compute_audit_path(index)))
+    }
+
+    /// Returns the audit path of the transaction at `index`, with 31 hashes.
+    pub fn compute_audit_path(&self, index: usize) -> Vec<Hash> {
+        self.upper_tree.compute_path(&self.transaction_ids, index)
     }
 
     /// Iterates over `(payload, expires_at_ms)` without copying.
@@ -157,7 +183,7 @@ impl Block {
 
     /// Iterates over `(id, expires_at_ms)`.
     pub fn iter_expiries(&self) -> impl Iterator<Item = (&Hash, u64)> {
-        self.transaction_ids.iter().zip(self.iter_entries().map(|(_, expires_at_ms)| expires_at_ms))
+        self.transaction_ids.iter().zip(self.expiries_ms.iter().copied())
     }
 
     pub fn get_transactions(&self) -> Vec<Transaction> {
