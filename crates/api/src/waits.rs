@@ -21,6 +21,8 @@ use crate::{
 struct Waiter {
     expires_at_ms: Option<u64>,
     decided: Arc<Notify>,
+    /// The index of the id in its block, once a scan has found it.
+    index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -28,6 +30,28 @@ struct WaiterTable {
     waiters: HashMap<Hash, Waiter>,
     /// The last block that was matched against `waiters`.
     scanned_height: Height,
+}
+
+/// A filter on the first 16 bits of ids. It spares most ids of a block the lookup among the waiters, which needs a slow
+/// hasher because clients choose its keys.
+struct IdFilter([u64; 1024]);
+
+impl IdFilter {
+    fn locate_bit(id: &Hash) -> (usize, u64) {
+        let prefix = usize::from(u16::from_le_bytes([id.0[0], id.0[1]]));
+        (prefix / 64, 1 << (prefix % 64))
+    }
+
+    fn new<'a>(ids: impl Iterator<Item = &'a Hash>) -> Self {
+        let mut words = [0; _];
+        ids.map(Self::locate_bit).for_each(|(index, mask)| words[index] |= mask);
+        Self(words)
+    }
+
+    fn may_contain(&self, id: &Hash) -> bool {
+        let (index, mask) = Self::locate_bit(id);
+        self.0[index] & mask != 0
+    }
 }
 
 pub(crate) struct Waits {
@@ -88,13 +112,20 @@ impl Waits {
         if table.waiters.is_empty() {
             return;
         }
+        let filter = IdFilter::new(table.waiters.keys());
         for height in (table.scanned_height + 1).iter_through(latest_height) {
             let Some(block) = self.ledger.get_recent_block(height) else {
                 must_wake_all = true;
                 break;
             };
-            let included = block.transaction_ids.iter().filter_map(|id| table.waiters.get(id));
-            included.for_each(|waiter| waiter.decided.notify_waiters());
+            for (index, id) in
+                block.transaction_ids.iter().enumerate().filter(|(_, id)| filter.may_contain(id))
+            {
+                if let Some(waiter) = table.waiters.get_mut(id) {
+                    waiter.index = Some(index);
+                    waiter.decided.notify_waiters();
+                }
+            }
         }
         table.scanned_height = latest_height;
         for waiter in table.waiters.values() {
@@ -120,8 +151,12 @@ impl Waits {
         Registration { table: &self.table, id, decided: waiter.decided.clone() }
     }
 
-    /// Returns the height of the block that holds `id`, once there is one.
-    pub async fn wait_for_inclusion(&self, id: Hash, expires_at_ms: Option<u64>) -> Result<Height> {
+    /// Returns the height of the block that holds `id`, once there is one, and the index of `id` in it if that is known.
+    pub async fn wait_for_inclusion(
+        &self,
+        id: Hash,
+        expires_at_ms: Option<u64>,
+    ) -> Result<(Height, Option<usize>)> {
         let _listener = self.ledger.add_listener(Level::Preliminary);
         let registration = self.register_waiter(id, expires_at_ms);
         loop {
@@ -137,7 +172,7 @@ impl Waits {
                 _ => None,
             };
             if let Some(height) = height {
-                return Ok(height);
+                return Ok((height, self.table.lock().waiters[&id].index));
             }
             progress.ensure_includable(&id, expires_at_ms)?;
             decided.await;

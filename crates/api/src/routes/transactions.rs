@@ -111,14 +111,17 @@ impl<'a> Wait<'a> {
 
     async fn wait_for_proof(mut self, level: Level) -> Result<TransactionProof> {
         self.reserve_slot()?;
-        let ApiState { waits, history, .. } = self.api;
+        let ApiState { waits, history, ledger, .. } = self.api;
         let inclusion = async {
-            let height = waits.wait_for_inclusion(self.id, self.expires_at_ms).await?;
-            waits.wait_for_height(height, Level::Preliminary).await.map(|()| height)
+            let (height, index) = waits.wait_for_inclusion(self.id, self.expires_at_ms).await?;
+            waits.wait_for_height(height, Level::Preliminary).await.map(|()| (height, index))
         };
-        let height = self.apply_timeout(level, inclusion).await?;
+        let (height, index) = self.apply_timeout(level, inclusion).await?;
         // The path is computed while the certificates of the higher levels are still being formed.
-        let (index, path) = history.get_audit_path(height, &self.id).await?;
+        let (index, path) = match index.zip(ledger.get_recent_block(height)) {
+            Some((index, block)) => (index as u32, block.compute_audit_path(index)),
+            None => history.get_audit_path(height, &self.id).await?,
+        };
         self.apply_timeout(level, waits.wait_for_height(height, level)).await?;
         Ok(TransactionProof {
             id: self.id,
