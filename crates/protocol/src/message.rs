@@ -355,7 +355,10 @@ pub type VerifiedProposal = Proposal<Verified<Certificate>>;
 pub type VerifiedMessage = Message<Verified<Certificate>, Verified<FullProof>, Arc<Block>>;
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("encoding into a vector cannot fail")
+    // A vector that grows would copy the earlier stripes again.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("encoding into a vector cannot fail");
+    bytes
 }
 
 impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C, F, B> {
