@@ -249,7 +249,7 @@ impl Validator {
 
     /// Accepts a client's transaction, whose size and expiry the caller has checked.
     pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
-        self.settled_at = None;
+        self.settled_at.take_if(|_| !self.transactions.defers_submissions());
         match self.get_state() {
             State::Ready if self.handover.is_some() => Err(Refusal::Syncing),
             State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.context),

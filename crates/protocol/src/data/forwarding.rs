@@ -44,6 +44,10 @@ impl Forwarding {
         self.unsent.insert(entry_id);
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     /// Repeats the transactions whose forwarder has failed, or that have timed out on the inclusion clock `clock_us`.
     pub fn queue_repetitions(
         &mut self,

@@ -110,6 +110,11 @@ impl Transactions {
         hop == Hop::Direct || self.offers.has_due()
     }
 
+    /// Likewise for a submission.
+    pub fn defers_submissions(&self) -> bool {
+        self.forwarding.has_unsent() && self.pool.has_local_entries()
+    }
+
     pub fn handle_transactions(
         &mut self,
         (sender, hop): (ValidatorIndex, Hop),
