@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::{Buf, BufMut, Bytes};
-use reed_solomon_erasure::galois_8::ReedSolomon;
+use tiercert_erasure::ReedSolomon;
 
 use super::batch::{BatchId, ID_BYTES, MAX_BODY_BYTES};
 
