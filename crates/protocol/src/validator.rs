@@ -180,6 +180,7 @@ impl Validator {
         }
         let syncing_us = self.sync_started_at_us.map_or(0, |start_us| now.monotonic_us - start_us);
         self.context.timeouts.set_syncing_us(syncing_us);
+        self.context.clock_error_us = self.surveys.get_clock().get_error_us(now);
         let revision = self.chain.get_revision();
         self.outbox.timers = Timers::new(now);
         let has_effect = STEPS.iter().any(|step| {

@@ -203,7 +203,7 @@ impl Agreement {
         if log.has_output() || !self.permits.is_empty() {
             return outbox.timers.wake_at(now_us);
         }
-        self.try_propose(view, chain, log, &mut outbox.timers);
+        self.try_propose(view, chain, log, context, &mut outbox.timers);
         self.try_prepare(proposals, chain, log, context, &mut outbox.timers);
         self.try_skip(proposals, chain, log, context, &mut outbox.timers);
         self.cast_store_votes(chain, log);
@@ -224,11 +224,18 @@ impl Agreement {
         final_heights.into_iter().for_each(|height| self.vote_for_final(height, chain, log));
     }
 
-    fn try_propose(&mut self, view: View, chain: &mut Chain, log: &mut Log, timers: &mut Timers) {
+    fn try_propose(
+        &mut self,
+        view: View,
+        chain: &mut Chain,
+        log: &mut Log,
+        context: &Context,
+        timers: &mut Timers,
+    ) {
         if let Some(slot) = self.own_slot
             && self.voter.can_propose(view)
             && !chain.get_windows().is_backlog_full()
-            && timers.poll(timers.now.to_monotonic_us(self.config.slots.get_time_ms(slot)))
+            && timers.poll(context.get_cluster_time().to_monotonic_us(self.config.slots.get_time_ms(slot)))
         {
             self.dispatch(Event::ProposerTurn, chain, log);
         }

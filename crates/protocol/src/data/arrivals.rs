@@ -96,7 +96,7 @@ impl Arrivals {
     ) {
         let (header, now_us) = (&proposal.header, context.now.monotonic_us);
         let train = self.views.entry(header.get_view()).or_default().train.get_or_insert_with(|| {
-            let age_us = context.now.get_age_us(context.config.slots.get_time_ms(header.slot));
+            let age_us = context.get_cluster_time().get_age_us(context.config.slots.get_time_ms(header.slot));
             self.latest_body_bytes = proposal.layout.body_bytes as usize;
             self.slot_ages_us.add(age_us);
             let (region, max_us) =

@@ -20,7 +20,9 @@ pub fn seal_block(
 ) -> (Block, Vec<Certificate>) {
     let config = &context.config;
     let parent = Parent::new(parent, config);
-    let slot = config.slots.get_slot_at(context.now.wall_us / 1000).max(parent.block.header.slot + 1);
+    // Voters reject a slot that is ahead of their wall clocks, which may all have been set back.
+    let wall_us = context.now.wall_us.min(context.get_cluster_time().wall_us);
+    let slot = config.slots.get_slot_at(wall_us / 1000).max(parent.block.header.slot + 1);
     let header = Header {
         epoch: config.epoch.0,
         height: parent.block.header.height + 1,

@@ -235,7 +235,8 @@ impl Transactions {
         }
         let parent = valid_block.unwrap_or(&chain.get_latest().block);
         let (pending_ids, period_us) = (PendingIds::new(chain, parent.hash), usage.get_period_us());
-        let slot_age_us = context.now.get_age_us(config.slots.get_time_ms(parent.header.slot + 1));
+        let slot_age_us =
+            context.get_cluster_time().get_age_us(config.slots.get_time_ms(parent.header.slot + 1));
         let slot_us = now_us.saturating_add_signed(arrivals.sealing_offset_us - slot_age_us);
         let open_view = view + u64::from(valid_block.is_some());
         // A block that was sealed longer ago would have been seen.

@@ -20,6 +20,8 @@ pub const COLLECTOR_COUNT: usize = 2;
 pub struct Context {
     pub config: Arc<Config>,
     pub now: Time,
+    /// By how much the wall clock is shown to be ahead of the cluster's time.
+    pub clock_error_us: i64,
     pub timeouts: Timeouts,
     pub failures: Failures,
     pub delays: RegionDelays,
@@ -31,6 +33,7 @@ impl Context {
     pub fn new(config: Arc<Config>, seed: u64) -> Self {
         Self {
             now: Time::default(),
+            clock_error_us: 0,
             timeouts: Timeouts::new(&config),
             failures: Failures::new(&config),
             delays: RegionDelays::new(config.region, config.topology.region_count),
@@ -43,6 +46,11 @@ impl Context {
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
         self.failures.set_time(now.monotonic_us);
+    }
+
+    /// The time with a corrected wall clock. Peers can influence it, so no vote may depend on it.
+    pub fn get_cluster_time(&self) -> Time {
+        Time { wall_us: self.now.wall_us.saturating_sub_signed(self.clock_error_us), ..self.now }
     }
 
     /// Returns the monotonic time `delay_us` from now.

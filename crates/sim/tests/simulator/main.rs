@@ -35,3 +35,4 @@ mod support;
 mod timing;
 mod trials;
 mod unverified_input;
+mod wrong_clock;
