@@ -247,14 +247,20 @@ impl Transfers {
     }
 
     fn is_idle(&self, peer: ValidatorIndex) -> bool {
+        !self.busy_peers.contains_key(&peer) && self.has_no_request(peer)
+    }
+
+    fn has_no_request(&self, peer: ValidatorIndex) -> bool {
         let mut requests = self.requests.iter().filter(|request| request.peer == peer);
-        !self.busy_peers.contains_key(&peer)
-            && requests.all(|request| request.is_overdue && !request.is_acknowledged)
+        requests.all(|request| request.is_overdue && !request.is_acknowledged)
     }
 
     /// Returns one of the nearby `holders`, with its last height. One that has just answered is preferred.
     fn select_holder(&self, holders: &Holders, context: &Context) -> Option<(ValidatorIndex, Height)> {
-        let idle = Vec::from_iter(holders.last_heights.iter().filter(|(peer, _)| self.is_idle(**peer)));
+        // Only a timeout ends the wait for an exclusive holder, which could otherwise stay busy for good.
+        let is_available =
+            |peer| if holders.is_exclusive { self.has_no_request(peer) } else { self.is_idle(peer) };
+        let idle = Vec::from_iter(holders.last_heights.iter().filter(|(peer, _)| is_available(**peer)));
         let responsive = idle.iter().find(|(peer, _)| self.responsive_peers.contains(peer));
         let (peer, last_height) = responsive.or_else(|| idle.choose(&mut context.create_rng(0)))?;
         Some((**peer, **last_height))
