@@ -1,5 +1,6 @@
 //! Chooses when a view times out. The voter only learns that it has.
 
+use tiercert_consensus::Missing;
 use tiercert_types::{Slot, View};
 
 use super::slowness::Slowness;
@@ -25,6 +26,11 @@ pub struct Pacemaker {
 /// The monotonic time of the slot after `slot`.
 fn get_next_slot_us(slot: Slot, context: &Context) -> u64 {
     context.now.to_monotonic_us(context.config.slots.get_time_ms(slot + 1))
+}
+
+/// The slot of the current view's parent. A prepared block that has not arrived is later than the latest one held.
+fn get_parent_slot(chain: &Chain) -> Slot {
+    chain.get_latest().block.header.slot + Slot::from(matches!(chain.get_missing(), Some(Missing::Block(_))))
 }
 
 impl Pacemaker {
@@ -71,7 +77,7 @@ impl Pacemaker {
 
     /// The monotonic time from which a proposal for the current view is expected.
     pub fn get_proposal_time_us(&self, chain: &Chain, context: &Context) -> u64 {
-        let latest_slot = chain.get_latest().block.header.slot;
+        let latest_slot = get_parent_slot(chain);
         let slot_us = get_next_slot_us(latest_slot, context);
         // The cap keeps a clock that is far behind from postponing timeouts and pulls.
         let latest_us = self.started_at_us + context.timeouts.block_interval_us;
@@ -116,8 +122,7 @@ impl Pacemaker {
             proposal_time_us + timeout_us + slack_us
         } else if chain.get_tree().get_prepare_proof(self.view - 1).is_some() {
             // Prepare votes are cast as the block arrives, so a missing one may only be late.
-            let slot_us =
-                get_next_slot_us(chain.get_latest().block.header.slot, context).min(proposal_time_us);
+            let slot_us = get_next_slot_us(get_parent_slot(chain), context).min(proposal_time_us);
             (slot_us + timeouts.punctual_proposal_us)
                 .max(proposal_time_us + (timeouts.delay_us + timeouts.local_us).min(timeout_us))
                 + slack_us

@@ -282,7 +282,14 @@ impl Assembly {
         for index in std::mem::take(&mut self.pending_in_region).iter() {
             let stripe = StripeSet::from_iter([index]);
             self.send(&tree.list_cell_relays(index), stripe, StripeSet::default(), outbox);
-            self.announce(tree.list_unserved_repairers(index), stripe, tree.context, outbox);
+            let mut repairers = tree.list_unserved_repairers(index);
+            // With the first parity stripe, the repairers restore that of one failed relay without a request.
+            if tree.is_repair_cheap() && index == self.proposal.layout.get_data_count() {
+                repairers.retain(|&repairer| repairer != tree.context.config.index);
+                self.send(&repairers, stripe, stripe, outbox);
+            } else {
+                self.announce(repairers, stripe, tree.context, outbox);
+            }
         }
     }
 
@@ -353,11 +360,19 @@ impl Assembly {
         }
         let tree = Tree::new(&self.proposal, context);
         if !std::mem::replace(&mut self.is_announced, true) {
-            self.announce_held(tree.list_dependents(), context, outbox);
+            let (mut dependents, lost) =
+                (tree.list_dependents(), self.pulls.get_unrelayed(&tree) - self.timely);
+            // A stripe that came from the proposer does not show that its relay works.
+            let pushed =
+                lost | (tree.get_cell_stripes(self.proposal.header.get_proposer()) - self.relayed_in_region);
+            if tree.is_repair_cheap() && pushed.count() == 1 {
+                let relays = Vec::from_iter(pushed.iter().flat_map(|index| tree.list_cell_relays(index)));
+                let waiting = Vec::from_iter(dependents.extract_if(.., |peer| relays.contains(peer)));
+                self.send(&waiting, pushed, self.get_held() & self.usable, outbox);
+            }
+            self.announce_held(dependents, context, outbox);
             let data = StripeSet::below(self.proposal.layout.get_data_count());
-            if tree.is_repair_cheap()
-                && (self.pulls.get_unrelayed(&tree) - self.timely).count() >= MASS_LOSS_STRIPE_COUNT
-            {
+            if tree.is_repair_cheap() && lost.count() >= MASS_LOSS_STRIPE_COUNT {
                 self.send(&tree.list_next_repairers(), data, data, outbox);
             }
         }

@@ -107,9 +107,13 @@ impl Pulls {
             Some(rank) if !is_in_cell => 2 + rank,
             _ => 4,
         };
-        // One stalled host would otherwise delay its whole region.
+        // One stalled host would otherwise delay its whole region. No stripe is urgent while others still arrive,
+        // and one arrival shows no spread.
         let is_urgent = is_awaited && tree.is_repair_cheap() && !self.get_unrelayed(tree).is_empty();
-        let urgent_us = self.started_at_us + self.get_spread_us() + tree.context.timeouts.local_us / 8;
+        let step_us = tree.context.timeouts.local_us / 8;
+        let settled_us =
+            self.get_spread_us().max(self.arrivals_us.iter().skip(1).next_back().copied().unwrap_or(step_us));
+        let urgent_us = self.started_at_us + settled_us + step_us;
         self.is_overdue = (is_urgent && outbox.timers.poll(urgent_us))
             || outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
         if !self.is_overdue {

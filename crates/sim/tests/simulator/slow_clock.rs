@@ -58,10 +58,15 @@ fn validator_is_ready_soon_after_its_requests_were_slow() -> TestResult {
 #[test]
 fn healthy_cluster_sends_no_queries_for_ten_minutes() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
-    let requests = record_messages(&mut simulation, |sender, message| {
-        matches!(message, Message::RecoveryRequest { .. } | Message::Survey { .. }).then_some(sender)
+    let requests = record_messages(&mut simulation, |_, message| match message {
+        Message::RecoveryRequest { .. } | Message::Survey { .. } => Some("query"),
+        Message::ClockRequest { .. } => Some("ping"),
+        _ => None,
     });
     simulation.run_for(600 * SECOND)?;
-    assert_eq!(requests.take().len(), 0);
+    let count_requests = |kind| requests.borrow().iter().filter(|&&request| request == kind).count();
+    assert_eq!(count_requests("query"), 0);
+    // Each validator sends one ping in 1.4 s.
+    assert!(count_requests("ping") <= 7 * 600_000usize.div_ceil(1400), "{} pings", count_requests("ping"));
     Ok(())
 }
