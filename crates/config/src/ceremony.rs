@@ -10,7 +10,7 @@ use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get
 
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
-    file::{PUBLIC_MODE, check_absent, create_file, create_secret_files, encode_json},
+    file::{PUBLIC_MODE, check_absent, create_file, create_unsynced_files, encode_json, write_with_one_sync},
     genesis::{check_genesis, check_possession, compute_chain_id},
     keys::{ShareFile, disable_core_dumps, encode_secret},
 };
@@ -82,7 +82,8 @@ pub fn write_dealing(directory: &Path, genesis: &Genesis, shares: Vec<ShareSecre
         (format!("share-{index}.key"), encode_secret(&file))
     };
     run_and_erase_stack(|| {
-        create_secret_files(&share_directory, shares.into_iter().zip(0..).map(encode_share))
+        let files = shares.into_iter().zip(0..).map(encode_share);
+        write_with_one_sync(&share_directory, || create_unsynced_files(&share_directory, files))
     })?;
     create_file(&genesis_path, &encode_json(genesis), PUBLIC_MODE)?;
     Ok(share_directory)

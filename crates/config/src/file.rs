@@ -95,21 +95,28 @@ pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     write_file(path, text, mode, |file| file.persist_noclobber(path))
 }
 
-/// Creates `directory` and each `(name, text)` of `files` in it, with one sync for all. A crash may truncate any.
-pub(crate) fn create_secret_files(
+/// Creates `directory` and each `(name, text)` of `files` in it, for their owner only. A crash may truncate any.
+pub(crate) fn create_unsynced_files(
     directory: &Path,
-    files: impl Iterator<Item = (String, impl AsRef<str>)>,
+    files: impl Iterator<Item = (impl AsRef<Path>, impl AsRef<str>)>,
 ) -> Result<()> {
-    let describe_failure = |cause| Error::Write { path: directory.to_owned(), cause };
-    // `syncfs` reports only the errors that occur after its descriptor was opened.
-    let descriptor =
-        fs::create_dir_all(directory).and_then(|()| File::open(directory)).map_err(describe_failure)?;
+    fs::create_dir_all(directory).map_err(|cause| Error::Write { path: directory.to_owned(), cause })?;
     for (name, text) in files {
         let path = directory.join(name);
         let file = File::options().write(true).create_new(true).mode(SECRET_MODE).open(&path);
         file.and_then(|mut file| file.write_all(text.as_ref().as_bytes()))
             .map_err(|cause| Error::Write { path, cause })?;
     }
+    Ok(())
+}
+
+/// Creates `directory`, and makes all that `write_files` writes in it durable with one sync of its file system.
+pub fn write_with_one_sync(directory: &Path, write_files: impl FnOnce() -> Result<()>) -> Result<()> {
+    let describe_failure = |cause| Error::Write { path: directory.to_owned(), cause };
+    // `syncfs` reports only the errors that occur after its descriptor was opened.
+    let descriptor =
+        fs::create_dir_all(directory).and_then(|()| File::open(directory)).map_err(describe_failure)?;
+    write_files()?;
     rustix::fs::syncfs(descriptor).map_err(|cause| describe_failure(cause.into()))
 }
 

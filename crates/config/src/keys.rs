@@ -98,11 +98,18 @@ impl Keys {
     }
 
     /// Creates the two key files in `directory`.
-    pub fn write(&self, directory: &Path) -> Result<()> {
-        let Self { vote_secret, transport_secret } = self;
-        create_secret(&directory.join(VOTE_KEY_FILE), &VoteFile { vote_secret: vote_secret.clone() })?;
-        let transport_file = TransportFile { transport_secret: transport_secret.clone() };
-        create_secret(&directory.join(TRANSPORT_KEY_FILE), &transport_file)
+    fn write(&self, directory: &Path) -> Result<()> {
+        self.encode_files()
+            .iter()
+            .try_for_each(|(name, text)| create_file(&directory.join(name), text, SECRET_MODE))
+    }
+
+    pub(crate) fn encode_files(&self) -> [(&'static str, Zeroizing<String>); 2] {
+        let (vote_secret, transport_secret) = (self.vote_secret.clone(), self.transport_secret.clone());
+        [
+            (VOTE_KEY_FILE, encode_secret(&VoteFile { vote_secret })),
+            (TRANSPORT_KEY_FILE, encode_secret(&TransportFile { transport_secret })),
+        ]
     }
 
     pub(crate) fn read(vote_path: &Path, transport_path: &Path) -> Result<Self> {

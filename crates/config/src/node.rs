@@ -1,7 +1,7 @@
 //! A validator's configuration file.
 
 use std::{
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -76,6 +76,9 @@ impl Default for ApiConfig {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DevelopmentConfig {
+    /// Replaces the host of each validator's address with this one plus its index, for the packet emulator.
+    #[serde(skip_serializing_if = "is_default")]
+    pub first_peer_ip: Option<Ipv4Addr>,
     #[serde(skip_serializing_if = "is_default")]
     pub shaping: Shaping,
     #[serde(skip_serializing_if = "is_default")]
@@ -163,7 +166,7 @@ impl NodeConfig {
         if !is_default(&self.development) && !genesis.development {
             return Err("[development] settings require a genesis whose `development` is true".into());
         }
-        let DevelopmentConfig { shaping, faults } = &self.development;
+        let DevelopmentConfig { shaping, faults, .. } = &self.development;
         for (region, &delay_ms) in &shaping.region_delays_ms {
             let name = format!("development.shaping.region_delays_ms.{region}");
             if !genesis.validators.iter().any(|validator| validator.region == *region) {

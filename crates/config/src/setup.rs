@@ -5,7 +5,7 @@
 //! validator that can start has had its first log, and a marked share never gets another.
 
 use std::{
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -16,9 +16,9 @@ use tiercert_types::{Genesis, ValidatorIndex};
 use crate::{
     CONFIG_FILE, Error, Keys, NodeConfig, Result,
     address::derive_listen_address,
-    file::{PUBLIC_MODE, create_file, encode_json},
-    genesis::{check_chain_id, check_possession},
-    keys::{SHARE_KEY_FILE, ShareFile},
+    file::{PUBLIC_MODE, create_file, create_unsynced_files, encode_json},
+    genesis::{check_chain_id, check_possession, parse_port},
+    keys::{SHARE_KEY_FILE, ShareFile, encode_secret},
     node::read_config_and_genesis,
     read_genesis,
 };
@@ -55,7 +55,14 @@ pub struct Initialization {
 /// Reads a validator's configuration, genesis and secrets. The pinned `chain_id` stands in for a repeated check
 /// of the proofs of possession, and no other validator's key is decoded.
 pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
-    let (config, genesis) = read_config_and_genesis(config_path)?;
+    let (config, mut genesis) = read_config_and_genesis(config_path)?;
+    if let Some(first_ip) = config.development.first_peer_ip {
+        for entry in &mut genesis.validators {
+            let port = parse_port(&entry.address).expect("read_genesis has checked the address");
+            entry.address =
+                format!("{}:{port}", Ipv4Addr::from_bits(first_ip.to_bits().wrapping_add(entry.index)));
+        }
+    }
     let share = ShareFile::read(&config.share_key)?;
     load_secrets(config, Arc::new(genesis), share.share_secret)
 }
@@ -117,16 +124,23 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     Ok(Initialization { config: resolved, is_first_log_written: is_first })
 }
 
-/// Writes the first vote log, the share and the configuration of a validator of a genesis that the caller has
-/// just created.
+/// Creates `directory` with all files of a validator of a development genesis that the caller has just created.
+///
+/// Nothing is synced, so that the caller can sync the file system once for all validators, before any starts.
 pub fn install_validator(
     directory: &Path,
     config: &NodeConfig,
     genesis: &Genesis,
-    share: ShareSecret,
+    keys: &Keys,
+    share_secret: ShareSecret,
 ) -> Result<()> {
     config.check(genesis).map_err(Error::Invalid)?;
-    write_files(directory, config, share, true)
+    let NodeConfig { chain_id, index, .. } = *config;
+    let share = ShareFile { chain_id, index, is_initialized: true, share_secret };
+    let files = [(SHARE_KEY_FILE, encode_secret(&share)), (CONFIG_FILE, config.render_toml()?.into())];
+    create_unsynced_files(directory, keys.encode_files().into_iter().chain(files))?;
+    let data_directory = directory.join(&config.data_dir);
+    Ok(tiercert_storage::initialize_without_sync(&data_directory, chain_id, ValidatorIndex(index))?)
 }
 
 fn write_files(

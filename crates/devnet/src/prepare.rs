@@ -7,13 +7,15 @@
 
 use std::{
     collections::BTreeMap,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
 };
 
 use rayon::prelude::*;
 use tiercert_config::{
     ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig, GENESIS_FILE, Keys, NodeConfig,
-    create_genesis, install_validator, read_genesis, replace_json,
+    create_genesis, install_validator, read_genesis, replace_json, write_with_one_sync,
 };
 use tiercert_types::{Genesis, Hash};
 
@@ -21,6 +23,8 @@ use crate::{ClusterSpec, Error, Result};
 
 pub(crate) const MANIFEST_FILE: &str = "cluster.json";
 pub(crate) const VALIDATORS_DIRECTORY: &str = "validators";
+/// More validators share one sync of the file system, which also waits for the writes of other programs.
+const MAX_SINGLY_SYNCED_COUNT: usize = 64;
 
 /// The genesis of a prepared cluster, and the absolute paths of its local validators.
 #[derive(Clone, Debug)]
@@ -64,29 +68,43 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         return Err(tiercert_config::Error::Exists { path: layout.get_genesis_path() }.into());
     }
     replace_json(&layout.get_genesis_path(), &layout.genesis)?;
-    layout.validators.par_iter().try_for_each(|(&index, local)| {
+    let install_local = |(&index, local): (&u32, &LocalValidator)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
-            genesis: Path::new(if spec.network.has_emulator { "" } else { "../.." }).join(GENESIS_FILE),
+            genesis: Path::new("../..").join(GENESIS_FILE),
             api: ApiConfig { address: validator.api_address, limits: spec.api_limits.clone() },
             development: DevelopmentConfig {
+                first_peer_ip: spec
+                    .network
+                    .has_emulator
+                    .then(|| tiercert_emulator::get_peer_address(index as usize, 0)),
                 shaping: spec.network.get_shaping(&validator.region),
                 faults: validator.faults.clone(),
             },
             ..NodeConfig::new(index, layout.genesis.chain_id, validator.listen_address)
         };
-        let validator_directory = local.config.with_file_name("");
-        keys[index as usize].write(&validator_directory)?;
-        if spec.network.has_emulator {
-            let mut genesis = layout.genesis.clone();
-            for (peer, entry) in genesis.validators.iter_mut().enumerate() {
-                entry.address = spec.get_emulated_address(index as usize, peer).to_string();
-            }
-            replace_json(&validator_directory.join(GENESIS_FILE), &genesis)?;
-        }
-        install_validator(&validator_directory, &config, &layout.genesis, shares[index as usize].clone())
-    })?;
+        let (keys, share) = (&keys[index as usize], shares[index as usize].clone());
+        install_validator(&local.config.with_file_name(""), &config, &layout.genesis, keys, share)
+    };
+    let (path, install_all) = (layout.directory.join(VALIDATORS_DIRECTORY), || {
+        layout.validators.par_iter().try_for_each(install_local)
+    });
+    if (1..=MAX_SINGLY_SYNCED_COUNT).contains(&local_indices.len()) {
+        install_all()?;
+        sync_tree(&path)
+            .and_then(|()| File::open(&layout.directory)?.sync_all())
+            .map_err(Error::describe_io("sync", path))?;
+    } else {
+        write_with_one_sync(&path, install_all)?;
+    }
     Ok(layout)
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.par_bridge().try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
 }
 
 impl Layout {

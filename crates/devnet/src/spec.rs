@@ -50,8 +50,7 @@ pub struct NetworkSpec {
     pub jitter_ms: f64,
     /// A cap on what each validator sends.
     pub validator_mbit_s: Option<f64>,
-    /// Whether the validators reach each other through the packet emulator, which the caller runs. Each then has a
-    /// genesis of its own, with the addresses at which it reaches its peers.
+    /// Whether the validators reach each other through the packet emulator, which the caller runs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_emulator: bool,
 }

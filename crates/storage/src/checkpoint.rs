@@ -28,8 +28,8 @@ impl Checkpoint {
         }
     }
 
-    /// Writes segment `number`, which begins with this checkpoint, durably under its temporary name.
-    fn write_segment(&self, directory: &Directory, identity: Identity, number: u32) -> Result<Appender> {
+    /// Writes segment `number`, which begins with this checkpoint, to `file` without a sync.
+    pub fn write_segment(&self, file: NamedFile, identity: Identity, number: u32) -> Result<Appender> {
         let state = &self.state;
         let header = SegmentHeader {
             identity,
@@ -39,7 +39,7 @@ impl Checkpoint {
             tip_height: state.get_tip_height(),
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
         };
-        let mut appender = Appender::create(NamedFile::create(directory.path.join(NEXT_NAME))?, header)?;
+        let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;
         if state.is_lost {
             appender.push(Entry::StateLost, &())?;
@@ -58,7 +58,7 @@ impl Checkpoint {
             appender.push(Entry::Saved, saved)?;
         }
         appender.finish_checkpoint();
-        appender.sync()?;
+        appender.flush()?;
         Ok(appender)
     }
 
@@ -79,7 +79,9 @@ impl Checkpoint {
         if !recent.is_empty() {
             reader.0.index.store_extents(directory, &recent)?;
         }
-        let mut appender = self.write_segment(directory, identity, number)?;
+        let mut appender =
+            self.write_segment(NamedFile::create(directory.path.join(NEXT_NAME))?, identity, number)?;
+        appender.sync()?;
         if let Some((previous_number, _)) = previous {
             directory.sync()?;
             directory.rename(ACTIVE_NAME, &get_sealed_name(previous_number))?;

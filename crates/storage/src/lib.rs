@@ -20,7 +20,7 @@ mod writer;
 
 pub use error::{Error, Result};
 pub use reader::Reader;
-pub use recovery::{initialize, open, open_with_limits};
+pub use recovery::{initialize, initialize_without_sync, open, open_with_limits};
 pub use writer::{Limits, Writer};
 
 pub const FORMAT_VERSION: u32 = 1;

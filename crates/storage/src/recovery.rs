@@ -9,7 +9,7 @@ use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
     directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
-    error::{Error, Result},
+    error::{Error, IoContext, Result},
     file::NamedFile,
     format::{Entry, Extent, Identity, SegmentHeader},
     index::HeightIndex,
@@ -30,6 +30,19 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: Valida
     let identity = Identity { chain_id, validator_index };
     let reader = create_reader(&directory, HeightIndex::open(&directory, identity, Height::ZERO)?);
     Checkpoint::default().start_segment(&directory, &reader, identity, 1).map(drop)
+}
+
+/// As [`initialize`], in a `data_directory` that must not exist. The caller syncs the file system before the validator
+/// starts.
+pub fn initialize_without_sync(
+    data_directory: &Path,
+    chain_id: Hash,
+    validator_index: ValidatorIndex,
+) -> Result<()> {
+    std::fs::create_dir(data_directory).add_context("create the directory", data_directory)?;
+    NamedFile::create(data_directory.join(INDEX_NAME))?;
+    let file = NamedFile::create(data_directory.join(ACTIVE_NAME))?;
+    Checkpoint::default().write_segment(file, Identity { chain_id, validator_index }, 1).map(drop)
 }
 
 /// Locks `data_directory` and recovers its log. All that the returned state holds is durable.

@@ -61,10 +61,9 @@ impl ConfigTarget {
         let roster_text = toml::to_string(&std::collections::BTreeMap::from([("validators", &roster)]));
         fs::write(path.join(ROSTER_FILE), roster_text.unwrap()).unwrap();
         let (genesis, mut shares) = create_genesis(roster, create_settings(), Some(&SEED)).unwrap();
-        keys[0].write(path).unwrap();
         replace_json(&path.join(GENESIS_FILE), &genesis).unwrap();
         let config = NodeConfig::new(0, genesis.chain_id, addresses[0].parse().unwrap());
-        install_validator(path, &config, &genesis, shares.remove(0)).unwrap();
+        install_validator(path, &config, &genesis, &keys[0], shares.remove(0)).unwrap();
         let contents = FILE_NAMES.map(|name| fs::read(path.join(name)).unwrap());
         let finality = chain.build_finality(&chain.build_final_block(None, 1, &[]));
         Self { directory, contents, chain, finality }

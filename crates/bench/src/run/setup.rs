@@ -20,7 +20,6 @@ use crate::{coordination::Distribution, error::InputError, plan::Plan};
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
 const BLOCK_OVERHEAD_BYTES: f64 = 8192.0;
 const TRANSACTION_OVERHEAD_BYTES: f64 = 12.0;
-const GENESIS_ENTRY_BYTES: f64 = 2048.0;
 /// Descriptors for everything but the connections to validators.
 const SPARE_DESCRIPTORS: usize = 512;
 /// Exists in the cluster's directory once its files are complete and durable.
@@ -121,15 +120,12 @@ impl ClusterDirectory {
         let run_s = scenario.get_run_s();
         let offered_bytes =
             load.estimate_total(run_s, |payload_bytes| payload_bytes + TRANSACTION_OVERHEAD_BYTES);
-        // Every validator receives each block through its emulated link, and has its own genesis.
-        let (link_mbit_s, genesis_bytes) = match scenario.network.is_emulated() {
-            true => (scenario.network.validator_mbit_s, scenario.validators as f64 * GENESIS_ENTRY_BYTES),
-            false => (None, 0.0),
-        };
+        // Every validator receives each block through its emulated link.
+        let link_mbit_s = scenario.network.validator_mbit_s.filter(|_| scenario.network.is_emulated());
         let stored_bytes =
             link_mbit_s.map_or(offered_bytes, |mbit_s| offered_bytes.min(mbit_s * run_s * 125e3));
         let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
-        let chain_bytes = genesis_bytes + stored_bytes + block_count * BLOCK_OVERHEAD_BYTES;
+        let chain_bytes = stored_bytes + block_count * BLOCK_OVERHEAD_BYTES;
         let local_count = plan.list_host_validators(host).len();
         let disk_bytes = if self.is_prepared() { 0.0 } else { chain_bytes * local_count as f64 };
         check_resources(&self.path, scenario.validators, local_count, disk_bytes as u64).context(
