@@ -237,3 +237,47 @@ tests:
       - expr: count(ALERTS{alertname="TiercertConnectionsNearLimit", alertstate="firing"})
         eval_time: 29m
         exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_other_parameters_peers{job="tiercert", instance="a"}', values: 0x59 3x59}
+      - {series: 'tiercert_other_parameters_peers{job="tiercert", instance="b"}', values: 0x59 1x59}
+    alert_rule_test: [{alertname: TiercertOtherParameters, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertOtherParameters", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_tcp_fallback_peers{job="tiercert", instance="a"}', values: 1x59 9x59}
+      - {series: 'tiercert_connected_peers{job="tiercert", instance="a", peer_region="asia", transport="udp"}', values: 8x59 0x59}
+      - {series: 'tiercert_tcp_fallback_peers{job="tiercert", instance="b"}', values: 0x59 1x59}
+      - {series: 'tiercert_connected_peers{job="tiercert", instance="b", peer_region="europe", transport="udp"}', values: 8x119}
+    alert_rule_test: [{alertname: TiercertDatagramsBlocked, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertDatagramsBlocked", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_tcp_fallback{job="tiercert", instance="a", validator="1"}', values: _x59 1x59}
+      - {series: 'tiercert_connected_peers{job="tiercert", instance="a", peer_region="asia", transport="udp"}', values: 8x59 0x59}
+      - {series: 'tiercert_tcp_fallback{job="tiercert", instance="b", validator="0"}', values: _x59 1x59}
+      - {series: 'tiercert_connected_peers{job="tiercert", instance="b", peer_region="europe", transport="udp"}', values: 8x119}
+    alert_rule_test: [{alertname: TiercertPeerOnTcp, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertPeerOnTcp", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_peer_round_trip_seconds{job="tiercert", instance="a", peer_region="asia", statistic="median"}', values: 0.3x59 0.6x59}
+      - {series: 'tiercert_peer_round_trip_seconds{job="tiercert", instance="a", peer_region="asia", statistic="max"}', values: 0.9x119}
+    alert_rule_test: [{alertname: TiercertLongRoundTrip, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertLongRoundTrip", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]

@@ -116,6 +116,43 @@ groups:
           summary: "A peer of {{ $labels.instance }} has another peer protocol version"
           description: "The two cannot connect. The log names the peer and both versions."
 
+      - alert: TiercertOtherParameters
+        expr: count by (job) (tiercert_other_parameters_peers > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} validators have a peer with other genesis parameters"
+          description: "Finality can stall. tiercert_other_parameters names the peers, and the log names the values."
+
+      # A validator with a closed port falls back for all its peers, and each of those only for a few of theirs.
+      - alert: TiercertDatagramsBlocked
+        expr: tiercert_tcp_fallback_peers > on (job, instance) sum by (job, instance) (tiercert_connected_peers{transport="udp"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches most peers of other regions over TCP"
+          description: "Open its peer port for UDP in both directions, and check the MTU."
+
+      - alert: TiercertPeerOnTcp
+        expr: >-
+          count by (job, validator) (
+            tiercert_tcp_fallback and on (job, instance) tiercert_connected_peers{transport="udp"} > 0
+          )
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "Validator {{ $labels.validator }} is reached over TCP, and other peers over UDP"
+          description: "Its operator should open its peer port for UDP."
+
+      - alert: TiercertLongRoundTrip
+        # Twice the default max_delay_ms, and a third more.
+        expr: max by (job, peer_region) (tiercert_peer_round_trip_seconds{statistic="median"}) > 0.4
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The round trip to region {{ $labels.peer_region }} is up to {{ $value | humanizeDuration }}"
+          description: "Check the routes and the load of the links, or raise max_delay_ms of the genesis."
+
       - alert: TiercertWaitingForGenesis
         expr: tiercert_genesis_wait_seconds > 0
         for: 10m

@@ -1,7 +1,7 @@
 //! The Prometheus metrics, assembled at each scrape. No label names a client, and only a validator
 //! that is at fault has a series of its own.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::AtomicU64};
 
 use prometheus_client::{
     encoding::text::encode,
@@ -13,11 +13,20 @@ use prometheus_client::{
     registry::Registry,
 };
 use serde::Serialize;
-use tiercert_types::{Level, NotReadyReason, State, Status, development::Statistics};
+use tiercert_types::{
+    Genesis, Level, NotReadyReason, State, Status,
+    development::{PeerPath, Statistics, TransportStatistics},
+};
 
 use crate::{error::ErrorCode, state::ApiState};
 
 type Label = [(&'static str, String); 1];
+type FloatGauges = Family<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>;
+
+/// The most validators that one metric of the transport names. A fault of this validator's own network concerns all peers.
+const MAX_NAMED_PEER_COUNT: usize = 8;
+/// A peer is slow if its round trip exceeds twice the median of its region by this much.
+const SLOW_MARGIN_US: u64 = 20_000;
 
 /// Returns OpenMetrics text. `statistics` is `None` if the protocol thread did not reply.
 pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) -> String {
@@ -38,6 +47,8 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
     );
     if let Some(statistics) = statistics {
         register_protocol(own_registry, statistics);
+        register_transport(own_registry, &statistics.transport);
+        register_paths(own_registry, &statistics.transport.paths, &api.ledger.genesis);
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
@@ -175,6 +186,66 @@ fn register_http(registry: &mut Registry, api: &ApiState) {
         ("http_response_bytes", "Memory held by large unread responses", response_bytes),
     ];
     register_gauges(registry, gauges.map(|(name, help, value)| (name, help, value as u64)));
+}
+
+fn register_transport(registry: &mut Registry, transport: &TransportStatistics) {
+    for (name, condition, peers) in [
+        ("tcp_fallback", "in another region that is reached over TCP", &transport.fallback_validators),
+        ("other_parameters", "with other genesis parameters", &transport.other_parameter_validators),
+    ] {
+        let flags = build_validator_flags(&peers[..peers.len().min(MAX_NAMED_PEER_COUNT)]);
+        registry.register(name, format!("1 for a connected validator {condition}"), flags);
+        let count = ConstGauge::new(peers.len() as u64);
+        registry.register(
+            format!("{name}_peers"),
+            format!("Counts each connected validator {condition}"),
+            count,
+        );
+    }
+    for (name, help, value) in [
+        ("datagram_fallbacks", "Batches of datagrams that were left to TCP", transport.datagram_fallbacks),
+        ("datagram_repairs", "Batches whose lost packets were sent again", transport.datagram_repairs),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let rate = ConstGauge::new(transport.pacing_bytes_per_second);
+    registry.register("pacing_bytes_per_second", "The rate limit of all datagrams", rate);
+}
+
+/// Summarizes `paths` by region, since a series for each peer would make 100,000 in a cluster of 1,000.
+fn register_paths(registry: &mut Registry, paths: &[PeerPath], genesis: &Genesis) {
+    let [counts, round_trips, slow_round_trips] = [(); 3].map(|()| FloatGauges::default());
+    let get_region = |path: &PeerPath| &genesis.validators[path.peer as usize].region;
+    let (mut paths, mut slow_paths) = (paths.to_vec(), Vec::new());
+    paths.sort_by_key(|path| (get_region(path), path.round_trip_us));
+    for group in paths.chunk_by(|first, second| get_region(first) == get_region(second)) {
+        let region = get_region(&group[0]);
+        let build_labels =
+            |name, value: &str| vec![("peer_region", region.clone()), (name, value.to_owned())];
+        for (transport, uses_datagrams) in [("udp", true), ("tcp", false)] {
+            let count = group.iter().filter(|path| path.uses_datagrams == uses_datagrams).count();
+            counts.get_or_create(&build_labels("transport", transport)).set(count as f64);
+        }
+        let [median_us, max_us] =
+            [(group.len() - 1) / 2, group.len() - 1].map(|index| group[index].round_trip_us);
+        for (statistic, value_us) in [("median", median_us), ("max", max_us)] {
+            round_trips.get_or_create(&build_labels("statistic", statistic)).set(value_us as f64 / 1e6);
+        }
+        slow_paths.extend(group.iter().filter(|path| path.round_trip_us > 2 * median_us + SLOW_MARGIN_US));
+    }
+    slow_paths.sort_by_key(|path: &&PeerPath| path.round_trip_us);
+    for path in slow_paths.iter().rev().take(MAX_NAMED_PEER_COUNT) {
+        let labels = vec![("validator", path.peer.to_string())];
+        slow_round_trips.get_or_create(&labels).set(path.round_trip_us as f64 / 1e6);
+    }
+    registry.register("connected_peers", "Connected validators, by their region and transport", counts);
+    registry.register(
+        "peer_round_trip_seconds",
+        "Round trips to the connected validators of a region",
+        round_trips,
+    );
+    let help = "The round trip to a validator that is much slower than its region";
+    registry.register("slow_peer_round_trip_seconds", help, slow_round_trips);
 }
 
 fn register_protocol(registry: &mut Registry, statistics: &Statistics) {

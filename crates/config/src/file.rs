@@ -98,7 +98,7 @@ pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
 /// Creates `directory` and each `(name, text)` of `files` in it, for their owner only. A crash may truncate any.
 pub(crate) fn create_unsynced_files(
     directory: &Path,
-    files: impl Iterator<Item = (impl AsRef<Path>, impl AsRef<str>)>,
+    files: impl IntoIterator<Item = (impl AsRef<Path>, impl AsRef<str>)>,
 ) -> Result<()> {
     fs::create_dir_all(directory).map_err(|cause| Error::Write { path: directory.to_owned(), cause })?;
     for (name, text) in files {

@@ -134,11 +134,12 @@ pub fn install_validator(
     keys: &Keys,
     share_secret: ShareSecret,
 ) -> Result<()> {
+    create_unsynced_files(directory, keys.encode_files())?;
     config.check(genesis).map_err(Error::Invalid)?;
     let NodeConfig { chain_id, index, .. } = *config;
     let share = ShareFile { chain_id, index, is_initialized: true, share_secret };
     let files = [(SHARE_KEY_FILE, encode_secret(&share)), (CONFIG_FILE, config.render_toml()?.into())];
-    create_unsynced_files(directory, keys.encode_files().into_iter().chain(files))?;
+    create_unsynced_files(directory, files)?;
     let data_directory = directory.join(&config.data_dir);
     Ok(tiercert_storage::initialize_without_sync(&data_directory, chain_id, ValidatorIndex(index))?)
 }

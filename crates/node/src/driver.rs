@@ -12,7 +12,7 @@ use tiercert_network::{Event, Network, Priority};
 use tiercert_protocol::{Input, Output, Validator};
 use tiercert_types::{
     ValidatorIndex,
-    development::{Diagnostics, Faults},
+    development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
 use tokio::{signal::unix::Signal, sync::mpsc};
 
@@ -171,8 +171,21 @@ impl Driver {
         statistics.cross_region_bytes_sent = network.cross_region_bytes_sent;
         statistics.foreign_chain_handshakes = network.foreign_chain_handshakes;
         statistics.other_version_handshakes = network.other_version_handshakes;
-        statistics.duplicate_key_validators =
-            network.duplicate_key_validators.iter().map(|index| index.0).collect();
+        let to_numbers = |indices: &[ValidatorIndex]| indices.iter().map(|index| index.0).collect();
+        statistics.duplicate_key_validators = to_numbers(&network.duplicate_key_validators);
+        let paths = self.network.list_peer_transports().into_iter().map(|path| PeerPath {
+            peer: path.peer.0,
+            uses_datagrams: path.uses_datagrams,
+            round_trip_us: path.round_trip.as_micros() as u64,
+        });
+        statistics.transport = TransportStatistics {
+            paths: paths.collect(),
+            fallback_validators: to_numbers(&network.fallback_validators),
+            other_parameter_validators: to_numbers(&network.other_parameter_validators),
+            datagram_fallbacks: network.datagram_fallbacks,
+            datagram_repairs: network.datagram_repairs,
+            pacing_bytes_per_second: network.pacing_bytes_per_second,
+        };
         statistics.bad_shares_sent = self.faults.as_ref().map_or(0, FaultInjector::get_bad_share_count);
         statistics.combine_cpu_us = self.worker.get_combine_cpu_us();
         self.log.fill_statistics(statistics);

@@ -122,11 +122,34 @@ pub struct Statistics {
     pub messages_sent: u64,
     pub bytes_sent: u64,
     pub cross_region_bytes_sent: u64,
+    /// Only the metrics show it.
+    #[serde(skip)]
+    pub transport: TransportStatistics,
     /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of at least 8 data stripes.
     pub max_block_amplification: f64,
     pub disk_bytes_written: u64,
     pub syncs: u64,
     pub sync_wait_us: u64,
+}
+
+/// The paths to the connected validators.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TransportStatistics {
+    pub paths: Vec<PeerPath>,
+    /// The validators in other regions whose path has settled on TCP.
+    pub fallback_validators: Vec<u32>,
+    /// The validators with other genesis `parameters`.
+    pub other_parameter_validators: Vec<u32>,
+    pub datagram_fallbacks: u64,
+    pub datagram_repairs: u64,
+    pub pacing_bytes_per_second: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PeerPath {
+    pub peer: u32,
+    pub uses_datagrams: bool,
+    pub round_trip_us: u64,
 }
 
 impl Statistics {

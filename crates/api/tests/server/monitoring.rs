@@ -94,6 +94,31 @@ async fn metrics_name_each_fault_and_the_validators_that_cause_it() {
     );
 }
 
+#[tokio::test]
+async fn transport_metrics_summarize_regions_and_name_few_peers() {
+    let validator = Validator::start();
+    let region = format!("peer_region={:?}", validator.chain.genesis.validators[1].region);
+    for (series, expected) in [
+        (r#"connected_peers{REGION,transport="udp"}"#, Some(1.0)),
+        (r#"connected_peers{REGION,transport="tcp"}"#, Some(1.0)),
+        (r#"peer_round_trip_seconds{REGION,statistic="median"}"#, Some(0.05)),
+        (r#"peer_round_trip_seconds{REGION,statistic="max"}"#, Some(0.5)),
+        (r#"slow_peer_round_trip_seconds{validator="0"}"#, Some(0.5)),
+        (r#"slow_peer_round_trip_seconds{validator="3"}"#, None),
+        (r#"tcp_fallback{validator="0"}"#, Some(1.0)),
+        ("tcp_fallback_peers", Some(1.0)),
+        (r#"other_parameters{validator="8"}"#, Some(1.0)),
+        (r#"other_parameters{validator="9"}"#, None),
+        ("other_parameters_peers", Some(100.0)),
+        ("datagram_fallbacks_total", Some(9.0)),
+        ("datagram_repairs_total", Some(4.0)),
+        ("pacing_bytes_per_second", Some(1000.0)),
+    ] {
+        let series = format!("tiercert_{}", series.replace("REGION", &region));
+        assert_eq!(validator.get_metric(&series).await, expected, "{series}");
+    }
+}
+
 #[test]
 fn every_alert_rule_has_a_promtool_test_that_fires_it() {
     let (rules, tests) = (

@@ -17,7 +17,7 @@ use tiercert_storage::Writer;
 use tiercert_types::{
     FinalBlock, Hash, Health, Height, Level, NotReadyReason, Record, Refusal, Slot, State, Transaction,
     TransactionIndex, ValidatorIndex,
-    development::{BlockTrace, Diagnostics, Faults, Statistics},
+    development::{BlockTrace, Diagnostics, Faults, PeerPath, Statistics, TransportStatistics},
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -56,6 +56,7 @@ impl Protocol {
                     foreign_chain_handshakes: 5,
                     other_version_handshakes: 6,
                     duplicate_key_validators: vec![1],
+                    transport: build_transport_statistics(),
                     ..Default::default()
                 };
                 let traces = vec![BlockTrace { full_us: Some(5), ..Default::default() }];
@@ -221,5 +222,19 @@ impl Validator {
 impl Drop for Validator {
     fn drop(&mut self) {
         self.stop();
+    }
+}
+
+fn build_transport_statistics() -> TransportStatistics {
+    let paths = [(0, false, 500_000), (1, true, 50_000), (3, true, 300_000)];
+    TransportStatistics {
+        paths: paths
+            .map(|(peer, uses_datagrams, round_trip_us)| PeerPath { peer, uses_datagrams, round_trip_us })
+            .into(),
+        fallback_validators: vec![0],
+        other_parameter_validators: (1..=100).collect(),
+        datagram_fallbacks: 9,
+        datagram_repairs: 4,
+        pacing_bytes_per_second: 1000,
     }
 }

@@ -30,6 +30,22 @@ fn a_sender_of_invalid_shares_is_named_in_the_log_and_the_metrics() {
 }
 
 #[test]
+fn transports_a_fallback_to_tcp_and_other_parameters_are_exported() {
+    let mut cluster = TestCluster::start_with(4, |spec| spec.validators[3].region = r#"a"\b"#.into());
+    let build_series = |name, label| format!(r#"tiercert_{name}{{peer_region="a\"\\b",{label}}}"#);
+    cluster.wait_for_metric(&build_series("connected_peers", "transport=\"udp\""), 1.0..=1.0);
+    cluster.wait_for_metric(&build_series("peer_round_trip_seconds", "statistic=\"median\""), 1e-6..10.0);
+
+    let mut genesis = cluster.get_genesis().clone();
+    genesis.parameters.max_block_bytes /= 2;
+    tiercert_config::replace_json(&cluster.processes.get_layout().get_genesis_path(), &genesis).unwrap();
+    let _process = cluster.restart_in_shell(3, "export TIERCERT_DISABLE_DATAGRAMS=1");
+    cluster.wait_for_metric("tiercert_other_parameters{validator=\"3\"}", 1.0..);
+    cluster.wait_for_metric("tiercert_tcp_fallback{validator=\"3\"}", 1.0..);
+    cluster.wait_for_metric(&build_series("connected_peers", "transport=\"tcp\""), 1.0..=1.0);
+}
+
+#[test]
 fn down_validators_the_margin_a_lost_quorum_and_its_return_are_logged_and_exported() {
     let mut cluster = TestCluster::start(4);
     let api_url = cluster.get_api_url(0);
