@@ -4,6 +4,8 @@
 //! private, so that nothing else in the crate can reach that code.
 
 mod aggregation;
+#[cfg_attr(not(target_arch = "x86_64"), path = "avx2/unsupported.rs")]
+mod avx2;
 mod bulk;
 mod hint;
 #[cfg_attr(not(target_arch = "x86_64"), path = "ifma/unsupported.rs")]
@@ -11,6 +13,8 @@ mod ifma;
 mod pairing;
 mod search;
 mod share_check;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
 use std::sync::{Arc, OnceLock};
 

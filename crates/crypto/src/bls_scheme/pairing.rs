@@ -11,6 +11,7 @@ use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
 
 use super::{
+    avx2::Avx2,
     bulk::multiply_rows,
     ifma::{Ifma, Lines},
 };
@@ -21,7 +22,7 @@ use crate::{
 
 const LINE_COUNT: usize = 68;
 
-static NEGATED_GENERATOR: LazyLock<Key> = LazyLock::new(|| Key::new(-G2Affine::generator()));
+static NEGATED_GENERATOR: LazyLock<Key> = LazyLock::new(|| Key::new_fixed(-G2Affine::generator()));
 
 /// Returns the line coefficients of the Miller loop of `key`, which is not the identity.
 pub fn compute_lines_portably(key: &G2Affine) -> Vec<blst_fp6> {
@@ -35,17 +36,29 @@ pub fn compute_lines_portably(key: &G2Affine) -> Vec<blst_fp6> {
 #[derive(Clone)]
 struct Key {
     point: G2Affine,
+    /// Whether the lines are used again and again.
+    is_fixed: bool,
     portable_lines: OnceLock<Vec<blst_fp6>>,
     vector_lines: OnceLock<Lines>,
 }
 
 impl Key {
     fn new(point: G2Affine) -> Self {
-        Self { point, portable_lines: OnceLock::new(), vector_lines: OnceLock::new() }
+        Self { point, is_fixed: false, portable_lines: OnceLock::new(), vector_lines: OnceLock::new() }
+    }
+
+    fn new_fixed(point: G2Affine) -> Self {
+        Self { is_fixed: true, ..Self::new(point) }
     }
 
     fn get_portable_lines(&self) -> &[blst_fp6] {
-        self.portable_lines.get_or_init(|| compute_lines_portably(&self.point))
+        self.portable_lines.get_or_init(|| {
+            let mut lines = compute_lines_portably(&self.point);
+            if let Some(avx2) = Avx2::detect().filter(|_| self.is_fixed) {
+                avx2.normalize_lines(&mut lines);
+            }
+            lines
+        })
     }
 
     fn get_vector_lines(&self, ifma: Ifma) -> &Lines {
@@ -94,10 +107,13 @@ fn run_miller_loop(pairs: &[(G1Affine, &Key)], root: Option<&blst_fp12>) -> blst
             &Vec::from_iter(pairs.map(|(point, key)| (*point, key.get_vector_lines(ifma)))),
             root,
         ),
-        None => run_miller_loop_portably(
-            &Vec::from_iter(pairs.map(|(point, key)| (*point, key.get_portable_lines()))),
-            root,
-        ),
+        None => {
+            let pairs = Vec::from_iter(pairs.map(|(point, key)| (*point, key.get_portable_lines())));
+            match Avx2::detect() {
+                Some(avx2) => avx2.run_miller_loop(&pairs, root),
+                None => run_miller_loop_portably(&pairs, root),
+            }
+        }
     };
     root.map_or(value, |root| value * apply_frobenius(root, 1))
 }
@@ -153,7 +169,7 @@ pub struct EquationChecker {
 
 impl EquationChecker {
     pub fn new(group_key: G2Affine) -> Self {
-        Self { group_key: Key::new(group_key) }
+        Self { group_key: Key::new_fixed(group_key) }
     }
 
     fn get_key(&self, point: G2Affine) -> Cow<'_, Key> {

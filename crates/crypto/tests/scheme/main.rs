@@ -64,10 +64,19 @@ fn the_checks_of_a_validator_link_the_vector_arithmetic() {
     assert_eq!(linkage::is_ifma_linked(), cfg!(target_arch = "x86_64"));
 }
 
+/// Runs the other tests again, with the environment `variable` set.
+fn run_tests_with(variable: &str) {
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    let output = command.env(variable, "1").args(["--skip", "all_tests_also_pass"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
 #[test]
 fn all_tests_also_pass_without_vector_instructions() {
-    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    let output =
-        command.env(linkage::get_ifma_variable(), "1").args(["--skip", "without_vector"]).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    run_tests_with(&linkage::get_ifma_variable());
+}
+
+#[test]
+fn all_tests_also_pass_with_avx2_only() {
+    run_tests_with("TIERCERT_AVX2_ONLY");
 }

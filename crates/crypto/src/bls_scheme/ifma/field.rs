@@ -15,19 +15,13 @@ use std::{arch::x86_64::*, mem::transmute, sync::LazyLock};
 
 use blst::blst_fp;
 
+use crate::bls_scheme::vector::MODULUS;
+
 pub const LANE_COUNT: usize = 8;
 const LIMB_COUNT: usize = 8;
 const LIMB_BITS: usize = 52;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 
-pub const MODULUS: [u64; 6] = [
-    0xb9fe_ffff_ffff_aaab,
-    0x1eab_fffe_b153_ffff,
-    0x6730_d2a0_f6b0_f624,
-    0x6477_4b84_f385_12bf,
-    0x4b1b_a7b6_434b_acd7,
-    0x1a01_11ea_397f_e69a,
-];
 const MODULUS_LIMBS: [u64; LIMB_COUNT] = split_words(&MODULUS);
 /// -1/p modulo 2^52.
 const NEGATED_INVERSE: u64 = 0x89f3_fffc_fffc_fffd & LIMB_MASK;

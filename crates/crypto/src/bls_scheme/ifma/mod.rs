@@ -18,6 +18,7 @@ use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine};
 use tiercert_types::{PublicKey, Signature};
 
+use super::vector::is_vector_arithmetic_enabled;
 use crate::curve::Scalars;
 
 pub use self::{field::LANE_COUNT, lines::Lines};
@@ -27,13 +28,14 @@ pub use self::{field::LANE_COUNT, lines::Lines};
 pub struct Ifma(());
 
 impl Ifma {
-    /// Returns `None` if the instructions are missing, or if `TIERCERT_DISABLE_IFMA` is set. That variable is unset
-    /// by default, as it only costs time. Set it to run on `blst` alone, or to predict an older processor's cost.
+    /// Returns `None` if the instructions are missing, if vector arithmetic is disabled, or if `TIERCERT_AVX2_ONLY` is set.
+    /// That variable only costs time. Set it to test or to time the code of a processor without AVX-512.
     pub fn detect() -> Option<Self> {
         static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| {
             is_x86_feature_detected!("avx512f")
                 && is_x86_feature_detected!("avx512ifma")
-                && std::env::var_os("TIERCERT_DISABLE_IFMA").is_none()
+                && is_vector_arithmetic_enabled()
+                && std::env::var_os("TIERCERT_AVX2_ONLY").is_none()
         });
         IS_ENABLED.then_some(Self(()))
     }

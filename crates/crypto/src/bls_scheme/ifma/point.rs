@@ -12,8 +12,8 @@ use group::{CurveAffine, Group};
 use tiercert_types::Signature;
 use zeroize::Zeroizing;
 
-use super::field::{Element, MODULUS, add_products};
-use crate::curve::CURVE_PARAMETER;
+use super::field::{Element, add_products};
+use crate::{bls_scheme::vector::MODULUS, curve::CURVE_PARAMETER};
 
 const ALL_LANES: u8 = u8::MAX;
 const WINDOW_BITS: usize = 4;

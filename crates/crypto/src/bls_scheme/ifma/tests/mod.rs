@@ -1,9 +1,5 @@
 //! Compares each operation with `blst`, or with double-and-add.
 
-mod inputs;
-
-use std::{io::Write, thread};
-
 use blst::{blst_fp, blst_fp6, blst_fp12};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 use group::{CurveAffine, Group};
@@ -11,37 +7,20 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::ByteArray;
 
-use self::inputs::*;
-use super::{
-    Ifma, LANE_COUNT, Lines,
-    field::{Element, MODULUS},
-};
+use super::{Ifma, LANE_COUNT, Lines, field::Element};
 use crate::{
     Hint,
     bls_scheme::hint::{decode_root, decode_signature, multiply_powers_portably},
     bls_scheme::pairing::{compute_lines_portably, run_miller_loop_portably},
+    bls_scheme::vector::{MODULUS, report_skip, test_inputs::*},
     curve::{
         BulkPoint, CURVE_PARAMETER, Scalars, conjugate, decompress_point, encode_signature,
         is_valid_signature,
     },
 };
 
-/// Reports a skip on standard error itself, because the test harness hides what `eprintln!` prints.
 fn detect_or_report_skip() -> Option<Ifma> {
-    Ifma::detect().or_else(|| {
-        let cause = "the processor lacks AVX-512 IFMA, or TIERCERT_DISABLE_IFMA is set";
-        writeln!(std::io::stderr().lock(), "SKIPPED {}: {cause}", thread::current().name().unwrap()).unwrap();
-        None
-    })
-}
-
-#[test]
-fn a_skipped_comparison_is_reported() {
-    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    let output = command.env("TIERCERT_DISABLE_IFMA", "1").arg("matches_blst").output().unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    let skip_count = stderr.matches("SKIPPED bls_scheme::ifma::tests::").count();
-    assert!(skip_count > 0 && stdout.contains(&format!("ok. {skip_count} passed")), "{stdout}{stderr}");
+    Ifma::detect().or_else(|| report_skip("AVX-512 IFMA"))
 }
 
 #[test]

@@ -8,7 +8,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{ByteArray, Signature};
 
-use super::super::field::MODULUS;
+use super::MODULUS;
 use crate::curve::{decompress_point, encode_signature};
 
 const FLAG_BITS: u8 = 0xe0;
