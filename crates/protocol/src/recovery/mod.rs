@@ -98,9 +98,9 @@ impl Surveys {
         context: &Context,
     ) {
         let clock = &mut self.requester.clock;
-        if clock.check_ping(wall_us, self.pings.has_asked_many(), context.now)
-            && let Some(at_us) = self.pings.handle_response(sender, nonce, context)
-        {
+        if !clock.check_ping(wall_us, self.pings.has_asked_many(), context.now) {
+            self.pings.record_rejection(nonce);
+        } else if let Some(at_us) = self.pings.handle_response(sender, nonce, context) {
             clock.record_ping(Reading { wall_us, at_us });
         }
     }

@@ -28,6 +28,8 @@ pub struct Pings {
     /// Only the first response to the requests since this time counts.
     answered_at_us: u64,
     backoff: Backoff,
+    /// Whether the present attempt has had a response that could not be used.
+    has_rejection: bool,
     /// The view of the last request.
     view: View,
     /// The latest first.
@@ -44,6 +46,7 @@ impl Pings {
             responder: None,
             answered_at_us: 0,
             backoff: Backoff::default(),
+            has_rejection: false,
             view: View::ZERO,
             round_trips_us: VecDeque::new(),
             round_trip_us: None,
@@ -66,6 +69,11 @@ impl Pings {
         3 * self.round_trip_us.unwrap_or(context.now.monotonic_us).max(context.timeouts.local_us)
     }
 
+    /// Notes an implausible response. Its round trip is over, so the next witness is asked without waiting for another.
+    pub fn record_rejection(&mut self, nonce: &Hash) {
+        self.has_rejection |= self.key.get_issue_time_us(nonce) >= Some(self.answered_at_us);
+    }
+
     /// Returns the time of the request, unless the response is not awaited.
     pub fn handle_response(
         &mut self,
@@ -83,7 +91,7 @@ impl Pings {
         let mut sorted_us = Vec::from(self.round_trips_us.clone());
         sorted_us.sort_unstable();
         self.round_trip_us = Some(sorted_us[(sorted_us.len() - 1) / 2]);
-        (self.responder, self.answered_at_us) = (Some(sender), now_us + 1);
+        (self.responder, self.answered_at_us, self.has_rejection) = (Some(sender), now_us + 1, false);
         // The first round trip includes a handshake, so the second follows at once.
         let interval_us = if self.round_trips_us.len() == 1 { 0 } else { context.timeouts.freshness_us / 2 };
         self.backoff = Backoff::starting_at(asked_at_us + interval_us);
@@ -99,12 +107,13 @@ impl Pings {
         let (config, timeouts) = (&context.config, &context.timeouts);
         let timeout_us = match self.round_trip_us {
             Some(round_trip_us) => {
-                self.get_timeout_us(context).min(timeouts.freshness_us / 4).max(2 * round_trip_us)
+                let min_us = if self.has_rejection { 0 } else { 2 * round_trip_us };
+                self.get_timeout_us(context).min(timeouts.freshness_us / 4).max(min_us)
             }
             None => timeouts.hedge_us,
         };
         let Some(attempt) = self.backoff.poll(timeout_us, &mut outbox.timers) else { return };
-        self.view = view;
+        (self.view, self.has_rejection) = (view, false);
         let (member_count, roles) = (config.get_shard_members().len() - 1, context.get_current_roles());
         // The shard is connected already. A peer outside it is asked again as long as it responds first.
         let mut candidates = self.witnesses[..member_count].to_vec();
