@@ -5,6 +5,7 @@ mod context;
 mod disk_faults;
 pub(crate) mod emulation;
 mod fixed_start;
+mod kill_audit;
 mod load;
 mod load_partition;
 mod measurement;

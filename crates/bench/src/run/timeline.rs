@@ -4,7 +4,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     sync::Arc,
-    thread::{self, JoinHandle},
     time::Duration,
 };
 
@@ -18,13 +17,13 @@ use tiercert_types::development::Diagnostics;
 use super::{
     context::Context,
     disk_faults::{create_backup, damage_recent_blocks, empty_directory, restore_backup},
+    kill_audit::KillAudit,
     monitor::Monitor,
     prober::{ProbeMode, Prober},
     system::HostReading,
     validators::Validators,
 };
 use crate::{
-    audit::audit_killed_disk,
     connectivity::Reachability,
     history::Event,
     plan::Plan,
@@ -64,7 +63,7 @@ pub(super) struct Timeline<'a> {
     /// Those that may have been behind it since the last traces were collected. Their traces show their own delay
     /// or clock error, not a stage of the chain.
     untraced: BTreeSet<u32>,
-    audits: Vec<JoinHandle<anyhow::Result<()>>>,
+    audits: Vec<KillAudit>,
     /// The remaining steps, the next one last.
     steps: Vec<(i64, Step)>,
     first_host_reading: HostReading,
@@ -308,26 +307,13 @@ impl<'a> Timeline<'a> {
         let disks = killed.iter().filter_map(|&validator| {
             Some((validator, self.validators.get_local(validator)?.data_dir.clone()))
         });
-        let (disks, context) = (Vec::from_iter(disks), self.context.clone());
-        // While the chain runs, the audit takes only one core from it.
-        let batch_size =
-            if self.validators.compute_connectivity().has_quorum { disks.len().max(1) } else { 1 };
-        self.audits.push(thread::spawn(move || {
-            disks.par_iter().with_min_len(batch_size).try_for_each(|(validator, path)| {
-                context.recorder.record(audit_killed_disk(
-                    path,
-                    context.genesis.chain_id,
-                    *validator,
-                    time_us,
-                )?);
-                Ok(())
-            })
-        }));
+        let has_quorum = self.validators.compute_connectivity().has_quorum;
+        self.audits.push(KillAudit::start(self.context.clone(), disks.collect(), time_us, has_quorum));
     }
 
     /// An audit holds the lock on a data directory, so it must end before a restart.
     pub fn wait_for_audits(&mut self) -> anyhow::Result<()> {
-        self.audits.drain(..).try_for_each(|audit| audit.join().expect("an audit does not panic"))
+        self.audits.drain(..).try_for_each(KillAudit::finish)
     }
 
     fn update_probes(&mut self) {
@@ -349,10 +335,11 @@ impl<'a> Timeline<'a> {
     fn change_disks(
         &self,
         targets: &[u32],
-        change_disk: impl Fn(u32, &LocalValidator) -> anyhow::Result<()>,
+        change_disk: impl Fn(u32, &LocalValidator) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<()> {
-        targets.iter().try_for_each(|&validator| {
-            let Some(local) = self.validators.get_local(validator) else { return Ok(()) };
+        let disks =
+            targets.iter().filter_map(|&validator| Some((validator, self.validators.get_local(validator)?)));
+        Vec::from_iter(disks).into_par_iter().try_for_each(|(validator, local)| {
             change_disk(validator, local)
                 .with_context(|| format!("cannot apply a disk fault to {}", local.data_dir.display()))
         })
