@@ -7,8 +7,8 @@ use tiercert_types::{Hash, ValidatorIndex, development::CombineMode};
 
 use crate::identity::ValidatorSet;
 
-/// A host with at least this many validators of a region has cells of its own.
-const MIN_HOST_CELL_SIZE: usize = 8;
+/// A host with at least this many validators of a region has cells of its own, however many hosts the region has.
+const CROWDED_HOST_SIZE: usize = 8;
 
 /// Some validators of one region.
 pub struct Subset {
@@ -89,9 +89,11 @@ impl Topology {
                 }
                 shards.push(Subset { region, members: members.to_vec() });
             }
-            let (crowded, others): (Vec<_>, Vec<_>) = members
-                .chunk_by(|first, second| placements[*first].host == placements[*second].host)
-                .partition(|host| host.len() >= MIN_HOST_CELL_SIZE);
+            let hosts = members.chunk_by(|first, second| placements[*first].host == placements[*second].host);
+            // A relay sends its stripe to each cell, so small cells must not outnumber the members of a large one.
+            let has_few_hosts = hosts.clone().count() <= validators.parameters.shard_size;
+            let min_size = if has_few_hosts { 2 } else { CROWDED_HOST_SIZE };
+            let (crowded, others): (Vec<_>, Vec<_>) = hosts.partition(|host| host.len() >= min_size);
             let (others, max_size) = (others.concat(), validators.parameters.shard_size);
             let on_one_host = crowded.into_iter().flat_map(|host| split_evenly(host, max_size * 3 / 2));
             for members in on_one_host.chain(split_evenly(&others, max_size)) {
@@ -140,7 +142,7 @@ impl Topology {
 
     pub fn is_host_cell(&self, cell: usize) -> bool {
         let members = &self.cells[cell].members;
-        members.len() >= MIN_HOST_CELL_SIZE
+        members.len() > 1
             && self.placements[members[0]].host == self.placements[members[members.len() - 1]].host
     }
 

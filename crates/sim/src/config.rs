@@ -1,6 +1,6 @@
 //! What is fixed for one simulation, and the keys that follow from it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -15,6 +15,10 @@ use crate::{Property, mock::MockScheme};
 
 /// The wall clock at simulated time 0.
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
+/// The hosts in the roster without [`Config::hosts`].
+const DEFAULT_HOST_COUNT: usize = 5;
+/// In a region of these sizes, each validator then has a host of its own, since it shares no link with a few others.
+const DEDICATED_HOST_REGION_SIZES: Range<usize> = DEFAULT_HOST_COUNT + 1..8 * DEFAULT_HOST_COUNT;
 
 /// Process `i` runs on host `i % host_count`.
 #[derive(Clone, Copy, Debug)]
@@ -96,10 +100,15 @@ impl Keys {
         };
         (genesis.genesis_time_ms, genesis.block_interval_ms) = (GENESIS_TIME_MS, config.block_interval_ms);
         genesis.parameters = config.parameters.clone();
-        let host_count = config.hosts.map_or(5, |hosts| hosts.host_count as u32);
-        for (validator, region) in genesis.validators.iter_mut().zip(&config.regions) {
+        let host_count = config.hosts.map_or(DEFAULT_HOST_COUNT, |hosts| hosts.host_count);
+        for (index, (validator, region)) in genesis.validators.iter_mut().zip(&config.regions).enumerate() {
+            let region_size = config.regions.iter().filter(|other| *other == region).count();
+            let shares_host = config.hosts.is_some() || !DEDICATED_HOST_REGION_SIZES.contains(&region_size);
             validator.region = region.to_string();
-            validator.address = format!("host{}:{}", validator.index % host_count, validator.index);
+            validator.address = match shares_host {
+                true => format!("host{}:{index}", index % host_count),
+                false => format!("validator{index}:{index}"),
+            };
         }
         let genesis = Arc::new(genesis);
         let schemes = if let Some(chain) = &mut bls_chain {
