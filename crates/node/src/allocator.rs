@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 /// Freed buffers up to this size stay in the heap. Otherwise every block pays for page faults and for zeroing.
-const RETAINED_BUFFER_BYTES: i32 = 4 << 20;
+const RETAINED_BUFFER_BYTES: i32 = 16 << 20;
 /// The resident memory beyond the live allocations that is kept for reuse.
 const MAX_FREE_RESIDENT_BYTES: usize = 24 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);

@@ -5,6 +5,10 @@ use std::io;
 use memmap2::{Advice, MmapMut};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A larger buffer is released after [`MAX_SMALL_WRITE_COUNT`] writes in a row that did not need it.
+const RETAINED_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// The writes of several views, so that a series of large blocks maps and zeroes the buffer once.
+const MAX_SMALL_WRITE_COUNT: usize = 32;
 
 /// Maps whole huge pages. A write from one is a single scatter-gather segment instead of one for each
 /// 4 KiB, so the device queue holds more writes at once. See `journal/storage-layout.md`.
@@ -18,13 +22,14 @@ fn map_memory(length: usize) -> io::Result<MmapMut> {
 pub struct WriteBuffer {
     memory: MmapMut,
     length: usize,
+    small_write_count: usize,
 }
 
 impl WriteBuffer {
     pub fn new(bytes: &[u8]) -> io::Result<Self> {
         let mut memory = map_memory(bytes.len())?;
         memory[..bytes.len()].copy_from_slice(bytes);
-        Ok(Self { memory, length: bytes.len() })
+        Ok(Self { memory, length: bytes.len(), small_write_count: 0 })
     }
 
     pub fn get_length(&self) -> usize {
@@ -49,9 +54,10 @@ impl WriteBuffer {
 
     /// Keeps only `range`, and releases the memory that an unusually large write needed.
     pub fn retain_range(&mut self, range: std::ops::Range<usize>) -> io::Result<()> {
+        self.small_write_count = if self.length > RETAINED_BYTES { 0 } else { self.small_write_count + 1 };
         self.length = range.len();
         self.memory.copy_within(range, 0);
-        if self.memory.len() > 2 * HUGE_PAGE_BYTES {
+        if self.memory.len() > RETAINED_BYTES && self.small_write_count > MAX_SMALL_WRITE_COUNT {
             *self = Self::new(self.get_bytes())?;
         }
         Ok(())
