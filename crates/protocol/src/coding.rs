@@ -8,7 +8,7 @@ use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tiercert_erasure::ReedSolomon;
-use tiercert_types::{ByteArray, Hash, Parameters};
+use tiercert_types::{ByteArray, Hash, Parameters, PartialBody};
 
 /// In one segment.
 pub const MAX_DATA_STRIPE_COUNT: usize = 16;
@@ -238,10 +238,24 @@ impl StripeLayout {
         stripe.len() == self.get_stripe_bytes() && Self::hash_stripe(stripe) == self.hashes[index]
     }
 
-    /// Returns the body from enough authentic `stripes`. It also fills in the stripes that are spread, as slices
-    /// of the body's buffer so that the data is held once.
-    pub fn decode(&self, stripes: &mut [Option<Bytes>]) -> Result<Bytes, InconsistentStripes> {
-        let (data_count, stripe_bytes) = (self.get_data_count(), self.get_stripe_bytes());
+    /// Appends to `body` the data stripes that follow it without a gap.
+    pub fn extend_body(&self, body: &mut PartialBody, stripes: &[Option<Bytes>]) {
+        let start = body.get_length().div_ceil(self.get_stripe_bytes().max(1));
+        for stripe in stripes[start..self.get_data_count()].iter().map_while(Option::as_ref) {
+            body.append(stripe, self.body_bytes as usize);
+        }
+    }
+
+    /// Replaces the stripes without padding by slices of `body`, so that the data is held once.
+    pub fn share_body(&self, body: &Bytes, stripes: &mut [Option<Bytes>]) {
+        for (stripe, bytes) in stripes.iter_mut().zip(body.chunks_exact(self.get_stripe_bytes().max(1))) {
+            *stripe = Some(body.slice_ref(bytes));
+        }
+    }
+
+    /// Fills in the stripes that are spread, from enough authentic `stripes`.
+    pub fn restore_stripes(&self, stripes: &mut [Option<Bytes>]) -> Result<(), InconsistentStripes> {
+        let data_count = self.get_data_count();
         let missing: Vec<_> = (0..data_count).filter(|&index| stripes[index].is_none()).collect();
         let (width, mut data) = (self.get_segment_shape().0, Vec::new());
         for segment in self.iter_segments() {
@@ -260,16 +274,13 @@ impl StripeLayout {
         if !missing.iter().all(|&index| self.matches_stripe(index, &data[index])) {
             return Err(InconsistentStripes);
         }
-        let buffer = if data_count == 1 { data.remove(0) } else { data.concat().into() };
-        for (index, stripe) in stripes[..data_count].iter_mut().enumerate() {
-            *stripe = Some(buffer.slice(index * stripe_bytes..(index + 1) * stripe_bytes));
-        }
+        stripes.iter_mut().zip(data).for_each(|(stripe, bytes)| *stripe = Some(bytes));
         for index in
             (data_count..self.get_spread_count()).filter(|&index| self.hashes[index] == self.hashes[0])
         {
             stripes[index] = stripes[0].clone();
         }
-        Ok(buffer.slice(..self.body_bytes as usize))
+        Ok(())
     }
 }
 
@@ -289,6 +300,15 @@ mod tests {
             .collect()
     }
 
+    fn decode_body(
+        layout: &StripeLayout,
+        stripes: &mut [Option<Bytes>],
+    ) -> Result<Bytes, InconsistentStripes> {
+        layout.restore_stripes(stripes)?;
+        let data = stripes[..layout.get_data_count()].iter().flat_map(|stripe| stripe.clone().unwrap());
+        Ok(data.take(layout.body_bytes as usize).collect())
+    }
+
     #[test]
     fn every_subset_of_data_count_stripes_restores_the_body() {
         let parameters = Parameters { stripe_bytes: 1024, ..Parameters::default() };
@@ -300,7 +320,11 @@ mod tests {
                 (0..1u128 << stripes.len()).filter(|mask| mask.count_ones() == u32::from(layout.data_count))
             {
                 let mut held = keep_stripes(&stripes, mask);
-                assert_eq!(layout.decode(&mut held).as_ref(), Ok(&body), "{length} bytes, stripes {mask:b}");
+                assert_eq!(
+                    decode_body(&layout, &mut held).as_ref(),
+                    Ok(&body),
+                    "{length} bytes, stripes {mask:b}"
+                );
                 assert!(
                     (0..layout.get_data_count()).all(|index| held[index].as_ref() == Some(&stripes[index]))
                 );
@@ -317,7 +341,7 @@ mod tests {
         let held = StripeSet::from_iter((0..stripes.len()).filter(|&index| layout.get_position(index) >= 5));
         let moved = (held - StripeSet::from_iter([21])) | StripeSet::from_iter([0]);
         assert_eq!([held, moved].map(|held| layout.count_needed(held)), [0, 1]);
-        assert_eq!(layout.decode(&mut keep_stripes(&stripes, held.0)), Ok(body));
+        assert_eq!(decode_body(&layout, &mut keep_stripes(&stripes, held.0)), Ok(body));
     }
 
     #[test]
@@ -329,7 +353,7 @@ mod tests {
             stripes[data_count] = vec![1; layout.get_stripe_bytes()].into();
             let layout = StripeLayout::new(&body, data_count, &stripes);
             let mut held = keep_stripes(&stripes, ((1 << data_count) - 1) << 1);
-            assert_eq!((layout.decode(&mut held), &held[0]), (Err(InconsistentStripes), &None));
+            assert_eq!((decode_body(&layout, &mut held), &held[0]), (Err(InconsistentStripes), &None));
         }
     }
 }

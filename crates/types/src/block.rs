@@ -84,6 +84,16 @@ pub struct Block {
     upper_tree: UpperTree,
 }
 
+fn encode_body(transactions: &[&Transaction]) -> Bytes {
+    let mut body = Vec::with_capacity(transactions.iter().map(|entry| entry.get_encoded_size()).sum());
+    for transaction in transactions {
+        body.put_u64(transaction.expires_at_ms);
+        body.put_u32(transaction.payload.len() as u32);
+        body.put_slice(&transaction.payload);
+    }
+    body.into()
+}
+
 /// Splits the first transaction off `body`, as its payload and its big-endian `expires_at_ms`. An error leaves `body`
 /// unchanged.
 fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8; 8])> {
@@ -94,56 +104,36 @@ fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8; 8])> {
     Some((payload, expiry))
 }
 
-/// Splits all well-formed transactions off the start of `body`, and returns their ids and their expiries.
-fn take_ids(body: &mut &[u8]) -> (Vec<Hash>, Vec<u64>) {
-    let mut expiries_ms = Vec::new();
-    let entries = std::iter::from_fn(|| take_entry(body))
-        .inspect(|(_, expiry)| expiries_ms.push(u64::from_be_bytes(**expiry)));
-    (Hash::compute_all(entries.map(|(payload, expiry)| encode_id_message(payload, expiry))), expiries_ms)
+/// [`PartialBody::append`] hashes once this many bytes are new: enough to fill the vector lanes, and still in the cache.
+const HASHING_BATCH_BYTES: usize = 32 << 10;
+
+/// The transactions in the first `length` bytes of a body.
+#[derive(Default)]
+struct Entries {
+    length: usize,
+    ids: Vec<Hash>,
+    expiries_ms: Vec<u64>,
 }
 
-impl Block {
-    /// Builds a block, setting `transaction_count`, `transactions_root` and `metadata_hash` in `header`.
-    pub fn seal<'a>(
-        mut header: Header,
-        metadata: Bytes,
-        transactions: impl IntoIterator<Item = &'a Transaction>,
-    ) -> Self {
-        let transactions = Vec::from_iter(transactions);
-        let mut body = Vec::with_capacity(transactions.iter().map(|entry| entry.get_encoded_size()).sum());
-        for transaction in &transactions {
-            body.put_u64(transaction.expires_at_ms);
-            body.put_u32(transaction.payload.len() as u32);
-            body.put_slice(&transaction.payload);
-        }
-        let expiries_ms = Vec::from_iter(transactions.iter().map(|entry| entry.expires_at_ms));
-        let expiries = Vec::from_iter(expiries_ms.iter().map(|expiry_ms| expiry_ms.to_be_bytes()));
-        let entries = transactions.iter().zip(&expiries);
-        let transaction_ids =
-            Hash::compute_all(entries.map(|(entry, expiry)| encode_id_message(&entry.payload, expiry)));
-        header.transaction_count = transaction_ids.len() as u32;
-        let upper_tree = UpperTree::new(&transaction_ids);
-        header.transactions_root = upper_tree.get_root();
-        header.metadata_hash = Hash::compute(&[&metadata]);
-        Self {
-            hash: header.compute_hash(),
-            header,
-            metadata,
-            body: body.into(),
-            transaction_ids,
-            expiries_ms,
-            upper_tree,
-        }
+impl Entries {
+    /// Adds the transactions of `body` that follow, up to the first one that is incomplete or oversized.
+    fn scan_body(&mut self, body: &[u8]) {
+        let mut remaining = &body[self.length..];
+        let messages = std::iter::from_fn(|| take_entry(&mut remaining)).map(|(payload, expiry)| {
+            self.expiries_ms.push(u64::from_be_bytes(*expiry));
+            encode_id_message(payload, expiry)
+        });
+        self.ids.extend(Hash::compute_all(messages));
+        self.length = body.len() - remaining.len();
     }
 
-    /// Checks `metadata` and `body` against `header`.
-    pub fn from_parts(header: Header, metadata: Bytes, body: Bytes) -> Result<Self, BlockError> {
+    fn build_block(mut self, header: Header, metadata: Bytes, body: Bytes) -> Result<Block, BlockError> {
         if Hash::compute(&[&metadata]) != header.metadata_hash {
             return Err(BlockError::MetadataMismatch);
         }
-        let mut remaining = &body[..];
-        let (transaction_ids, expiries_ms) = take_ids(&mut remaining);
-        if !remaining.is_empty() {
+        self.scan_body(&body);
+        let Self { length, ids: transaction_ids, expiries_ms } = self;
+        if length < body.len() {
             return Err(BlockError::MalformedBody(transaction_ids.len()));
         }
         let upper_tree = UpperTree::new(&transaction_ids);
@@ -152,15 +142,77 @@ impl Block {
         {
             return Err(BlockError::BodyMismatch);
         }
-        Ok(Self {
-            hash: header.compute_hash(),
-            header,
-            metadata,
-            body,
-            transaction_ids,
-            expiries_ms,
-            upper_tree,
-        })
+        let hash = header.compute_hash();
+        Ok(Block { hash, header, metadata, body, transaction_ids, expiries_ms, upper_tree })
+    }
+}
+
+/// The start of a body that arrives in parts. Its transactions are hashed as they arrive.
+#[derive(Default)]
+pub struct PartialBody {
+    bytes: Vec<u8>,
+    entries: Entries,
+}
+
+impl PartialBody {
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Appends as much of `part` as a body of `total_bytes` still lacks.
+    pub fn append(&mut self, part: &[u8], total_bytes: usize) {
+        let missing_bytes = total_bytes.saturating_sub(self.bytes.len());
+        self.bytes.reserve_exact(missing_bytes);
+        self.bytes.extend_from_slice(&part[..part.len().min(missing_bytes)]);
+        if self.bytes.len() >= self.entries.length + HASHING_BATCH_BYTES {
+            self.entries.scan_body(&self.bytes);
+        }
+    }
+
+    /// As [`Block::from_parts`], with the appended bytes as the body.
+    pub fn build_block(self, header: Header, metadata: Bytes) -> Result<Block, BlockError> {
+        self.entries.build_block(header, metadata, self.bytes.into())
+    }
+}
+
+impl Block {
+    /// Builds a block, setting `transaction_count`, `transactions_root` and `metadata_hash` in `header`.
+    pub fn seal<'a>(
+        header: Header,
+        metadata: Bytes,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Self {
+        let (body, mut entries) = (encode_body(&Vec::from_iter(transactions)), Entries::default());
+        entries.scan_body(&body);
+        Self::seal_body(header, metadata, body, entries)
+    }
+
+    /// As [`Block::seal`], for a caller that has computed the id of each transaction.
+    pub fn seal_with_ids<'a>(
+        header: Header,
+        metadata: Bytes,
+        transactions: impl IntoIterator<Item = (Hash, &'a Transaction)>,
+    ) -> Self {
+        let (ids, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
+        debug_assert!(transactions.iter().map(|entry| entry.compute_id()).eq(ids.iter().copied()));
+        let expiries_ms = transactions.iter().map(|entry| entry.expires_at_ms).collect();
+        let body = encode_body(&transactions);
+        let entries = Entries { length: body.len(), ids, expiries_ms };
+        Self::seal_body(header, metadata, body, entries)
+    }
+
+    fn seal_body(mut header: Header, metadata: Bytes, body: Bytes, entries: Entries) -> Self {
+        let Entries { ids: transaction_ids, expiries_ms, .. } = entries;
+        header.transaction_count = transaction_ids.len() as u32;
+        let upper_tree = UpperTree::new(&transaction_ids);
+        header.transactions_root = upper_tree.get_root();
+        header.metadata_hash = Hash::compute(&[&metadata]);
+        Self { hash: header.compute_hash(), header, metadata, body, transaction_ids, expiries_ms, upper_tree }
+    }
+
+    /// Checks `metadata` and `body` against `header`.
+    pub fn from_parts(header: Header, metadata: Bytes, body: Bytes) -> Result<Self, BlockError> {
+        Entries::default().build_block(header, metadata, body)
     }
 
     /// Returns the index and the audit path of `id`, with one scan of the ids and 31 hashes.
@@ -229,6 +281,25 @@ mod tests {
                 let (left, right) = ids.split_at(ids.len().next_power_of_two() / 2);
                 Hash::compute(&[&[1], &compute_expected_root(left).0, &compute_expected_root(right).0])
             }
+        }
+    }
+
+    #[test]
+    fn body_in_parts_of_any_size_yields_the_same_block_or_error() {
+        let lengths = (0..600).chain([MAX_PAYLOAD_BYTES, 5]);
+        let transactions = Vec::from_iter(
+            lengths.map(|length| Transaction { payload: vec![7; length].into(), expires_at_ms: 9 }),
+        );
+        let block = Block::seal(Header::default(), Bytes::new(), &transactions);
+        for part_bytes in [1, 13, 12_288, 1 << 20] {
+            let build_block = |total_bytes| {
+                let mut body = PartialBody::default();
+                block.body.chunks(part_bytes).for_each(|part| body.append(part, total_bytes));
+                body.build_block(block.header.clone(), Bytes::new())
+            };
+            assert_eq!(build_block(block.body.len()).as_ref(), Ok(&block));
+            assert_eq!(build_block(block.body.len() - 1), Err(BlockError::MalformedBody(601)));
+            assert_eq!(build_block(block.body.len() - 17), Err(BlockError::BodyMismatch));
         }
     }
 

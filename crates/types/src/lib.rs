@@ -21,7 +21,7 @@ mod transaction;
 mod transaction_index;
 
 pub use bitmap::{Bitmap, BitmapIndex};
-pub use block::{Block, BlockError, Header};
+pub use block::{Block, BlockError, Header, PartialBody};
 pub use byte_array::{ByteArray, Hash, PublicKey, Signature, TransportKey, TransportSignature};
 pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,

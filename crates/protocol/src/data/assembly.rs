@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tiercert_types::{Block, ValidatorIndex};
+use tiercert_types::{Block, PartialBody, ValidatorIndex};
 
 use super::{pulls::Pulls, tree::Tree, upload::Upload};
 use crate::{
@@ -20,10 +20,14 @@ const MAX_SERVED_BODY_COUNT: usize = 2;
 const MAX_CELL_ANNOUNCER_COUNT: usize = 2;
 /// From this many failed relays of data stripes on, the next region may get too few stripes.
 const MASS_LOSS_STRIPE_COUNT: usize = 2;
+/// Stripes of this size in all are worth a pass, which hashes them while the next ones are in transit.
+const MIN_POLLED_BYTES: usize = 64 << 10;
 
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
     stripes: Vec<Option<Bytes>>,
+    /// The first data stripes, until the block is built.
+    body: PartialBody,
     /// All stripes, or only the data once the parity has proved wrong.
     usable: StripeSet,
     /// The stripes that came along their trees, without a repair on the way.
@@ -53,6 +57,7 @@ impl Assembly {
         Self {
             proposal,
             stripes: vec![None; stripe_count],
+            body: PartialBody::default(),
             usable: StripeSet::below(stripe_count),
             timely: StripeSet::default(),
             relayed_in_region: StripeSet::default(),
@@ -105,9 +110,10 @@ impl Assembly {
         self.count_needed() == 0
     }
 
-    /// Whether a message with `stripe_count` stripes may complete the body or cause a request.
+    /// Whether a message with `stripe_count` stripes may complete the body, add much to it, or cause a request.
     pub fn needs_poll(&self, stripe_count: usize) -> bool {
-        !self.is_complete() && (self.count_needed() <= stripe_count || self.pulls.is_overdue)
+        let is_large = stripe_count * self.proposal.layout.get_stripe_bytes() >= MIN_POLLED_BYTES;
+        !self.is_complete() && (self.count_needed() <= stripe_count || is_large || self.pulls.is_overdue)
     }
 
     /// Whether the block is incomplete here, and proven in `chain`.
@@ -330,16 +336,27 @@ impl Assembly {
         }
     }
 
+    /// Hashes the transactions at the start of an incomplete body.
+    pub fn extend_body(&mut self) {
+        if !self.is_complete() {
+            self.proposal.layout.extend_body(&mut self.body, &self.stripes);
+        }
+    }
+
     /// Restores the body, and blames a proposer whose stripes yield no block. Wrong parity leaves the body incomplete,
     /// since the data stripes may still be those of a block that others prepare.
     pub fn build_block(&mut self, context: &Context, outbox: &mut Outbox) {
         let VerifiedProposal { header, metadata, layout, .. } = &*self.proposal;
-        let Ok(body) = layout.decode(&mut self.stripes) else {
+        if layout.restore_stripes(&mut self.stripes).is_err() {
             self.usable = StripeSet::below(layout.get_data_count());
             return outbox.blame_signer(header.get_proposer());
-        };
-        match Block::from_parts(header.clone(), metadata.clone(), body) {
-            Ok(block) => self.block = Some(Arc::new(block)),
+        }
+        layout.extend_body(&mut self.body, &self.stripes);
+        match std::mem::take(&mut self.body).build_block(header.clone(), metadata.clone()) {
+            Ok(block) => {
+                layout.share_body(&block.body, &mut self.stripes);
+                self.block = Some(Arc::new(block));
+            }
             Err(_) => outbox.blame_signer(header.get_proposer()),
         }
         self.relay_held(&Tree::new(&self.proposal, context), outbox);

@@ -180,8 +180,7 @@ impl Offers {
             self.due.retain(|&entry_id| pool.get_entry(entry_id).is_some());
         }
         if *sent_bytes < quota {
-            let entry_ids =
-                pool.select(self.due.iter().copied(), batch_bytes.min(quota - *sent_bytes), |_| 1);
+            let entry_ids = pool.select(&self.due, batch_bytes.min(quota - *sent_bytes));
             for &entry_id in &entry_ids {
                 self.due.remove(&entry_id);
                 if let Some(entry) = pool.get_entry_mut(entry_id) {

@@ -32,7 +32,13 @@ impl<'a> PendingIds<'a> {
 
     pub fn contains(&self, id: &Hash) -> bool {
         let blocks = || self.chain.get_tree().iter_branch(self.block_hash);
-        self.ids.get_or_init(|| blocks().flat_map(|block| &block.transaction_ids).collect()).contains(id)
+        let collect_ids = || {
+            let count = blocks().map(|block| block.transaction_ids.len()).sum();
+            let mut ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
+            blocks().for_each(|block| ids.extend(&block.transaction_ids));
+            ids
+        };
+        self.ids.get_or_init(collect_ids).contains(id)
     }
 }
 
@@ -86,16 +92,13 @@ struct Account {
     bytes: usize,
 }
 
-/// An entry during a selection. The fields are in the order of priority.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Candidate {
+/// An entry during a selection.
+struct Candidate<'a> {
     /// The bytes that precede it in its group.
     offset: usize,
     size: usize,
     entry_id: EntryId,
-    expires_at_ms: u64,
-    sender: ValidatorIndex,
-    flow: u64,
+    entry: &'a Entry,
 }
 
 /// Interleaves the groups of `candidates` in proportion to their weights, and keeps the order within each.
@@ -110,7 +113,45 @@ fn interleave_groups<Key: Ord>(
             groups.entry(get_group(candidate)).or_insert_with_key(|key| (0, get_weight(key)));
         candidate.offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
     }
-    candidates.sort_unstable();
+    candidates.sort_unstable_by_key(|candidate| (candidate.offset, candidate.size, candidate.entry_id));
+}
+
+/// Chooses among `entries`, which are in order of arrival, as close to `limit` encoded bytes as it can: at least
+/// one entry. The result is in order of priority.
+///
+/// If not all fit, half of `limit` is shared among the senders by weight, and each sender's part among its flows.
+/// The entries that expire first get the rest, so that a backlog is served in time.
+pub fn select_entries<'a>(
+    entries: impl Iterator<Item = (EntryId, &'a Entry)>,
+    limit: usize,
+    get_weight: impl Fn(ValidatorIndex) -> usize,
+) -> Vec<(EntryId, &'a Entry)> {
+    let candidates = entries.map(|(entry_id, entry)| Candidate {
+        offset: 0,
+        size: entry.transaction.get_encoded_size(),
+        entry_id,
+        entry,
+    });
+    let (mut candidates, mut used_bytes): (Vec<_>, _) = (candidates.collect(), 0);
+    if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
+        interleave_groups(&mut candidates, |candidate| (candidate.entry.sender, candidate.entry.flow), |_| 1);
+        interleave_groups(&mut candidates, |candidate| candidate.entry.sender, |&sender| get_weight(sender));
+        let mut shared_bytes = 0;
+        let is_shared = |candidate: &&Candidate| {
+            let offset = shared_bytes;
+            shared_bytes += candidate.size;
+            offset < limit / 2
+        };
+        let shared_count = candidates.iter().take_while(is_shared).count();
+        candidates[shared_count..]
+            .sort_by_cached_key(|candidate| (candidate.entry.transaction.expires_at_ms, candidate.entry_id));
+    }
+    let selected = candidates.into_iter().take_while(|candidate| {
+        let offset = used_bytes;
+        used_bytes += candidate.size;
+        offset <= limit / 2 || offset + candidate.size / 2 <= limit
+    });
+    selected.map(|candidate| (candidate.entry_id, candidate.entry)).collect()
 }
 
 pub struct Pool {
@@ -207,10 +248,6 @@ impl Pool {
         ids.take(self.entries.len()).map(|entry_id| &self.entries[entry_id])
     }
 
-    pub fn iter_transactions<'a>(&'a self, entry_ids: &[EntryId]) -> impl Iterator<Item = &'a Transaction> {
-        entry_ids.iter().filter_map(|entry_id| Some(&self.entries.get(entry_id)?.transaction))
-    }
-
     fn is_full(&self) -> bool {
         self.total_bytes - self.get_bytes(self.own_index) >= self.max_remote_bytes
     }
@@ -300,48 +337,10 @@ impl Pool {
         }
     }
 
-    /// Chooses among `entry_ids`, which are in order of arrival, as close to `limit` encoded bytes as it can: at least
-    /// one entry. The result is in order of priority.
-    ///
-    /// If not all fit, half of `limit` is shared among the senders by weight, and each sender's part among its flows.
-    /// The entries that expire first get the rest, so that a backlog is served in time.
-    pub fn select(
-        &self,
-        entry_ids: impl IntoIterator<Item = EntryId>,
-        limit: usize,
-        get_weight: impl Fn(ValidatorIndex) -> usize,
-    ) -> Vec<EntryId> {
-        let candidates = entry_ids.into_iter().filter_map(|entry_id| {
-            let Entry { transaction, sender, flow, .. } = self.entries.get(&entry_id)?;
-            Some(Candidate {
-                offset: 0,
-                size: transaction.get_encoded_size(),
-                entry_id,
-                expires_at_ms: transaction.expires_at_ms,
-                sender: *sender,
-                flow: *flow,
-            })
-        });
-        let (mut candidates, mut used_bytes): (Vec<_>, _) = (candidates.collect(), 0);
-        if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
-            interleave_groups(&mut candidates, |candidate| (candidate.sender, candidate.flow), |_| 1);
-            interleave_groups(&mut candidates, |candidate| candidate.sender, |&sender| get_weight(sender));
-            let mut shared_bytes = 0;
-            let is_shared = |candidate: &&Candidate| {
-                let offset = shared_bytes;
-                shared_bytes += candidate.size;
-                offset < limit / 2
-            };
-            let shared_count = candidates.iter().take_while(is_shared).count();
-            candidates[shared_count..]
-                .sort_unstable_by_key(|candidate| (candidate.expires_at_ms, candidate.entry_id));
-        }
-        let selected = candidates.into_iter().take_while(|candidate| {
-            let offset = used_bytes;
-            used_bytes += candidate.size;
-            offset <= limit / 2 || offset + candidate.size / 2 <= limit
-        });
-        selected.map(|candidate| candidate.entry_id).collect()
+    /// As [`select_entries`], with equal weights.
+    pub fn select(&self, entry_ids: &BTreeSet<EntryId>, limit: usize) -> Vec<EntryId> {
+        let entries = entry_ids.iter().filter_map(|&entry_id| Some((entry_id, self.entries.get(&entry_id)?)));
+        select_entries(entries, limit, |_| 1).into_iter().map(|(entry_id, _)| entry_id).collect()
     }
 }
 
@@ -372,8 +371,8 @@ mod tests {
     }
 
     fn select_numbers(pool: &Pool, limit: usize) -> Vec<u64> {
-        let selected = pool.select(pool.iter().map(|(entry_id, _)| entry_id), limit, |_| 1);
-        pool.iter_transactions(&selected).map(|transaction| transaction.expires_at_ms).collect()
+        let selected = select_entries(pool.iter(), limit, |_| 1);
+        selected.iter().map(|(_, entry)| entry.transaction.expires_at_ms).collect()
     }
 
     #[test]

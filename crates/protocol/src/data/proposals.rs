@@ -161,12 +161,13 @@ impl Proposals {
         self.assemblies.insert(key, Assembly::publish(Arc::new(proposal), (block, stripes), context, outbox));
     }
 
-    /// Hashes the bodies of complete proposals, once the relayed stripes have left, and gives `chain` the blocks
+    /// Hashes the bodies as far as they have arrived, once the relayed stripes have left, and gives `chain` the blocks
     /// that are proven. Then drops the proposals of old views.
     pub fn assemble_blocks(&mut self, chain: &mut Chain, context: &Context, outbox: &mut Outbox) {
         for key in std::mem::take(&mut self.completed) {
             self.assemblies.entry(key).and_modify(|assembly| assembly.build_block(context, outbox));
         }
+        self.assemblies.values_mut().for_each(Assembly::extend_body);
         for block in self.assemblies.values().rev().filter_map(|assembly| assembly.block.as_ref()) {
             chain.insert_block(block);
         }

@@ -18,7 +18,7 @@ use super::{
     capacity::Capacity,
     forwarding::Forwarding,
     offers::{Forecast, Offers},
-    pool::{Entry, Offer, PendingIds, Pool},
+    pool::{Entry, Offer, PendingIds, Pool, select_entries},
     proposals::{Arrival, Proposals},
     usage::{BlockUsage, Usage},
 };
@@ -182,7 +182,7 @@ impl Transactions {
         slot_time_ms: u64,
         chain: &Chain,
         context: &Context,
-    ) -> Vec<&Transaction> {
+    ) -> Vec<(Hash, &Transaction)> {
         let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
         let eligible = self.pool.iter().filter(|(_, Entry { id, transaction, .. })| {
             is_includable(transaction.expires_at_ms, slot_time_ms)
@@ -196,19 +196,15 @@ impl Transactions {
             true => topology.shards[topology.get_shard(sender)].members.len(),
             false => 1,
         };
-        let mut entry_ids = self.pool.select(
-            eligible.map(|(entry_id, _)| entry_id),
-            self.capacity.get_own_limit(),
-            get_weight,
-        );
+        let mut entries = select_entries(eligible, self.capacity.get_own_limit(), get_weight);
         let mut body_bytes = 0;
-        let fitting = self.pool.iter_transactions(&entry_ids).take_while(|transaction| {
-            body_bytes += transaction.get_encoded_size();
+        let fitting = entries.iter().take_while(|(_, entry)| {
+            body_bytes += entry.transaction.get_encoded_size();
             body_bytes <= parameters.max_block_bytes
         });
-        entry_ids.truncate(fitting.take(slots.get_max_transaction_count()).count());
-        entry_ids.sort_unstable();
-        self.pool.iter_transactions(&entry_ids).collect()
+        entries.truncate(fitting.take(slots.get_max_transaction_count()).count());
+        entries.sort_unstable_by_key(|(entry_id, _)| *entry_id);
+        entries.into_iter().map(|(_, entry)| (entry.id, &entry.transaction)).collect()
     }
 
     /// The proposal of the current view is due at `due_at_us`, and `valid_block` is its block, if this validator has
