@@ -37,6 +37,19 @@ impl Simulation {
         Ok(delays_us.values().sum::<u64>().checked_div(delays_us.len() as u64).unwrap_or(MEASURED_US))
     }
 
+    /// Returns how much longer merges take during false reports than both before and after.
+    pub fn measure_false_report_delay_us(&mut self) -> Result<u64, Violation> {
+        // A false report matters only if its sender then ignores the request, so it does in all three periods.
+        let (correct, byzantine): (Vec<_>, Vec<_>) =
+            (0..self.processes.len()).partition(|&process| self.is_correct(process));
+        self.drop_traffic(&byzantine, &correct, &[Traffic::Merging], 3 * (SETTLING_US + MEASURED_US));
+        let before_us = self.measure_merge_delay_us()?;
+        self.start_flood(Flood::FalseReports, SETTLING_US + MEASURED_US);
+        let during_us = self.measure_merge_delay_us()?;
+        let after_us = self.measure_merge_delay_us()?;
+        Ok(during_us.saturating_sub(before_us.max(after_us)))
+    }
+
     /// Runs `flood` under the checker. For false reports, it also compares the merges with those before and after.
     pub fn require_flood_tolerance(&mut self, flood: Flood) -> Result<(), Violation> {
         // The other floods get their senders ignored, which may cost as much time as their silence.
@@ -44,19 +57,9 @@ impl Simulation {
             self.start_flood(flood, SETTLING_US + MEASURED_US);
             return self.run_for(SETTLING_US + MEASURED_US);
         }
-        // A false report matters only if its sender then ignores the request, so it does in all three periods.
-        let (correct, byzantine): (Vec<_>, Vec<_>) =
-            (0..self.processes.len()).partition(|&process| self.is_correct(process));
-        self.drop_traffic(&byzantine, &correct, &[Traffic::Merging], 3 * (SETTLING_US + MEASURED_US));
-        let before_us = self.measure_merge_delay_us()?;
-        self.start_flood(flood, SETTLING_US + MEASURED_US);
-        let during_us = self.measure_merge_delay_us()?;
-        let after_us = self.measure_merge_delay_us()?;
-        if during_us > before_us.max(after_us) + MAX_ADDED_DELAY_US {
-            let detail = format!(
-                "a merge takes {during_us} us during {flood:?}, {before_us} us before and {after_us} us after"
-            );
-            self.checker.report(Property::Latency, detail);
+        let added_us = self.measure_false_report_delay_us()?;
+        if added_us > MAX_ADDED_DELAY_US {
+            self.checker.report(Property::Latency, format!("false reports add {added_us} us to a merge"));
         }
         self.run_for(0)
     }

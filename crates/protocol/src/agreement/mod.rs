@@ -186,7 +186,7 @@ impl Agreement {
             self.dispatch(Event::Synced, chain, log);
         }
         let (view, now_us, is_voting) = (chain.get_view(), context.now.monotonic_us, self.is_voting(chain));
-        if self.pacemaker.enter_view(chain, context) {
+        if self.pacemaker.enter_view(proposals, chain, context) {
             self.view_state = ViewState::default();
         }
         if is_voting != std::mem::replace(&mut self.was_voting, is_voting) && is_voting {

@@ -19,6 +19,7 @@ pub struct Pacemaker {
     measured_from_us: Option<u64>,
     /// Whether this validator voted to skip the view without its whole timeout. Such a view shows no slowness.
     is_skipped_early: bool,
+    skipped_at_us: Option<u64>,
     slowness: Slowness,
     pub timeout_count: u64,
 }
@@ -35,12 +36,11 @@ fn get_parent_slot(chain: &Chain) -> Slot {
 
 impl Pacemaker {
     /// Returns whether the view of `chain` is new.
-    pub fn enter_view(&mut self, chain: &Chain, context: &Context) -> bool {
+    pub fn enter_view(&mut self, proposals: &Proposals, chain: &Chain, context: &Context) -> bool {
         let is_new = self.view != chain.get_view();
         if is_new {
             if let Some(start_us) = self.measured_from_us.filter(|_| !self.is_skipped_early) {
-                let pass_count = chain.get_latest().metadata.pass_count;
-                self.slowness.record_view(self.view, start_us, pass_count, &context.timeouts);
+                self.measure_view(start_us, proposals, chain, context);
             }
             self.view = chain.get_view();
             self.restart_view(context.now.monotonic_us);
@@ -49,12 +49,28 @@ impl Pacemaker {
         is_new
     }
 
+    fn measure_view(&mut self, start_us: u64, proposals: &Proposals, chain: &Chain, context: &Context) {
+        let (now_us, timeouts) = (context.now.monotonic_us, &context.timeouts);
+        let skipped_at_us = self.skipped_at_us.unwrap_or(now_us);
+        self.slowness.record_wait(skipped_at_us.saturating_sub(start_us), timeouts.view_us);
+        // On a healthy network, a proposal that reaches too few costs their timeout and a round of skip votes.
+        let skipped_by_us = start_us
+            + timeouts.proposal_us
+            + self.slowness.get_confirmed_slack_us(timeouts.proposal_us)
+            + 3 * timeouts.delay_us;
+        let has_proposer_failed = chain.get_tree().get_skip_proof(self.view).is_some()
+            && (proposals.get_arrival(self.view) == Arrival::Nothing || now_us <= skipped_by_us);
+        let pass_count = chain.get_latest().metadata.pass_count;
+        self.slowness.record_view((self.view, has_proposer_failed), start_us..now_us, pass_count, timeouts);
+    }
+
     pub fn get_slack_us(&self, context: &Context) -> u64 {
-        self.slowness.get_slack_us(context.timeouts.view_us)
+        self.slowness.get_confirmed_slack_us(context.timeouts.view_us)
     }
 
     pub fn restart_view(&mut self, now_us: u64) {
         (self.started_at_us, self.measured_from_us, self.is_skipped_early) = (now_us, None, false);
+        self.skipped_at_us = None;
     }
 
     /// Notes a prepare or skip vote. The views that a validator passes while it catches up are not measured.
@@ -71,6 +87,7 @@ impl Pacemaker {
         context: &Context,
     ) {
         self.timeout_count += 1;
+        self.skipped_at_us = Some(context.now.monotonic_us);
         self.is_skipped_early = is_rejected || self.is_proposer_absent(proposals, chain, context);
         self.record_vote(chain, context);
     }
@@ -106,6 +123,13 @@ impl Pacemaker {
                 || earlier_proof.is_some_and(|proof| !proof.aggregate.signers.contains(proposer)))
     }
 
+    /// Whether the proposer signed a proof of the previous view, and so was running a moment ago.
+    fn has_proposer_voted(&self, chain: &Chain) -> bool {
+        let (tree, proposer) = (chain.get_tree(), chain.get_proposer(self.view));
+        let proofs = [tree.get_skip_proof(self.view - 1), tree.get_prepare_proof(self.view - 1)];
+        proofs.into_iter().flatten().any(|proof| proof.aggregate.signers.contains(proposer))
+    }
+
     /// The monotonic time at which the current view times out.
     pub fn get_deadline_us(&self, proposals: &Proposals, chain: &Chain, context: &Context) -> u64 {
         let (timeouts, proposal_time_us) = (&context.timeouts, self.get_proposal_time_us(chain, context));
@@ -117,7 +141,11 @@ impl Pacemaker {
             Arrival::Complete => timeouts.view_us,
             Arrival::Partial => timeouts.body_us,
         };
-        let slack_us = self.slowness.get_slack_us(timeout_us);
+        let slack_us =
+            match self.has_proposer_voted(chain) || proposals.get_arrival(self.view) != Arrival::Nothing {
+                true => self.slowness.get_slack_us(timeout_us, context.now.monotonic_us, timeouts),
+                false => self.slowness.get_confirmed_slack_us(timeout_us),
+            };
         if !self.is_proposer_absent(proposals, chain, context) {
             proposal_time_us + timeout_us + slack_us
         } else if chain.get_tree().get_prepare_proof(self.view - 1).is_some() {

@@ -1,18 +1,23 @@
 //! Measures by how much the cluster is slower than `max_delay_ms` allows for.
 //!
-//! A sample is the time from the start of a view until a block of that view or a later one is final. Faulty proposers
-//! choose the samples of their own views, so a mean or a median would let them raise the timeouts step by step. A low
-//! quantile rises only if nearly all recent views were slow, and some of those have correct proposers.
+//! A sample is the time from the start of a view until a block of that view or a later one is final. The slack follows
+//! the latest samples, up and down. Faulty proposers choose the samples of their own views, and no validator can tell
+//! those from a slow network. So the slack is *confirmed* only as far as nearly all recent views were slow, some of which
+//! have correct proposers. The rest is paid from a budget that only a final block renews, which bounds its share of a gap.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use tiercert_types::View;
 
 use crate::timeouts::Timeouts;
 
-/// The second lowest of this many samples counts, of which the latest is not final yet. With f faulty validators,
+/// The second lowest of this many samples is confirmed, of which the latest is not final yet. With f faulty validators,
 /// 7 of the other 8 turns are theirs once in 400.
 const WINDOW_SAMPLE_COUNT: usize = 9;
+/// The highest of this many samples counts before it is confirmed. They span the views that finality lags behind.
+const LATEST_SAMPLE_COUNT: usize = 3;
+/// The budget for unconfirmed slack, relative to the longest timeout.
+const BUDGET_PERCENTAGE: u64 = 150;
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 48;
 /// Covers the distance from the low quantile to the slowest views.
@@ -25,44 +30,82 @@ struct Sample {
     start_us: u64,
     /// `u64::MAX` while the root is below `view`.
     latency_us: u64,
+    /// Whether a failed proposer explains why the view was skipped.
+    has_proposer_failed: bool,
 }
 
 #[derive(Default)]
 pub struct Slowness {
     /// The latest first.
     samples: VecDeque<Sample>,
-    slack_us: u64,
+    confirmed_us: u64,
+    /// The unconfirmed slack that views have used since a sample last became final.
+    spent_us: u64,
+}
+
+/// The slack for views that become final after `latency_us`.
+fn compute_slack_us(latency_us: u64, timeouts: &Timeouts) -> u64 {
+    EXCESS_FACTOR * latency_us.saturating_sub(3 * timeouts.delay_us)
 }
 
 impl Slowness {
-    /// What is added to `timeout_us`.
-    pub fn get_slack_us(&self, timeout_us: u64) -> u64 {
-        self.slack_us.min(MAX_SLACK_FACTOR * timeout_us)
+    /// What nearly all recent views justify adding to `timeout_us`.
+    pub fn get_confirmed_slack_us(&self, timeout_us: u64) -> u64 {
+        self.confirmed_us.min(MAX_SLACK_FACTOR * timeout_us)
+    }
+
+    /// What the slowest of the latest views justifies adding to `timeout_us`, as far as the budget allows.
+    pub fn get_slack_us(&self, timeout_us: u64, now_us: u64, timeouts: &Timeouts) -> u64 {
+        let latest =
+            self.samples.iter().take(LATEST_SAMPLE_COUNT).filter(|sample| !sample.has_proposer_failed);
+        let latency_us =
+            latest.map(|sample| sample.latency_us.min(now_us.saturating_sub(sample.start_us))).max();
+        let confirmed_us = self.get_confirmed_slack_us(timeout_us);
+        let budget_us = (timeouts.view_us * BUDGET_PERCENTAGE / 100).saturating_sub(self.spent_us);
+        compute_slack_us(latency_us.unwrap_or(0), timeouts).clamp(confirmed_us, confirmed_us + budget_us)
+    }
+
+    /// Charges the budget for a view in which the validator withheld its skip vote for `waited_us`. A faulty proposer
+    /// can take the longest timeout, `timeout_us`, in any case.
+    pub fn record_wait(&mut self, waited_us: u64, timeout_us: u64) {
+        self.spent_us += waited_us.saturating_sub(timeout_us + self.get_confirmed_slack_us(timeout_us));
     }
 
     pub fn observe_root(&mut self, root_view: View, now_us: u64) {
         let pending = self.samples.iter_mut().take_while(|sample| sample.latency_us == u64::MAX);
         for sample in pending.filter(|sample| sample.view <= root_view) {
-            sample.latency_us = now_us.saturating_sub(sample.start_us);
+            (sample.latency_us, self.spent_us) = (now_us.saturating_sub(sample.start_us), 0);
         }
     }
 
-    /// Takes a `view` that has ended. Faulty proposers get further turns only by raising the schedule's `pass_count`,
-    /// so the window grows with it.
-    pub fn record_view(&mut self, view: View, start_us: u64, pass_count: u8, timeouts: &Timeouts) {
+    /// Takes a `view` that lasted for `span_us`. Faulty proposers get further turns only by raising the schedule's
+    /// `pass_count`, so the window grows with it.
+    pub fn record_view(
+        &mut self,
+        (view, has_proposer_failed): (View, bool),
+        span_us: Range<u64>,
+        pass_count: u8,
+        timeouts: &Timeouts,
+    ) {
         self.samples.truncate(MAX_SAMPLE_COUNT - 1);
-        self.samples.push_front(Sample { view, start_us, latency_us: u64::MAX });
+        self.samples.push_front(Sample {
+            view,
+            start_us: span_us.start,
+            latency_us: u64::MAX,
+            has_proposer_failed,
+        });
         if self.samples.len() < MIN_SAMPLE_COUNT {
             return;
         }
         let window = self.samples.iter().take(WINDOW_SAMPLE_COUNT + 2 * usize::from(pass_count));
         let mut latencies_us: Vec<_> = window.map(|sample| sample.latency_us).collect();
         latencies_us.sort_unstable();
-        let slack_us = self.get_slack_us(timeouts.view_us);
-        self.slack_us = match latencies_us[1] {
-            // There is nothing to measure until the timeouts have grown enough for a block to become final.
-            u64::MAX => slack_us * 3 / 2 + 2 * timeouts.delay_us,
-            low_us => (EXCESS_FACTOR * low_us.saturating_sub(3 * timeouts.delay_us)).max(slack_us * 3 / 4),
+        self.confirmed_us = match latencies_us[1] {
+            // There is no latency to measure until the timeouts have grown enough for a block to become final.
+            u64::MAX => {
+                self.get_confirmed_slack_us(timeouts.view_us) + span_us.end.saturating_sub(span_us.start) / 2
+            }
+            low_us => compute_slack_us(low_us, timeouts),
         };
     }
 }
@@ -72,7 +115,7 @@ mod tests {
     use super::*;
     use crate::config::Config;
 
-    /// Records `view_count` views that become final after `latency_ms`, and returns the slack in milliseconds.
+    /// Records `view_count` views of 1 s that become final after `latency_ms`, and returns the confirmed slack in ms.
     fn record_views(
         slowness: &mut Slowness,
         view_count: usize,
@@ -81,21 +124,21 @@ mod tests {
     ) -> u64 {
         let timeouts = Timeouts::new(&Config::for_test(4));
         for _ in 0..view_count {
-            slowness.record_view(View(1), 0, pass_count, &timeouts);
+            slowness.record_view((View(1), false), 0..1_000_000, pass_count, &timeouts);
             latency_ms.into_iter().for_each(|latency_ms| slowness.observe_root(View(1), latency_ms * 1000));
         }
-        slowness.get_slack_us(timeouts.view_us) / 1000
+        slowness.get_confirmed_slack_us(timeouts.view_us) / 1000
     }
 
     #[test]
-    fn slack_rises_only_when_nearly_all_views_are_slow_and_then_decays() {
+    fn slack_rises_only_when_nearly_all_views_are_slow_and_ends_after_two_quick_ones() {
         let mut slowness = Slowness::default();
         for _ in 0..5 {
             assert_eq!(record_views(&mut slowness, 2, Some(350), 0), 0);
             assert_eq!(record_views(&mut slowness, 6, Some(1950), 0), 0);
         }
         assert_eq!(record_views(&mut slowness, 2, Some(1950), 0), 3000);
-        assert!(record_views(&mut slowness, 22, Some(350), 0) < 20);
+        assert_eq!(record_views(&mut slowness, 3, Some(350), 0), 0);
     }
 
     #[test]
@@ -104,8 +147,24 @@ mod tests {
         record_views(&mut slowness, 9, Some(350), 0);
         assert_eq!(
             [7, 1, 1, 100].map(|count| record_views(&mut slowness, count, None, 0)),
-            [0, 300, 750, 12_000]
+            [0, 500, 1000, 12_000]
         );
+    }
+
+    #[test]
+    fn unconfirmed_slack_is_spent_once_between_final_blocks() {
+        let (mut slowness, timeouts) = (Slowness::default(), Timeouts::new(&Config::for_test(4)));
+        record_views(&mut slowness, 9, Some(350), 0);
+        let get_slack_ms =
+            |slowness: &Slowness| slowness.get_slack_us(timeouts.view_us, 5_000_000, &timeouts) / 1000;
+        assert_eq!(get_slack_ms(&slowness), 0);
+        for expected_ms in [2250, 1250, 250, 0] {
+            record_views(&mut slowness, 1, None, 0);
+            assert_eq!(get_slack_ms(&slowness), expected_ms);
+            slowness.record_wait(timeouts.view_us + 1_000_000, timeouts.view_us);
+        }
+        slowness.observe_root(View(1), 1_000_000);
+        assert_eq!(get_slack_ms(&slowness), 1100);
     }
 
     #[test]

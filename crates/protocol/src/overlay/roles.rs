@@ -168,7 +168,12 @@ impl Roles {
     fn new(topology: Arc<Topology>, (step, orders): (u64, Arc<Orders>), active: Bitmap) -> Self {
         let is_active = |validator: &ValidatorIndex| active.contains(*validator);
         let aggregator_count = topology.redundancy + STANDBY_AGGREGATOR_COUNT;
-        let min_merger_count = if topology.validator_count >= LARGE_SET_SIZE { 8 } else { 2 };
+        let min_merger_count = match topology.validator_count {
+            LARGE_SET_SIZE.. => 8,
+            // The other regions split a global merge. One merger that all of them borrow could get every share.
+            _ if topology.is_merge_global => 1,
+            _ => 2,
+        };
         let regions = orders.regions.iter().map(|order| {
             let mut aggregators = assign(order, count_regional_roles(&topology), &active);
             let mergers = aggregators.split_off(aggregator_count + REPAIRER_COUNT);

@@ -16,7 +16,7 @@ use std::{
 use tiercert_consensus::{BlockId, SharePermit, Verified};
 use tiercert_crypto::{CheckMethod, Share};
 use tiercert_types::{
-    Statement, ValidatorIndex,
+    Height, Statement, ValidatorIndex,
     development::{CombineMode, Statistics},
 };
 
@@ -69,12 +69,17 @@ pub struct Threshold {
     verifier: Verifier,
     own_shares: BTreeMap<BlockId, OwnShare>,
     sessions: BTreeMap<BlockId, OpenSession>,
+    unanswered_heights: BTreeMap<ValidatorIndex, Height>,
     job: Option<Job>,
     is_worker_busy: bool,
     counters: Counters,
 }
 
-fn get_status(id: BlockId, chain: &Chain) -> BlockStatus<'_> {
+fn get_status<'a>(
+    id: BlockId,
+    chain: &'a Chain,
+    unanswered_heights: &'a BTreeMap<ValidatorIndex, Height>,
+) -> BlockStatus<'a> {
     let (statement, depth) = (id.to_statement(), id.height.distance_from(chain.get_full_height()));
     let preliminary = chain.get_certificate(&statement);
     BlockStatus {
@@ -83,6 +88,7 @@ fn get_status(id: BlockId, chain: &Chain) -> BlockStatus<'_> {
         is_known: chain.is_known(&statement),
         is_oldest: depth == 1,
         allows_retry: preliminary.is_some() && depth <= REPEATED_HEIGHT_COUNT,
+        unanswered_heights,
     }
 }
 
@@ -94,7 +100,7 @@ impl Threshold {
             CombineMode::NaiveRetry => Box::new(Sharded(CheckMethod::NaiveRetry)),
             CombineMode::Serial => Box::new(Serial),
         };
-        let (own_shares, sessions, counters) = Default::default();
+        let (own_shares, sessions, unanswered_heights, counters) = Default::default();
         Self {
             config,
             strategy,
@@ -102,6 +108,7 @@ impl Threshold {
             verifier,
             own_shares,
             sessions,
+            unanswered_heights,
             job: None,
             is_worker_busy: false,
             counters,
@@ -183,8 +190,25 @@ impl Threshold {
         for (&id, OwnShare { permit, share, transmission }) in &mut self.own_shares {
             let (share, previous_attempt) =
                 (share.get_or_insert_with(|| self.signer.sign_share(*permit)), transmission.get_attempt());
-            self.strategy.send_share((id, share), transmission, get_status(id, chain), context, outbox);
+            self.strategy.send_share(
+                (id, share),
+                transmission,
+                get_status(id, chain, &self.unanswered_heights),
+                context,
+                outbox,
+            );
             self.counters.hedge_count += u64::from(transmission.get_attempt() > previous_attempt);
+        }
+    }
+
+    fn close_sessions(&mut self, chain: &Chain) {
+        for (id, mut open) in self.sessions.extract_if(.., |&id, _| !chain.needs_shares(id)) {
+            for (merger, has_answered) in open.session.take_answers() {
+                match has_answered {
+                    true => self.unanswered_heights.remove(&merger),
+                    false => self.unanswered_heights.insert(merger, id.height),
+                };
+            }
         }
     }
 
@@ -195,16 +219,25 @@ impl Threshold {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
-        self.sessions.retain(|&id, _| chain.needs_shares(id));
+        self.close_sessions(chain);
         self.send_own_shares(chain, context, outbox);
         for (&id, open) in &mut self.sessions {
-            if let Some(proof) = open.session.poll(get_status(id, chain), &self.verifier, context, outbox) {
+            if let Some(proof) = open.session.poll(
+                get_status(id, chain, &self.unanswered_heights),
+                &self.verifier,
+                context,
+                outbox,
+            ) {
                 return Some(proof);
             }
         }
         if !self.is_worker_busy {
             self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
-                let task = open.session.take_task(get_status(block_id, chain), context, outbox)?;
+                let task = open.session.take_task(
+                    get_status(block_id, chain, &self.unanswered_heights),
+                    context,
+                    outbox,
+                )?;
                 let fraction =
                     open.workload.record_task(self.config.index, &task) as f64 / self.config.threshold as f64;
                 self.counters.max_share_fraction = self.counters.max_share_fraction.max(fraction.min(1.0));

@@ -1,8 +1,10 @@
 //! What the combining strategies have in common.
 
+use std::collections::BTreeMap;
+
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
-use tiercert_types::{Certificate, ValidatorIndex, View};
+use tiercert_types::{Certificate, Height, ValidatorIndex, View};
 
 use crate::{
     job::{Outcome, Task},
@@ -24,6 +26,8 @@ pub struct BlockStatus<'a> {
     pub is_oldest: bool,
     /// Whether work may be repeated. Before the preliminary certificate exists, it is the votes that are late.
     pub allows_retry: bool,
+    /// The mergers that sent no sum for the last block for which this validator asked them, with its height.
+    pub unanswered_heights: &'a BTreeMap<ValidatorIndex, Height>,
 }
 
 pub trait Strategy: Send {
@@ -54,6 +58,11 @@ pub trait Session: Send {
     fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task>;
 
     fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox);
+
+    /// Returns the mergers that got a request, and whether each has sent a sum.
+    fn take_answers(&mut self) -> BTreeMap<ValidatorIndex, bool> {
+        BTreeMap::new()
+    }
 
     /// Returns the full certificate once it is complete.
     fn poll(

@@ -8,6 +8,8 @@
 //! two wide-area hops of agreeing on one signer set. A merger passes shares on to a region that its own lies on the
 //! shortest path to.
 
+use std::collections::BTreeMap;
+
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckMethod, Share};
 use tiercert_types::ValidatorIndex;
@@ -117,6 +119,10 @@ impl Session for ShardedSession {
             Outcome::Audited { faulty_mergers } => self.coordinator.handle_audited(faulty_mergers, outbox),
             Outcome::CombinedSerially { .. } => {}
         }
+    }
+
+    fn take_answers(&mut self) -> BTreeMap<ValidatorIndex, bool> {
+        std::mem::take(&mut self.coordinator.answers)
     }
 
     fn poll(

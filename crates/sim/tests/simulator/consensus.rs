@@ -143,7 +143,7 @@ fn check_rounds_after_slow_period(level: Level, limit_ms: u64) -> TestResult {
         .for_each(|process| simulation.set_faults(process, Faults { delay_ms: 700, ..Faults::default() }));
     simulation.run_for(2 * SECOND)?;
     simulation.wait_for_new_block(&ALL, Level::Saved, 60 * SECOND)?;
-    assert!(get_diagnostics(&simulation, 0).statistics.view_timeouts > 1);
+    assert!(get_diagnostics(&simulation, 0).statistics.view_timeouts > 0);
 
     ALL.into_iter().for_each(|process| simulation.set_faults(process, Faults::default()));
     simulation.run_for(10 * SECOND)?;

@@ -1,0 +1,49 @@
+//! Merges in small, uneven regions, which borrow mergers from each other.
+
+use rand::RngExt;
+use tiercert_sim::{Config, MILLISECOND, SECOND};
+use tiercert_types::Parameters;
+
+use crate::{support::*, trials::*};
+
+/// The certificate of another region arrives before a merge with the false reporter times out.
+#[test]
+fn false_reports_do_not_delay_merges_in_small_regions() {
+    for (regions, delays_ms) in [
+        ([0, 0, 0, 1, 0], [[1, 101, 5], [146, 1, 25], [134, 104, 1]]),
+        ([0, 2, 1, 0, 0], [[1, 97, 126], [112, 1, 117], [13, 14, 1]]),
+    ] {
+        run_trials(10, |trial| {
+            let mut simulation = start_cluster(Config {
+                seed: trial.rng.random(),
+                regions: regions.into(),
+                delays_ms: delays_ms.map(Vec::from).into(),
+                parameters: Parameters { shard_size: 2, ..Parameters::default() },
+                ..build_config(5, &[0])
+            })?;
+            let added_us = simulation.measure_false_report_delay_us()?;
+            trial.record_figure("added delay (ms)", added_us / MILLISECOND, 25);
+            simulation.finish()
+        });
+    }
+}
+
+#[test]
+fn global_merge_needs_no_hedge_with_one_validator_in_each_region() {
+    run_trials(12, |trial| {
+        let mut simulation = start_cluster(Config {
+            seed: trial.rng.random(),
+            regions: vec![0, 1, 2, 3],
+            delays_ms: vec![vec![20; 4]; 4],
+            parameters: Parameters { global_merge: true, ..Parameters::default() },
+            ..Config::new(4)
+        })?;
+        let stopped = trial.select(0..4, 1);
+        simulation.crash(stopped[0]);
+        simulation.run_for(5 * SECOND)?;
+        let running = list_others(&simulation, &stopped);
+        let rounds = measure_rounds(&mut simulation, &running, 5 * SECOND)?;
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 300);
+        simulation.finish()
+    });
+}
