@@ -301,7 +301,19 @@ impl Chain {
 
     /// Whether votes on `statement` are collected.
     pub fn needs_votes(&self, statement: &Statement) -> bool {
-        !self.is_certified(statement) && self.get_windows().is_open(statement)
+        !self.is_certified(statement) && self.get_windows().is_open(statement) && self.is_plausible(statement)
+    }
+
+    /// Far below the top, correct validators sign only final blocks. A peer may learn of that finality first, but then
+    /// this validator holds the block, and no store vote exists yet.
+    fn is_plausible(&self, statement: &Statement) -> bool {
+        match *statement {
+            Statement::Commit { height, .. } => {
+                self.get_windows().is_near_top_height(height) || self.is_known(statement)
+            }
+            Statement::Store { height } => height <= self.tree.get_final_height() + VIEW_WINDOW,
+            Statement::Prepare { .. } | Statement::Skip { .. } => true,
+        }
     }
 
     /// Whether a certificate for `statement` is worth verifying.
@@ -317,6 +329,7 @@ impl Chain {
     pub fn needs_shares(&self, id: BlockId) -> bool {
         !self.has_full(id.height)
             && self.get_windows().is_height_open(id.height)
+            && self.is_plausible(&id.to_statement())
             && self.get_final_hash(id.height).is_none_or(|hash| hash == id.block_hash)
     }
 

@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::{GroupVerifier, Verifier, testing::TestChain};
-use tiercert_protocol::Message;
-use tiercert_sim::{Config, DiskFault, SECOND, Simulation, Tactics, Violation, mutate_bytes};
+use tiercert_protocol::{BlockId, Message};
+use tiercert_sim::{Config, DiskFault, SECOND, Simulation, Tactics, Traffic, Violation, mutate_bytes};
 use tiercert_types::{
-    Aggregate, Bitmap, Certificate, Level, Transaction, TransactionProof, ValidatorIndex,
+    Aggregate, Bitmap, Certificate, Level, Statement, Transaction, TransactionProof, ValidatorIndex,
     development::Faults, merkle,
 };
 
@@ -40,6 +40,32 @@ fn flood_neither_grows_memory_nor_starves_votes() -> TestResult {
         println!("{short_bytes} bytes after 10 s, {long_bytes} bytes after 40 s");
         assert!(short_bytes > 0 && long_bytes < 2 * short_bytes && long_bytes < 2 << 20);
     }
+    Ok(())
+}
+
+/// Over 30 blocks are prepared and none is final, so only the Byzantine validator signs at most of their heights.
+#[test]
+fn votes_for_unknown_blocks_far_below_the_top_pin_no_memory() -> TestResult {
+    let mut simulation = start_cluster(Config { regions: vec![0; 4], ..build_config(4, &[3]) })?;
+    let all = list_others(&simulation, &[]);
+    drop_traffic(&mut simulation, &all, &all, &[Traffic::CommitVotes]);
+    simulation.run_for(20 * SECOND)?;
+    (1..4).for_each(|process| simulation.pause(process));
+    simulation.run_for(SECOND)?;
+    let (root_height, before) = (simulation.get_height(0, Level::Preliminary), simulation.get_heap_usage(0));
+    for height in (root_height + 5).iter_through(root_height + 30) {
+        let block_id = BlockId { height, block_hash: Default::default() };
+        for statement in [block_id.to_statement(), Statement::Store { height }] {
+            let signers = Bitmap::from_indices(4, [to_index(3)]);
+            let signature = simulation.assemble_aggregate(&statement, signers).unwrap().signature;
+            let vote = Message::Vote { statement, signature, attempt: 0, is_direct: false };
+            simulation.inject_message(to_index(3), 0, vote);
+        }
+        simulation.inject_message(to_index(3), 0, Message::HeldShares { block_id, owners: Bitmap::full(4) });
+    }
+    simulation.run_for(0)?;
+    let after = simulation.get_heap_usage(0);
+    assert!(after.current_bytes < before.current_bytes + 10_000, "{before:?}, then {after:?}");
     Ok(())
 }
 
