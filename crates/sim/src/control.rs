@@ -102,7 +102,8 @@ impl Simulation {
     /// Stops `process`, of whose unsynced records a random prefix survives.
     pub fn crash(&mut self, process: ProcessId) {
         self.check_blame(process);
-        let Process { disk, instance, .. } = &mut self.processes[process];
+        let Process { index, disk, instance, .. } = &mut self.processes[process];
+        self.checker.remove_stripe_sender(*index);
         if self.rng.random() {
             disk.sync(self.rng.random_range(disk.get_synced_count()..=disk.get_appended_count()));
         }

@@ -7,6 +7,7 @@ use super::{Campaign, pick};
 use crate::{DiskFault, MILLISECOND, ProcessId, SECOND, Traffic, Violation};
 
 const COMMIT_TRAFFIC: [Traffic; 2] = [Traffic::CommitVotes, Traffic::Shares];
+const VIEW_VOTE_TRAFFIC: [Traffic; 2] = [Traffic::PrepareVotes, Traffic::SkipVotes];
 const PROOF_TRAFFIC: [Traffic; 2] = [Traffic::PrepareProofs, Traffic::SkipProofs];
 
 #[derive(Clone, Copy, Debug)]
@@ -14,6 +15,7 @@ enum Episode {
     LongOutage,
     SlowDisks,
     DiskFaultSequence,
+    CatchUpBeforeEvidence,
     StaggeredPartition,
     DamageAtRestart,
     WrongClock,
@@ -26,6 +28,7 @@ impl Campaign {
         let validator_count = self.simulation.config.regions.len();
         let allows_disk_faults = self.simulation.config.byzantine.len() < self.fault_bound;
         let episode = match self.rng.random_range(0..100) {
+            _ if allows_disk_faults && self.rng.random_bool(0.1) => Episode::CatchUpBeforeEvidence,
             _ if allows_disk_faults && self.rng.random_bool(0.6) => Episode::DiskFaultSequence,
             0..30 if validator_count <= 13 => Episode::LongOutage,
             30..32 if validator_count <= 5 => Episode::SlowDisks,
@@ -42,6 +45,7 @@ impl Campaign {
             Episode::DiskFaultSequence => {
                 (0..self.rng.random_range(2..=6)).try_for_each(|_| self.run_disk_fault())
             }
+            Episode::CatchUpBeforeEvidence => self.run_catch_up_before_evidence(),
             Episode::StaggeredPartition => self.run_staggered_partition(),
             Episode::DamageAtRestart => self.run_damage_at_restart(),
             Episode::WrongClock => self.run_wrong_clock(),
@@ -141,12 +145,7 @@ impl Campaign {
             let others = self.list_processes(|_, process| process != victim);
             let duration_us = self.rng.random_range(0..3 * SECOND);
             self.simulation.drop_traffic(&all, &others, &PROOF_TRAFFIC, duration_us);
-            self.simulation.drop_traffic(
-                &all,
-                &others,
-                &[Traffic::PrepareVotes, Traffic::SkipVotes],
-                duration_us,
-            );
+            self.simulation.drop_traffic(&all, &others, &VIEW_VOTE_TRAFFIC, duration_us);
             self.run_for_up_to(duration_us + 1)?;
         }
         if !self.is_within_fault_bound(victim) {
@@ -170,6 +169,25 @@ impl Campaign {
             self.run_for(3 * SECOND)?;
         }
         Ok(())
+    }
+
+    /// Restores an old disk in a stalled cluster. Only votes for final blocks show that it is old, and they arrive after
+    /// the validator has fetched those blocks.
+    fn run_catch_up_before_evidence(&mut self) -> Result<(), Violation> {
+        let (victim, all) = (self.draw_correct_process(), self.list_processes(|_, _| true));
+        self.undo_faults();
+        self.simulation.back_up_disk(victim);
+        self.run_for(6 * SECOND)?;
+        if !self.is_within_fault_bound(victim) {
+            return Ok(());
+        }
+        self.simulation.drop_traffic(&all, &all, &VIEW_VOTE_TRAFFIC, 12 * SECOND);
+        self.run_for_up_to(SECOND)?;
+        self.log(format_args!("Old disk on process {victim}"));
+        self.simulation.replace_disk(victim, DiskFault::Old);
+        self.simulation.drop_traffic(&all, &[victim], &[Traffic::Recovery], 5 * SECOND);
+        self.simulation.start(victim);
+        self.run_for(11 * SECOND)
     }
 
     /// Cuts off fewer than t validators one after another, and later connects them only to each other.

@@ -230,7 +230,9 @@ impl Campaign {
             }
             self.end_faults()?;
             self.require_progress()?;
-            if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.5 }) {
+            if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.5 })
+                || self.allows_schedule_capture()
+            {
                 self.require_inclusion()?;
             }
             if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.3 }) {

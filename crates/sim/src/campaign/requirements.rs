@@ -187,6 +187,12 @@ impl Campaign {
         simulation.wait_for_new_block(&correct, Level::Saved, 60 * SECOND).map(drop)
     }
 
+    /// Whether Byzantine proposers can pass turns to each other, and a few turns outlast a transaction. That is rare.
+    pub(super) fn allows_schedule_capture(&self) -> bool {
+        let Config { byzantine, block_interval_ms, .. } = &self.simulation.config;
+        byzantine.len() > 1 && *block_interval_ms > MAX_SHORT_INTERVAL_MS
+    }
+
     /// The Byzantine validators perform their roles, and censor in all other ways.
     pub(super) fn require_inclusion(&mut self) -> Result<(), Violation> {
         let has_long_slots = self.simulation.config.block_interval_ms > MAX_SHORT_INTERVAL_MS;

@@ -27,6 +27,13 @@ impl Checker {
         is_retained.then(|| self.stripe_traffic.entry(view).or_default())
     }
 
+    /// The next candidate replaces a relay that has stopped, so only the senders that still run count.
+    pub fn remove_stripe_sender(&mut self, stopped: ValidatorIndex) {
+        for senders in self.stripe_traffic.values_mut().flat_map(|traffic| traffic.senders.values_mut()) {
+            senders.retain(|&sender| sender != stopped);
+        }
+    }
+
     pub(super) fn record_stripe_request(
         &mut self,
         sender: ValidatorIndex,
