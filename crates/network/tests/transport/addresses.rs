@@ -13,16 +13,24 @@ async fn a_dial_comes_from_the_host_of_listen_address() {
     assert_eq!(listener.accept().unwrap().1.ip(), Ipv4Addr::new(127, 0, 0, 7));
 }
 
+/// `init` writes the wildcard address of the validator's own family.
 #[tokio::test]
 async fn listeners_of_different_families_get_a_path_whichever_side_dials() {
     if TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_err() {
         return eprintln!("skipped: this machine has no IPv6 loopback address");
     }
-    for dialer in [0, 1] {
+    for (dialer, is_wildcard) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut cluster = Cluster::new(2);
         let address = SocketAddr::from((Ipv6Addr::LOCALHOST, cluster.get_address(1).port()));
         cluster.genesis.validators[1].address = address.to_string();
-        for (index, address) in [(0, cluster.get_address(0)), (1, address)] {
+        for (index, mut address) in [(0, cluster.get_address(0)), (1, address)] {
+            if is_wildcard {
+                address.set_ip(if address.is_ipv4() {
+                    Ipv4Addr::UNSPECIFIED.into()
+                } else {
+                    Ipv6Addr::UNSPECIFIED.into()
+                });
+            }
             cluster.start_node_with(index, |config| {
                 (config.listen_address, config.use_datagrams) = (address, true)
             });

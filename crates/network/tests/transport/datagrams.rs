@@ -127,6 +127,19 @@ async fn blocked_udp_is_logged_once_and_messages_go_over_tcp() {
 }
 
 #[tokio::test]
+async fn a_paused_peer_is_not_logged_as_blocked_udp() {
+    let log = Log::capture();
+    let (mut cluster, _relay) = start_relayed(2, Conditions::default()).await;
+    cluster.nodes[1].is_paused = true;
+    cluster.send_control(0, 1, "unanswered");
+    cluster.run_for(8000).await;
+    cluster.nodes[1].is_paused = false;
+    cluster.wait_for_messages(1, 1).await;
+    wait_for_paths(&mut cluster, 1).await;
+    assert_eq!(log.count_lines(""), 0);
+}
+
+#[tokio::test]
 async fn an_occupied_udp_port_is_logged_and_messages_go_over_tcp() {
     let (log, mut cluster) = (Log::capture(), Cluster::new(2));
     let _occupant = UdpSocket::bind(cluster.get_address(1)).unwrap();

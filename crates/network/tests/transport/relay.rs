@@ -19,22 +19,17 @@ use crate::fixture::{Cluster, reserve_port};
 pub struct Conditions {
     pub loss_rate: f64,
     pub duplicate_rate: f64,
-    pub delay: Duration,
     /// Uniform for each packet, so it reorders them.
     pub jitter: Duration,
     /// Drops the packets to validator 0, which include the acknowledgements of what it sends.
     pub is_return_blocked: bool,
-    /// The bytes a second and the queue size in bytes of validator 0's uplink.
-    pub bottleneck: Option<(f64, usize)>,
 }
 
 #[derive(Default)]
 pub struct Link {
     pub conditions: Conditions,
-    /// The packets from validator 0, and those of them that did not fit the bottleneck's queue.
+    /// The packets from validator 0.
     pub packet_count: usize,
-    pub overflow_count: usize,
-    pub return_packet_count: usize,
 }
 
 pub struct Relay {
@@ -83,7 +78,7 @@ pub async fn wait_for_paths(cluster: &mut Cluster, path_count: u64) {
 /// Starts all validators, and connects validator 0 to the others through a relay.
 pub async fn start_relayed(validator_count: u32, conditions: Conditions) -> (Cluster, Relay) {
     let mut cluster = Cluster::new(validator_count);
-    let relay = Relay::insert(&mut cluster, Conditions { delay: conditions.delay, ..Conditions::default() });
+    let relay = Relay::insert(&mut cluster, Conditions::default());
     (0..validator_count).for_each(|index| start_node(&mut cluster, index));
     cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..validator_count).map(ValidatorIndex)));
     wait_for_paths(&mut cluster, (validator_count / 2).into()).await;
@@ -105,28 +100,20 @@ async fn forward_connections(listener: TcpListener, target: SocketAddr) {
 /// Runs until the relay is dropped.
 fn forward_packets(link: &Weak<Mutex<Link>>, origin: SocketAddr, routes: &[(UdpSocket, SocketAddr)]) {
     let (mut random, mut buffer) = (StdRng::seed_from_u64(1), [0; 2048]);
-    let (mut packets, mut packet_id, mut idle_at) = (BTreeMap::new(), 0, Instant::now());
+    let (mut packets, mut packet_id) = (BTreeMap::new(), 0);
     while let Some(link) = link.upgrade() {
         let mut link = link.lock().unwrap();
         let conditions = link.conditions;
         for (socket, target) in routes {
             while let Ok((length, source)) = socket.recv_from(&mut buffer) {
-                let (is_outbound, mut departure) = (source == origin, Instant::now());
-                *if is_outbound { &mut link.packet_count } else { &mut link.return_packet_count } += 1;
+                let is_outbound = source == origin;
+                link.packet_count += usize::from(is_outbound);
                 if random.random_bool(conditions.loss_rate) || (!is_outbound && conditions.is_return_blocked)
                 {
                     continue;
                 }
-                if let Some((rate, queue_bytes)) = conditions.bottleneck.filter(|_| is_outbound) {
-                    if (idle_at - departure).as_secs_f64() * rate > queue_bytes as f64 {
-                        link.overflow_count += 1;
-                        continue;
-                    }
-                    idle_at = idle_at.max(departure) + Duration::from_secs_f64(length as f64 / rate);
-                    departure = idle_at;
-                }
                 for _ in 0..=u8::from(random.random_bool(conditions.duplicate_rate)) {
-                    let due = departure + conditions.delay + conditions.jitter.mul_f64(random.random());
+                    let due = Instant::now() + conditions.jitter.mul_f64(random.random());
                     let destination = if is_outbound { *target } else { origin };
                     packet_id += 1;
                     packets.insert((due, packet_id), (socket, destination, buffer[..length].to_vec()));

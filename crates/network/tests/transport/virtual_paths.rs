@@ -123,6 +123,17 @@ fn reordering_is_not_loss() {
 }
 
 #[test]
+fn reordering_does_not_lower_the_rate_on_a_slow_link() {
+    run_seeds(Path { reordering: Duration::from_millis(5), ..Path::default() }, |network| {
+        network.links.topology.node_mbit_s[0] = Some(40.0);
+        send_bursts(network, 42_000, 8);
+        // The link needs 116 ms for a burst.
+        let result = send_bursts(network, 42_000, 20);
+        assert!(result.datagram_fraction == 1.0 && result.p90_ms < 125);
+    });
+}
+
+#[test]
 fn the_rate_settles_below_a_queue_or_a_policer_and_recovers_without_it() {
     let [short, long] = [10, 500].map(|time_ms| ExcessPolicy::Queue(Duration::from_millis(time_ms)));
     for policy in [short, long, ExcessPolicy::Policer { bucket_bytes: 64_000 }] {
@@ -173,6 +184,16 @@ fn delayed_blocked_or_truncating_udp_yields_to_tcp_until_it_is_repaired() {
 }
 
 #[test]
+fn udp_yields_to_tcp_if_its_delay_is_too_short_for_a_timeout() {
+    run_seeds(Path::default(), |network| {
+        send_bursts(network, 17_000, 2);
+        network.links.topology.paths[0][1].udp_delay = Duration::from_millis(120);
+        assert_eq!(send_bursts(network, 17_000, 44).repair_count, 0);
+        assert_eq!(send_bursts(network, 17_000, 60).datagram_fraction, 0.0);
+    });
+}
+
+#[test]
 fn sustained_loss_moves_a_path_to_tcp_for_most_of_the_time() {
     run_seeds(Path::default(), |network| {
         network.links.topology.paths[0][1].loss_probability = 0.25;
@@ -208,6 +229,16 @@ fn an_idle_path_sends_one_keepalive_in_25_seconds() {
         network.packet_count = 0;
         network.run_until(network.get_time() + Duration::from_secs(100));
         assert_eq!(network.packet_count, 4 * PEER_COUNT);
+    });
+}
+
+#[test]
+fn a_keepalive_announces_a_new_port() {
+    run_seeds(Path::default(), |network| {
+        network.nodes[0].port += 1;
+        network.run_until(network.get_time() + Duration::from_secs(28));
+        let result = send_on_flows(network, &[(1, 0)], 17_000, 1);
+        assert_eq!((result.datagram_fraction, result.repair_count), (1.0, 0));
     });
 }
 
