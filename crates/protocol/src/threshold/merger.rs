@@ -81,7 +81,8 @@ impl Merger {
         outbox: &mut Outbox,
     ) {
         let (is_trusted, is_relayed) = (!context.failures.is_suspected(sender), route == ShareRoute::Relayed);
-        if is_relayed && context.get_current_roles().get_merger_rank(sender).is_none() {
+        // Nobody pays for the check of a relayed share, and the same share also takes the direct link.
+        if is_relayed && (!is_trusted || context.get_current_roles().get_merger_rank(sender).is_none()) {
             return;
         }
         if is_trusted && !is_relayed {

@@ -1,7 +1,7 @@
 //! What f validators can cause together: checks, answers and delay.
 
 use tiercert_protocol::{BlockParts, Message};
-use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Violation};
+use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Tactics, Violation};
 use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View};
 
 use crate::support::*;
@@ -121,5 +121,21 @@ fn large_messages_of_a_peer_are_dropped_unread_after_100_mb_of_unneeded_ones() -
         simulation.run_for(0)?;
         assert_eq!(get_diagnostics(&simulation, 0).statistics.blamed, expected);
     }
+    Ok(())
+}
+
+/// A relay is only suspected, and never charged. Its cost must not follow the block rate, which a backlog multiplies.
+#[test]
+fn forged_relayed_shares_cause_no_check_for_most_blocks() -> TestResult {
+    let mut simulation = start_cluster(Config {
+        block_interval_ms: 100,
+        delays_ms: vec![vec![5; 3]; 3],
+        ..build_config(7, &[1])
+    })?;
+    simulation.set_tactics(Tactics { forges_relayed_shares: true, ..Tactics::default() });
+    simulation.take_usage();
+    simulation.run_for(10 * SECOND)?;
+    let usage = simulation.take_usage();
+    assert!((1..usage.block_count).contains(&usage.total.failed_checks), "{:?}", usage.total);
     Ok(())
 }
