@@ -22,6 +22,8 @@ const MAX_CELL_ANNOUNCER_COUNT: usize = 2;
 const MASS_LOSS_STRIPE_COUNT: usize = 2;
 /// Stripes of this size in all are worth a pass, which hashes them while the next ones are in transit.
 const MIN_POLLED_BYTES: usize = 64 << 10;
+/// The most stripes that a repairer sends to the cells without a request: a lost one, and one that may only be late.
+const MAX_PUSHED_STRIPE_COUNT: usize = 2;
 
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
@@ -377,15 +379,16 @@ impl Assembly {
         }
         let tree = Tree::new(&self.proposal, context);
         if !std::mem::replace(&mut self.is_announced, true) {
-            let (mut dependents, lost) =
-                (tree.list_dependents(), self.pulls.get_unrelayed(&tree) - self.timely);
+            let (dependents, lost) = (tree.list_dependents(), self.pulls.get_unrelayed(&tree) - self.timely);
             // A stripe that came from the proposer does not show that its relay works.
             let pushed =
                 lost | (tree.get_cell_stripes(self.proposal.header.get_proposer()) - self.relayed_in_region);
-            if tree.is_repair_cheap() && pushed.count() == 1 {
-                let relays = Vec::from_iter(pushed.iter().flat_map(|index| tree.list_cell_relays(index)));
-                let waiting = Vec::from_iter(dependents.extract_if(.., |peer| relays.contains(peer)));
-                self.send(&waiting, pushed, self.get_held() & self.usable, outbox);
+            if tree.is_repair_cheap() && pushed.count() <= MAX_PUSHED_STRIPE_COUNT {
+                for index in pushed.iter() {
+                    let mut relays = tree.list_cell_relays(index);
+                    relays.retain(|relay| dependents.contains(relay));
+                    self.send(&relays, StripeSet::from_iter([index]), StripeSet::default(), outbox);
+                }
             }
             self.announce_held(dependents, context, outbox);
             let data = StripeSet::below(self.proposal.layout.get_data_count());
