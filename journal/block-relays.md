@@ -103,8 +103,27 @@ the peak (computed), against 3 and 6. At 0.06 ms each, the ordinary load would c
 **Stripes stay,** because the product is sized for 1,000 validators. For a small set on slow links, batches gathered by a few validators
 would be the better design. I did not build that variant, nor the availability proofs and fetching that any of them needs.
 
-## Open: validators that get no stripes at all
+## Silent relays
 
-`stripe_of_a_silent_relay_is_repaired_within_each_region` cuts off three validators, which relay the first stripe only in some views. With every relay
-of that stripe withholding, 100 validators have a slowest round of 384 ms. If those validators instead receive no stripe or announcement, 4 of 8 seeds have a round of up to 803 ms.
-The likely cause is their own turn as proposer, without the parent block. It is not traced.
+The first version of this design made its silent-relay test pass by allowing pulls. The test of 109c206 is back unchanged, and three more keep
+relays silent in every view (`roles.rs`). All figures are simulated, with 100 validators and 16 slots.
+
+**The round of 803 ms** came from the pacemaker. A validator that gets no stripes holds the prepare proof of view v before the block. It took the next slot
+from its latest *held* block, found that slot past, and voted to skip v+1 after 188 ms, which was 150 ms before the real slot. As that view's proposer it
+then proposed nothing. My first guess, that the parent came too late to propose, was wrong: it came 120 ms before the slot. A missing parent now counts
+as one slot later. With 12 such validators, the slowest round fell from 800 ms (3 of 8 seeds above the limit of 396) to 370 ms in 40 seeds.
+
+| Change, each on top of the last | Most pulls of a seed: the old test | The first stripe's relays silent in every view |
+|---|---|---|
+| None | 49, in all 8 seeds | 323, in all 8. These relays got no stripe at all |
+| The repairers get the first parity stripe, and push one lost stripe to the cells' relays | 1, in 1 of 8 | |
+| No urgent pull while stripes still arrive; a stripe from the proposer does not prove its relay | 0 in 40 | 2, in 7 of 40 |
+| One arrival does not count as a spread of 0 | 0 in 60 | 1, in 3 of 40 |
+| Up to two stripes are pushed | 0 in 60 | 1, in 1 of 60 |
+
+The tests run the first 8 seeds, as before. I did not trace the pull of the remaining seed. The urgent timeout of 4.7 ms is close to the simulated jitter of three hops.
+The push costs a region six stripes a block, and at most four more for each cell. Pushing to relays that are also repairers failed the checker's
+bound on the senders of a stripe, since those hear from all other repairers.
+
+If all 96 validators that ever relay the first 8 stripes withhold in *every* role, 400 validators settle at 433 ms. Nothing replaces a lane's member
+before its term ends. With only those lanes silent, the slowest round is 270 ms.

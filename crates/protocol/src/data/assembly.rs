@@ -386,7 +386,9 @@ impl Assembly {
             if tree.is_repair_cheap() && pushed.count() <= MAX_PUSHED_STRIPE_COUNT {
                 for index in pushed.iter() {
                     let mut relays = tree.list_cell_relays(index);
-                    relays.retain(|relay| dependents.contains(relay));
+                    // A repairer restores the stripe itself, and would get it from all others.
+                    relays
+                        .retain(|relay| dependents.contains(relay) && !tree.get_repairers().contains(relay));
                     self.send(&relays, StripeSet::from_iter([index]), StripeSet::default(), outbox);
                 }
             }

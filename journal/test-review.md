@@ -1,0 +1,41 @@
+# Review of the tests that changed from 109c206 to d2fdaca
+
+A model that wrote none of these changes read the diff of every changed test file and scenario, the unit tests that changed or vanished, the
+simulator's checker and campaign, and the lists of mutants. Pure renames of messages and functions are left out. No mutant was run again.
+
+## Strictness was lost
+
+| Test | Loss | Now |
+|---|---|---|
+| `stripe_of_a_silent_relay_is_repaired_without_a_pull` | It allowed pulls within a region, and its validators relayed in a quarter of the views | Restored, with a second test for every view. The code changed to pass both: see `block-relays.md` |
+| `withholding_aggregators_or_relays_are_replaced_within_10_s` | The text is the same, but its 24 validators no longer relay in every view | A further test silences the relays of those 8 stripes in every view, with the same size and limit and no time to settle |
+| `healthy_cluster_sends_no_queries_for_ten_minutes` | Pings are new, and were not counted | Still no query, and at most one ping of each validator in 1.4 s |
+| `ordinary/relays-withhold.toml` | Its 72 targets are the relays of one view, and a quarter of later ones | Left as it is. Its limits were tightened, and `many-withhold.toml` has a third of each view's relays withhold |
+
+## As strict as before
+
+| Change | Why |
+|---|---|
+| A lifetime of 999 ms instead of 1,000 in `transaction_is_included_once_and_never_after_its_expiry` | I ran it with 1,000: the transaction is included at exactly its expiry, which `is_includable` allows in both commits. 999 tests the first illegal millisecond |
+| Higher best throughputs in `triple_load_at_10_mbit_s` and `_40_` | They raise both the load and the required throughput. The limits that moved to `load.rs` are equal |
+| `triple_load_at_400_mbit_s` sets 2 MiB blocks | That is the old default. It also passes with 8 MiB, where that load is no overload |
+| `silent_relays_do_not_block_every_proposal` | Still f silent validators, with all relays of a view among them |
+| `disk_sequence.rs` delivers survey and clock messages | They carry the answers that it delivered before |
+| Probes instead of reminders in `byzantine_roles.rs` | Reminders are gone. The limits are equal |
+| `logged_votes_and_votes_below_the_floor_are_no_evidence` | It asserts the outcome, also after the root has advanced |
+| The two schedule tests skip the three views after the genesis | No report applies to those. Seeds and limits are equal, and the attack must now have an effect |
+| `scenarios/faults/*` emulate packets with loss | A harder network. `kill-all` went from 15 s to 3 s |
+| `scenarios/ordinary*` | Every changed limit is tighter, or new |
+| `scenarios/failures/*` | Three have a shorter warm-up and the same limits. The rewritten `dropped-timeouts` never had any |
+| Client tests set a long `probe_delay` | They do so for each timeout that they do not exercise, and `liveness` tests this one |
+| The checker | It gained checks, and lost the exception for relayed aggregates |
+
+## Removed with their mechanism
+
+| Tests | What covers the behaviour |
+|---|---|
+| 4 of `capacity.rs` | 3 there, and `admission.rs`: the load from the start, and the recovery after delay or a lower rate |
+| 4 of `detector.rs`, 2 of `retry.rs` | `prober.rs`, `transmission.rs`, `slowness.rs`, and the unchanged limits of `timing.rs` |
+| `reply_without_a_probe_is_ignored` | `peer_is_silent_only_after_a_true_reply_of_another` |
+| 1 of `answers.rs`, 2 of `clock.rs` | 4 there, `clock_bounds.rs`, and the mutant `clock-bound-from-one-peer` |
+| The mutants `any-redraw`, `early-redraw` and `unproven-proposers` | The metadata lacks those fields. `misstated-parent` covers its new ones |
