@@ -83,7 +83,7 @@ only delayed, needed an MTU above 1,280, took reordering for loss, and ended whe
 
 ### Real processes on emulated links
 
-13 validators for 30 s, before and after at the same time. The machine was shared, and saturated in the rows with three runs, so the times are only
+13 validators for 30 s, before and after at the same time. The machine was shared, and mostly saturated, so the times are only
 indicative. Full p50 / p99 in ms:
 
 | Case | QUIC | Now |
@@ -138,7 +138,7 @@ One sender that bursts every 500 ms settles behind a policer of 100 Mbit/s and 6
 cluster does not gain, as the table above shows. In the simulator it keeps losing 6% of its datagrams. Each validator proposes only every 6.5 s, and
 its rate has regrown by then. Two attempts:
 
-- **Cut to the geometric mean of the delivered and the offered rate.** In overload, that dropped 27% of the datagrams instead of 33%, but as many
+- **Cut to the geometric mean of the delivered and the offered rate.** In overload, that dropped 29% of the datagrams instead of 33%, but as many
   slots were missed. The single sender's rate fell to 6 Mbit/s, and its later p90 rose from 82 to 405 ms.
 - **A fixed limit of 80 Mbit/s,** as the bound of any estimator, tried with a window for the region's TCP. The loss fell to 3%, and the slowest round stayed
   at 0.8 s. Three quarters of the remaining drops were TCP within the region, which passes the same policer without pacing.
