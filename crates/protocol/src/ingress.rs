@@ -167,6 +167,7 @@ impl Ingress<'_> {
                     && proposal.transits.iter().all(|transit| {
                         (transit.via.max(transit.destination) as usize) < topology.region_count
                     })
+                    && proposal.absent.as_ref().is_none_or(is_set)
                     && proposal.evidence.len() <= MAX_EVIDENCE_COUNT
                     && proposal.evidence.iter().all(|votes| is_set(&votes.aggregate.signers))
                     && proposal.proofs.len() <= 2 * VerifiedProposal::MAX_ATTACHED_VIEWS
@@ -318,12 +319,12 @@ impl Ingress<'_> {
         require(has_new_proof || is_scheduled(&proposal.header, self.chain), Unneeded)?;
         let (proposer, digest) =
             (proposal.header.get_proposer(), proposal.compute_digest(&self.config.chain_id));
-        let Proposal { header, metadata, layout, transits, evidence, signature, proofs } = proposal;
+        let Proposal { header, metadata, layout, transits, absent, evidence, signature, proofs } = proposal;
         require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
         let is_valid = self.config.schedule.decode_metadata(&metadata).is_some();
         require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
         let proofs = self.verify_certificates(proofs)?;
-        Ok(Proposal { header, metadata, layout, transits, evidence, signature, proofs })
+        Ok(Proposal { header, metadata, layout, transits, absent, evidence, signature, proofs })
     }
 }
 

@@ -75,6 +75,8 @@ pub struct Proposal<C = Certificate> {
     pub metadata: Bytes,
     pub layout: StripeLayout,
     pub transits: Vec<Transit>,
+    /// The validators that the stripes avoid as relays.
+    pub absent: Option<Bitmap>,
     /// Recent votes of the validators that the metadata makes active. Voters verify them, and relays do not.
     pub evidence: Vec<Certificate>,
     pub signature: TransportSignature,
@@ -108,6 +110,7 @@ impl<C> Proposal<C> {
             metadata: block.metadata.clone(),
             layout: StripeLayout::new(&block.body, 1, std::slice::from_ref(&block.body)),
             transits: Vec::new(),
+            absent: None,
             evidence: Vec::new(),
             signature: Default::default(),
             proofs,
@@ -120,7 +123,7 @@ impl<C> Proposal<C> {
     }
 
     pub fn get_signature(&self) -> ProposalSignature {
-        let signed = (self.header.compute_hash(), &self.layout, &self.transits, &self.evidence);
+        let signed = (self.header.compute_hash(), &self.layout, &self.transits, &self.absent, &self.evidence);
         let (view, proposer) = (self.header.get_view(), self.header.get_proposer());
         ProposalSignature {
             view,

@@ -307,7 +307,7 @@ impl Validator {
         let Self { config, budget, verifier, chain, proposals, fetcher, surveys, context, outbox, .. } = self;
         let (was_down, revision, results) =
             (context.failures.is_down(sender), chain.get_revision(), &mut self.overlay.results);
-        context.failures.set_reachable(sender, true);
+        context.observe_message(sender);
         let (message, account) =
             Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }
                 .admit(sender, bytes, context, outbox)
@@ -423,7 +423,10 @@ impl Validator {
                         self.config.topology.get_region(sender),
                         round_trip_us,
                         delays_us,
-                    )
+                    );
+                    if context.is_isolated() || overlay.is_region_silent(sent_at_us, context) {
+                        context.offer_gateway(sender);
+                    }
                 }
             }
             Message::Share { block_id, .. }
@@ -538,6 +541,14 @@ impl Validator {
         }
         self.overlay.forward_certificate(certificate, sender, &self.chain, &self.context, &mut self.outbox);
         self.chain.insert_certificate(certificate.clone());
+        if !matches!(statement, Statement::Store { .. }) {
+            let follows_timeout = self.overlay.follows_timeout(&statement);
+            self.context.failures.observe_signers(
+                &certificate.aggregate.signers,
+                follows_timeout,
+                &self.config.topology,
+            );
+        }
         self.update_roles();
         if let Statement::Prepare { block_hash, .. } = statement
             && let Some(block) = self.chain.get_block(&block_hash)

@@ -106,20 +106,20 @@ impl Pacemaker {
     /// A proof lists only the fastest voters, so one absence counts only if the proposer's shard is present. Faulty
     /// aggregators can forge it, so it counts only for a moment after the root's slot, which bounds their gain.
     fn is_proposer_absent(&self, proposals: &Proposals, chain: &Chain, context: &Context) -> bool {
-        let (tree, topology) = (chain.get_tree(), &context.config.topology);
+        let tree = chain.get_tree();
         // Running validators that got a proposal cast their skip votes later than the others.
         let skip_proof = tree
             .get_skip_proof(self.view - 1)
             .filter(|_| proposals.get_arrival(self.view - 1) == Arrival::Nothing);
         let Some(proof) = skip_proof.or(tree.get_prepare_proof(self.view - 1)) else { return false };
         let (signers, proposer) = (&proof.aggregate.signers, chain.get_proposer(self.view));
-        let shard = &topology.shards[topology.get_shard(proposer)].members;
+
         let earlier_proof = skip_proof.and(tree.get_skip_proof(self.view.saturating_sub(2)));
         !signers.contains(proposer)
             && proposals.get_arrival(self.view) == Arrival::Nothing
             && self.started_at_us
                 <= get_next_slot_us(tree.get_root().header.slot, context) + context.timeouts.view_us
-            && (shard.iter().any(|&member| signers.contains(member))
+            && (context.failures.get_absent().contains(proposer)
                 || earlier_proof.is_some_and(|proof| !proof.aggregate.signers.contains(proposer)))
     }
 
@@ -134,6 +134,10 @@ impl Pacemaker {
     pub fn get_deadline_us(&self, proposals: &Proposals, chain: &Chain, context: &Context) -> u64 {
         let (timeouts, proposal_time_us) = (&context.timeouts, self.get_proposal_time_us(chain, context));
         let timeout_us = match proposals.get_arrival(self.view) {
+            // The fault may be this validator's own, and then its skip vote would only cost the view a commit vote.
+            Arrival::Nothing if context.heard_at_us < proposal_time_us + timeouts.delay_us => {
+                timeouts.body_us
+            }
             Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
                 timeouts.punctual_proposal_us
             }

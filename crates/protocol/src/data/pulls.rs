@@ -125,7 +125,7 @@ impl Pulls {
             return;
         }
         let remote = self.request_stripes(false, (held | local, missing - local), tree, outbox);
-        let timeout_us = tree.context.timeouts.pull_us;
+        let timeout_us = tree.context.get_pull_us();
         if tree.proposal.layout.count_needed(held | local | remote) > 0
             && outbox.timers.poll(remote_at_us + timeout_us)
             && let Some(attempt) = self.query_backoff.poll(timeout_us, &mut outbox.timers)

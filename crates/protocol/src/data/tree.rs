@@ -12,21 +12,32 @@ use std::{collections::BTreeSet, sync::Arc};
 use tiercert_types::ValidatorIndex;
 
 use crate::{
+    chain::Chain,
     coding::{MAX_STRIPE_COUNT, StripeSet},
     message::{Transit, VerifiedProposal},
-    overlay::{context::Context, roles::Roles},
+    overlay::{context::Context, relays::Lanes, roles::Roles},
 };
 
 const MAX_CHEAP_BODY_BYTES: u32 = 256 << 10;
 
-/// Returns the regions that this validator reaches sooner through another one, which must have active validators.
-pub fn plan_transits(context: &Context) -> Vec<Transit> {
-    let (config, roles) = (&context.config, context.get_current_roles());
+/// Returns the regions that this validator reaches sooner through another one. That one is nearer, so it has failed
+/// if the latest certificate has a much smaller part of its validators.
+pub fn plan_transits(chain: &Chain, context: &Context) -> Vec<Transit> {
+    let (config, proofs) = (&context.config, chain.get_tree().iter_proofs().cloned());
+    let latest =
+        proofs.max_by_key(|proof| proof.statement.get_view()).or_else(|| chain.iter_preliminary().last());
     let find_transit = |destination| context.delays.find_transit(config.region, destination);
-    let is_active =
-        |region: usize| config.topology.regions[region].iter().any(|&member| roles.active.contains(member));
+    let compute_percentage = |region: usize| {
+        let members = &config.topology.regions[region];
+        let signers = members.iter().filter(|&&member| {
+            latest.as_ref().is_some_and(|latest| latest.aggregate.signers.contains(member))
+        });
+        100 * signers.count() / members.len()
+    };
     let transits = (0..config.topology.region_count).filter_map(|destination| {
-        let via = find_transit(destination).filter(|&via| find_transit(via).is_none() && is_active(via))?;
+        let via = find_transit(destination).filter(|&via| {
+            find_transit(via).is_none() && 2 * compute_percentage(via) >= compute_percentage(destination)
+        })?;
         Some(Transit { via: via as u32, destination: destination as u32 })
     });
     transits.collect()
@@ -36,6 +47,7 @@ pub struct Tree<'a> {
     pub context: &'a Context,
     pub proposal: Arc<VerifiedProposal>,
     roles: Arc<Roles>,
+    lanes: Lanes,
     /// This validator's cell, and the relays of its region.
     cell: usize,
     relays: [ValidatorIndex; MAX_STRIPE_COUNT],
@@ -45,9 +57,10 @@ impl<'a> Tree<'a> {
     pub fn new(proposal: &Arc<VerifiedProposal>, context: &'a Context) -> Self {
         let (config, view) = (&context.config, proposal.header.get_view());
         let roles = context.get_roles(view);
+        let lanes = roles.relays.select_lanes(view, proposal.absent.as_ref());
         let (cell, relays) =
-            (config.topology.get_cell(config.index), roles.relays.list_relays(config.region, view));
-        Self { context, proposal: proposal.clone(), roles, cell, relays }
+            (config.topology.get_cell(config.index), roles.relays.list_relays(config.region, &lanes));
+        Self { context, proposal: proposal.clone(), roles, lanes, cell, relays }
     }
 
     pub fn is_local(&self, peer: ValidatorIndex) -> bool {
@@ -69,7 +82,8 @@ impl<'a> Tree<'a> {
     }
 
     fn get_relay_of_cell(&self, cell: usize, index: usize) -> Option<ValidatorIndex> {
-        let relays = self.roles.relays.get_cell_relays(cell).unwrap_or(&self.relays);
+        let relays = self.roles.relays.list_cell_relays(cell, self.proposal.absent.as_ref());
+        let relays = relays.as_deref().unwrap_or(&self.relays);
         (index < self.proposal.layout.get_spread_count()).then(|| self.select_relay(relays, index))
     }
 
@@ -124,17 +138,21 @@ impl<'a> Tree<'a> {
     /// Returns the relays of other regions to which this region's relay passes stripe `index`.
     ///
     /// A third of the parity takes the detours with the data. The rest goes directly, and so does all of it if that
-    /// restores the body without the transit region.
+    /// restores the body without the transit region. The first stripe takes both ways, so that a failed transit
+    /// region leaves no validator without a sign of the block.
     pub fn list_remote_relays(&self, index: usize) -> Vec<ValidatorIndex> {
         let relays = &self.roles.relays;
-        let VerifiedProposal { header, layout, .. } = &*self.proposal;
+        let layout = &self.proposal.layout;
         let ((width, parity_count), position) = (layout.get_segment_shape(), layout.get_position(index));
         let mut regions =
             BTreeSet::from_iter(self.iter_next_regions(position < width + parity_count.div_ceil(3)));
-        regions.extend(self.iter_next_regions(false).filter(|_| position >= width && parity_count >= width));
+        regions.extend(
+            self.iter_next_regions(false)
+                .filter(|_| index == 0 || (position >= width && parity_count >= width)),
+        );
         regions
             .into_iter()
-            .map(|region| self.select_relay(&relays.list_relays(region, header.get_view()), index))
+            .map(|region| self.select_relay(&relays.list_relays(region, &self.lanes), index))
             .collect()
     }
 

@@ -47,12 +47,13 @@ impl Combiner {
         }
         self.unverified.insert(voter, signature);
         let roles = context.get_current_roles();
-        let is_complete = context.config.get_shard_members().iter().all(|member| {
-            self.has_verified(*member)
-                || self.unverified.contains_key(member)
-                || self.rejected.contains(member)
-                || !context.is_expected(*member, &roles)
-        });
+        let is_complete = (self.batch_count == 0 || context.is_expected(voter, &roles))
+            && context.config.get_shard_members().iter().all(|member| {
+                self.has_verified(*member)
+                    || self.unverified.contains_key(member)
+                    || self.rejected.contains(member)
+                    || !context.is_expected(*member, &roles)
+            });
         // Each batch costs a pairing check, so late votes are batched over growing intervals.
         let delay_us = if is_complete { 0 } else { context.timeouts.batch_us << self.batch_count.min(2) };
         self.verify_at_us =

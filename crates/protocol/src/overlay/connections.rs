@@ -149,7 +149,11 @@ impl Connections {
             .iter_through(view + (CONNECT_AHEAD_VIEWS - 1))
             .filter(|&turn| chain.get_proposer(turn) == config.index)
         {
-            peers.extend(context.get_roles(turn).relays.list_proposer_peers(config.region, turn));
+            peers.extend(context.get_roles(turn).relays.list_proposer_peers(
+                config.region,
+                turn,
+                context.failures.get_absent(),
+            ));
         }
         peers.extend(&self.offer_peers);
         peers.remove(&context.config.index);

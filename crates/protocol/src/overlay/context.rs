@@ -9,7 +9,7 @@ use tiercert_types::{Bitmap, ValidatorIndex, View};
 
 use super::{
     delays::RegionDelays,
-    failures::Failures,
+    failures::{Failure, Failures},
     roles::{RoleCache, Roles},
 };
 use crate::{config::Config, schedule::Metadata, time::Time, timeouts::Timeouts};
@@ -25,6 +25,11 @@ pub struct Context {
     pub timeouts: Timeouts,
     pub failures: Failures,
     pub delays: RegionDelays,
+    /// When the last message came from any peer, and from one of this region.
+    pub heard_at_us: u64,
+    pub region_heard_at_us: u64,
+    /// The nearest peer that answers while this region does not.
+    gateway: Option<ValidatorIndex>,
     roles: RoleCache,
     seed: u64,
 }
@@ -37,6 +42,9 @@ impl Context {
             timeouts: Timeouts::new(&config),
             failures: Failures::new(&config),
             delays: RegionDelays::new(config.region, config.topology.region_count),
+            heard_at_us: 0,
+            region_heard_at_us: 0,
+            gateway: None,
             roles: RoleCache::new(config.topology.clone()),
             seed,
             config,
@@ -71,21 +79,49 @@ impl Context {
         self.roles.update(view, latest.get_active());
     }
 
-    /// Whether the other aggregator candidates of this region are all down, so that only other regions can serve it.
+    pub fn observe_message(&mut self, sender: ValidatorIndex) {
+        if sender == self.config.index {
+            return;
+        }
+        self.failures.set_reachable(sender, true);
+        self.heard_at_us = self.now.monotonic_us;
+        if self.config.topology.get_region(sender) == self.config.region {
+            (self.region_heard_at_us, self.gateway) = (self.heard_at_us, None);
+        }
+    }
+
+    /// Takes a `peer` that has answered a probe while this region has not.
+    pub fn offer_gateway(&mut self, peer: ValidatorIndex) {
+        let is_remote = self.config.topology.get_region(peer) != self.config.region;
+        if is_remote && self.gateway.is_none_or(|gateway| self.failures.is_avoided(gateway)) {
+            // It has not been asked for the proposal yet.
+            (self.gateway, self.heard_at_us) = (Some(peer), self.region_heard_at_us);
+        }
+    }
+
+    /// Whether only other regions can serve this validator.
     pub fn is_isolated(&self) -> bool {
         let candidates = &self.get_current_roles().regions[self.config.region].aggregators;
-        *candidates != [self.config.index]
-            && candidates.iter().all(|&peer| peer == self.config.index || self.failures.is_down(peer))
+        self.gateway.is_some()
+            || (*candidates != [self.config.index]
+                && candidates.iter().all(|&peer| peer == self.config.index || self.failures.is_down(peer)))
+    }
+
+    /// The time between two pulls. No relay serves a validator behind a gateway, and the quorum may need its vote.
+    pub fn get_pull_us(&self) -> u64 {
+        if self.gateway.is_some() { self.timeouts.local_us } else { self.timeouts.pull_us }
     }
 
     /// Whether a vote or share of `validator` is worth a short wait.
     pub fn is_expected(&self, validator: ValidatorIndex, roles: &Roles) -> bool {
-        roles.active.contains(validator) && !self.failures.is_down(validator)
+        roles.active.contains(validator) && self.failures.get_failure(validator) < Some(Failure::Absent)
     }
 
     /// Whether so few validators are active that a rejected vote or share may be needed.
     pub fn has_thin_margin(&self) -> bool {
-        let spare_count = self.get_current_roles().active.count().saturating_sub(self.config.threshold);
+        let mut voters = self.get_current_roles().active.clone();
+        voters.subtract(self.failures.get_absent());
+        let spare_count = voters.count().saturating_sub(self.config.threshold);
         spare_count < 3 + self.config.validator_count / 10
     }
 
@@ -130,6 +166,7 @@ impl Context {
     pub fn select_pull_peer(&self, attempt: u32) -> ValidatorIndex {
         let (roles, Config { index, shard, region, .. }) = (self.get_current_roles(), &*self.config);
         let mut candidates: Vec<_> = match attempt {
+            _ if self.gateway.is_some() && attempt % 4 < 3 => Vec::from_iter(self.gateway),
             0..3 if roles.get_aggregator_rank(*index).is_some() || self.is_isolated() => {
                 roles.iter_all_aggregators().collect()
             }

@@ -34,8 +34,9 @@ impl RegionDelays {
         samples.push_front(Sample { delay_us: (round_trip_us / 2) as u32, row_us });
     }
 
+    /// Whether the samples of `region` outnumber those that included a handshake or an unmeasured row.
     pub fn is_measured(&self, region: usize) -> bool {
-        self.samples.contains_key(&region)
+        self.samples.get(&region).is_some_and(|samples| samples.len() == SAMPLE_COUNT)
     }
 
     /// The regions to which this one passes what comes from `origin`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Bitmap, ValidatorIndex, development::Statistics};
 
-use crate::{config::Config, timeouts::FAILURE_US};
+use crate::{config::Config, timeouts::FAILURE_US, topology::Topology};
 
 /// In the order in which failed peers are still used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,6 +15,8 @@ pub enum Failure {
     Withholding,
     /// It passed on invalid data. Its input is verified before any use.
     Invalid,
+    /// A certificate that followed a timeout lacks it, although its shard signed. Any message or vote ends this.
+    Absent,
     /// It did not answer a probe that others answered. Any message from it ends this.
     Silent,
     /// The transport cannot connect to it.
@@ -27,6 +29,8 @@ pub struct Failures {
     /// Differs between validators, so that they do not all try a failed peer again in the same view.
     pub duration_us: u64,
     unreachable: Bitmap,
+    absent: Bitmap,
+    absence_expiry_us: u64,
     /// The expiry of every other failure.
     expiries_us: BTreeMap<(ValidatorIndex, Failure), u64>,
     invalid_input_counts: BTreeMap<u32, u64>,
@@ -40,6 +44,8 @@ impl Failures {
             now_us: 0,
             duration_us: FAILURE_US + FAILURE_US * u64::from(config.index.0) / config.validator_count as u64,
             unreachable: Bitmap::new(config.validator_count),
+            absent: Bitmap::new(config.validator_count),
+            absence_expiry_us: 0,
             expiries_us: BTreeMap::new(),
             invalid_input_counts: BTreeMap::new(),
             revision: 0,
@@ -58,11 +64,36 @@ impl Failures {
     pub fn set_reachable(&mut self, peer: ValidatorIndex, is_reachable: bool) {
         self.revision += u64::from(is_reachable == self.is_unreachable(peer));
         if is_reachable {
+            self.revision += u64::from(self.absent.contains(peer));
+            self.absent.remove(peer);
             self.unreachable.remove(peer);
             self.remove(peer, Failure::Silent);
         } else {
             self.unreachable.insert(peer);
         }
+    }
+
+    /// Takes the t or more `signers` of a certificate. It lists only the fastest shards, but if it `follows_timeout`,
+    /// all running members of those had time to vote. So one certificate reveals a mass failure in all regions.
+    pub fn observe_signers(&mut self, signers: &Bitmap, follows_timeout: bool, topology: &Topology) {
+        let mut absent = self.absent.clone();
+        if self.now_us >= self.absence_expiry_us {
+            absent = Bitmap::new(topology.validator_count);
+        }
+        if follows_timeout {
+            let shards = topology.shards.iter().map(|shard| &shard.members);
+            let present = shards.filter(|members| members.iter().any(|&member| signers.contains(member)));
+            present.flatten().for_each(|&member| absent.insert(member));
+            self.absence_expiry_us = self.now_us + self.duration_us;
+        }
+        absent.subtract(signers);
+        absent.remove(self.own_index);
+        self.revision += u64::from(absent != self.absent);
+        self.absent = absent;
+    }
+
+    pub fn get_absent(&self) -> &Bitmap {
+        &self.absent
     }
 
     pub fn insert(&mut self, peer: ValidatorIndex, failure: Failure, duration_us: u64) {
@@ -87,7 +118,9 @@ impl Failures {
             return Some(Failure::Unreachable);
         }
         let mut failures = self.expiries_us.range((peer, Failure::Late)..(peer, Failure::Unreachable));
-        failures.rfind(|(_, expiry_us)| **expiry_us > self.now_us).map(|((_, failure), _)| *failure)
+        let failure =
+            failures.rfind(|(_, expiry_us)| **expiry_us > self.now_us).map(|((_, failure), _)| *failure);
+        failure.max(self.absent.contains(peer).then_some(Failure::Absent))
     }
 
     /// Whether `peer` is used only as a last resort.

@@ -19,7 +19,7 @@ pub mod goal;
 pub mod outbox;
 mod own_votes;
 mod prober;
-mod relays;
+pub mod relays;
 mod report;
 pub mod results;
 pub mod roles;
@@ -37,8 +37,14 @@ use tiercert_types::{
 };
 
 use self::{
-    activity::Activity, aggregation::Aggregation, connections::Connections, context::Context, goal::Goal,
-    outbox::Outbox, own_votes::OwnVotes, results::Results,
+    activity::Activity,
+    aggregation::Aggregation,
+    connections::Connections,
+    context::Context,
+    goal::{Goal, GoalKind},
+    outbox::Outbox,
+    own_votes::OwnVotes,
+    results::Results,
 };
 use crate::{
     chain::Chain,
@@ -151,6 +157,14 @@ impl Overlay {
         let (roles, config) = (context.get_roles(chain.get_statement_view(statement)), &self.config);
         let (mut recipients, subscribers) =
             (roles.get_downstream(config.index), self.results.record_result(goal, context));
+        let coordinator = roles.get_coordinator(config.region);
+        match goal.kind {
+            GoalKind::Preliminary if roles.is_aggregator(config.index) => recipients.insert(0, coordinator),
+            GoalKind::Full if coordinator == config.index => {
+                recipients.extend(roles.iter_regional_recipients(config.region))
+            }
+            _ => {}
+        }
         // A combiner that has taken over also serves the members that do not vote.
         let members = config.get_shard_members();
         if 2 * subscribers.iter().filter(|&&peer| config.is_shard_member(peer)).count() > members.len() {
@@ -185,6 +199,15 @@ impl Overlay {
     /// The time since this validator sent its vote for `statement`.
     pub fn get_elapsed_us(&self, statement: &Statement, context: &Context) -> Option<u64> {
         self.own_votes.get_elapsed_us(statement, context)
+    }
+
+    /// Whether all running validators have had time to vote on `statement`.
+    pub fn follows_timeout(&self, statement: &Statement) -> bool {
+        matches!(statement, Statement::Skip { .. }) || self.own_votes.has_timed_out(statement)
+    }
+
+    pub fn is_region_silent(&self, probed_at_us: u64, context: &Context) -> bool {
+        self.connections.prober.is_region_silent(probed_at_us, context)
     }
 
     /// Returns the round trip, if the reply matches a probe.
@@ -261,7 +284,9 @@ impl Overlay {
             aggregators: roles.iter_all_aggregators().map(|index| index.0).collect(),
             combiners: roles.iter_all_combiners().map(|index| index.0).collect(),
             relays: (0..roles.regions.len())
-                .flat_map(|region| roles.relays.list_relays(region, chain.get_view()))
+                .flat_map(|region| {
+                    roles.relays.list_relays(region, &roles.relays.select_lanes(chain.get_view(), None))
+                })
                 .map(|index| index.0)
                 .collect(),
             mergers: roles.regions.iter().flat_map(|region| &region.mergers).map(|index| index.0).collect(),

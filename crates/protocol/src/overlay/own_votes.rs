@@ -77,6 +77,10 @@ impl OwnVotes {
             .get_elapsed_us(context)
     }
 
+    pub fn has_timed_out(&self, statement: &Statement) -> bool {
+        self.votes.get(statement).is_some_and(|vote| vote.transmission.get_attempt() > 0)
+    }
+
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
         if let Some(&OwnVote { signature, .. }) = self.votes.get(&statement) {
             outbox.send([sender], Message::Vote { statement, signature, attempt: 0, is_direct: false });

@@ -51,6 +51,14 @@ impl Prober {
         self.probes.contains_key(&peer)
     }
 
+    /// Whether nothing has come from this region, although one of its validators had a probe by `probed_at_us`.
+    pub fn is_region_silent(&self, probed_at_us: u64, context: &Context) -> bool {
+        self.probes.iter().any(|(peer, probe)| {
+            context.config.topology.get_region(*peer) == context.config.region
+                && (context.region_heard_at_us..=probed_at_us).contains(&probe.sent_at_us)
+        })
+    }
+
     /// Returns the round trip, if the reply matches a probe.
     pub fn handle_reply(&mut self, peer: ValidatorIndex, sent_at_us: u64, context: &Context) -> Option<u64> {
         self.probes.extract_if(peer..=peer, |_, probe| probe.sent_at_us == sent_at_us).next()?;

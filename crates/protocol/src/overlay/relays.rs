@@ -2,9 +2,10 @@
 //!
 //! A *lane* is one validator of each region. They keep connections to each other open, and carry one stripe index.
 //! Each view draws one of a few lanes for each index. So faulty relays never hold all stripes for long, although
-//! nobody detects them, and the change opens no connection.
+//! nobody detects them, and the change opens no connection. A proposal names the validators that its proposer
+//! found absent, and its stripes take lanes without them.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
@@ -42,9 +43,14 @@ fn find_lane_member(order: &[ValidatorIndex], lane: u64, active: &Bitmap) -> Val
     candidates.find(|&candidate| active.contains(candidate)).unwrap_or(order[position])
 }
 
+/// The lane of each stripe.
+pub type Lanes = [usize; MAX_STRIPE_COUNT];
+
 struct RegionRelays {
     /// The region's member of each lane, row by row.
     lanes: Vec<ValidatorIndex>,
+    /// Likewise, without the substitutes for inactive ones, whose connections may still be opening.
+    regular_lanes: Vec<ValidatorIndex>,
     repairers: Vec<ValidatorIndex>,
     cells: Vec<usize>,
 }
@@ -76,6 +82,10 @@ impl Relays {
             let lanes = (0..lane_count as u64)
                 .map(|lane| term.wrapping_mul(MAX_STRIPE_COUNT as u64).wrapping_add(lane));
             RegionRelays {
+                regular_lanes: lanes
+                    .clone()
+                    .map(|lane| order[(lane % order.len() as u64) as usize])
+                    .collect(),
                 lanes: lanes.map(|lane| find_lane_member(&order, lane, active)).collect(),
                 repairers,
                 cells: (0..topology.cells.len())
@@ -93,14 +103,40 @@ impl Relays {
         Self { topology, mixes_rows, regions, cell_repairers }
     }
 
-    /// Returns the relay of each stripe.
-    pub fn list_relays(&self, region: usize, view: View) -> [ValidatorIndex; MAX_STRIPE_COUNT] {
-        let lanes = &self.regions[region].lanes;
-        std::array::from_fn(|stripe| {
+    /// A drawn lane with an `absent` member yields to an unused one without, the data stripes first. Lanes then have
+    /// no member in common, so no proposer can put more than one stripe on a relay.
+    pub fn select_lanes(&self, view: View, absent: Option<&Bitmap>) -> Lanes {
+        let lane_count = self.regions[0].lanes.len();
+        let drawn: Lanes = std::array::from_fn(|stripe| {
             let row =
-                draw_index(view.0, if self.mixes_rows { stripe } else { 0 }, lanes.len() / MAX_STRIPE_COUNT);
-            lanes[row * MAX_STRIPE_COUNT + stripe]
-        })
+                draw_index(view.0, if self.mixes_rows { stripe } else { 0 }, lane_count / MAX_STRIPE_COUNT);
+            row * MAX_STRIPE_COUNT + stripe
+        });
+        let Some(absent) = absent.filter(|_| self.mixes_rows) else { return drawn };
+        let is_intact = |lane: usize| {
+            let mut members =
+                self.regions.iter().flat_map(|region| [region.lanes[lane], region.regular_lanes[lane]]);
+            !members.any(|member| absent.contains(member))
+        };
+        let lanes = (drawn[0]..lane_count).chain(0..drawn[0]);
+        let mut spares = lanes.filter(|&lane| !drawn.contains(&lane) && is_intact(lane));
+        let mut selected = drawn;
+        for stripe in 0..MAX_STRIPE_COUNT {
+            if is_intact(selected[stripe]) {
+                continue;
+            }
+            if let Some(spare) = spares.next() {
+                selected[stripe] = spare;
+            } else if let Some(last) = (stripe..MAX_STRIPE_COUNT).rfind(|&other| is_intact(selected[other])) {
+                selected.swap(stripe, last);
+            }
+        }
+        selected
+    }
+
+    /// Returns the relay of each stripe.
+    pub fn list_relays(&self, region: usize, lanes: &Lanes) -> [ValidatorIndex; MAX_STRIPE_COUNT] {
+        lanes.map(|lane| self.regions[region].lanes[lane])
     }
 
     pub fn get_repairers(&self, region: usize) -> &[ValidatorIndex] {
@@ -117,6 +153,25 @@ impl Relays {
         let count = if self.topology.is_host_cell(cell) { HOST_RELAY_COUNT } else { MAX_DATA_STRIPE_COUNT };
         (self.get_cells(self.topology.cells[cell].region).len() > 1)
             .then(|| &self.cell_repairers[cell][..count])
+    }
+
+    /// As [`Relays::get_cell_relays`], with the cell's further repairers in place of `absent` relays.
+    pub fn list_cell_relays(
+        &self,
+        cell: usize,
+        absent: Option<&Bitmap>,
+    ) -> Option<Cow<'_, [ValidatorIndex]>> {
+        let relays = self.get_cell_relays(cell)?;
+        let Some(absent) = absent else { return Some(relays.into()) };
+        let mut spares = self.cell_repairers[cell]
+            .iter()
+            .filter(|&spare| !relays.contains(spare) && !absent.contains(*spare));
+        Some(
+            relays
+                .iter()
+                .map(|relay| if absent.contains(*relay) { *spares.next().unwrap_or(relay) } else { *relay })
+                .collect(),
+        )
     }
 
     pub fn get_cell_repairers(&self, cell: usize) -> &[ValidatorIndex] {
@@ -155,7 +210,8 @@ impl Relays {
     }
 
     /// The peers to which a proposer of `region` sends its block of `view`.
-    pub fn list_proposer_peers(&self, region: usize, view: View) -> Vec<ValidatorIndex> {
-        [&self.list_relays(region, view), self.get_repairers(region)].concat()
+    pub fn list_proposer_peers(&self, region: usize, view: View, absent: &Bitmap) -> Vec<ValidatorIndex> {
+        [&self.list_relays(region, &self.select_lanes(view, Some(absent))), self.get_repairers(region)]
+            .concat()
     }
 }

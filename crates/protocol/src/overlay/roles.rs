@@ -26,7 +26,7 @@ const STANDBY_AGGREGATOR_COUNT: usize = STANDBY_COUNT - 1;
 pub const LARGE_SET_SIZE: usize = 100;
 
 pub struct RegionRoles {
-    /// The working aggregators, then the standby ones. The first one coordinates the merge.
+    /// The working aggregators, then the standby ones. The last one coordinates the merge.
     pub aggregators: Vec<ValidatorIndex>,
     repairers: Vec<ValidatorIndex>,
     pub mergers: Vec<ValidatorIndex>,
@@ -247,22 +247,36 @@ impl Roles {
         let group =
             rotate(&self.topology.groups[group_index], get_term(self.step, group_index, &self.topology));
         let mut group: Vec<_> = group.into_iter().filter(|&member| self.active.contains(member)).collect();
-        // The full certificate then reaches each owner on two paths.
-        group.sort_by_key(|&member| self.is_combiner(member) || self.is_aggregator(member));
+        // The full certificate then reaches each owner on two paths, and no merge waits behind a check.
+        group.sort_by_key(|&member| {
+            (
+                self.is_combiner(member) || self.is_aggregator(member),
+                self.get_merger_rank(member).or(self.get_aggregator_rank(member)).is_some(),
+            )
+        });
         // Each group starts elsewhere, so that no validator checks the hedges of a whole shard.
         let shard = rotate(&self.shards[self.topology.get_shard(owner)].combiners, group_index as u64);
         let active = shard.iter().filter(|&&member| self.active.contains(member));
         extend_distinct(&group, active.chain(&shard).copied(), shard.len())
     }
 
+    /// A standby aggregator, since a merge takes as many messages as the votes of a block.
+    pub fn get_coordinator(&self, region: usize) -> ValidatorIndex {
+        *self.regions[region].aggregators.last().expect("a region has a validator")
+    }
+
+    /// The validators to which a certificate goes from the one that formed it in `region`.
+    pub fn iter_regional_recipients(&self, region: usize) -> impl Iterator<Item = ValidatorIndex> + '_ {
+        let combiners =
+            self.iter_all_combiners().filter(move |&combiner| self.topology.get_region(combiner) == region);
+        combiners.chain(self.iter_all_aggregators())
+    }
+
     /// The validators that get each certificate from `validator` whether or not they sent it anything.
     pub fn get_downstream(&self, validator: ValidatorIndex) -> Vec<ValidatorIndex> {
         let (mut recipients, region) = (Vec::new(), self.topology.get_region(validator));
         if self.is_aggregator(validator) {
-            recipients.extend(
-                self.iter_all_combiners().filter(|&combiner| self.topology.get_region(combiner) == region),
-            );
-            recipients.extend(self.iter_all_aggregators());
+            recipients.extend(self.iter_regional_recipients(region));
         }
         if self.is_combiner(validator) {
             recipients.extend(&self.topology.shards[self.topology.get_shard(validator)].members);

@@ -49,11 +49,11 @@ impl Route {
                 (mergers.iter().copied().cycle().skip(group % mergers.len()).take(mergers.len()).collect(), 1)
             }
             Self::Coordinator { region } => {
-                // The other working aggregators are the busiest candidates.
+                // The working aggregators are the busiest candidates.
                 let mut candidates = roles.regions[region].aggregators.clone();
-                candidates[1..].reverse();
-                let others = roles.regions.iter().enumerate().filter(|(other, _)| *other != region);
-                candidates.extend(others.map(|(_, other)| other.aggregators[0]));
+                candidates.reverse();
+                let others = (0..roles.regions.len()).filter(|&other| other != region);
+                candidates.extend(others.map(|other| roles.get_coordinator(other)));
                 return (candidates, 1);
             }
         };

@@ -4,7 +4,11 @@ use rand::RngExt;
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Violation};
 use tiercert_types::{Level, development::Faults};
 
-use crate::{support::*, trials::*};
+use crate::{
+    load::{Run, Sender},
+    support::*,
+    trials::*,
+};
 
 const VALIDATOR_COUNT: usize = 100;
 
@@ -100,4 +104,34 @@ fn last_validator_of_a_region_takes_all_its_roles() {
         trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 3000);
         Ok(())
     });
+}
+
+/// The blocks that follow the skipped views are too large to be repeated for each region.
+fn check_silent_validators(candidate_divisor: usize, max_round_ms: u64) {
+    run_trials(4, |trial| {
+        let validator_count: usize = 151;
+        let config = Config { models_connections: true, ..Config::new(validator_count) };
+        let silent = trial.select(0..validator_count.div_ceil(candidate_divisor), (validator_count - 1) / 3);
+        let mut run = Run::start(trial, config, None)?;
+        let observers = list_others(&run.simulation, &silent);
+        let senders = [Sender::new(observers.clone(), 500_000, 5000..=5000)];
+        run.apply_load(&senders, 2)?;
+        silent.iter().for_each(|&process| run.simulation.pause(process));
+        let start_us = run.simulation.get_time_us() - 500 * MILLISECOND;
+        run.apply_load(&senders, 6)?;
+        let rounds = measure_past_rounds(&mut run.simulation, &observers, Level::Full, start_us)?;
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, max_round_ms);
+        Ok(())
+    });
+}
+
+#[test]
+fn f_silent_validators_of_a_large_set_cost_one_failover() {
+    check_silent_validators(1, 1500);
+}
+
+/// Every third view is then skipped, and each vote crosses the longest link.
+#[test]
+fn silent_transit_region_costs_one_failover() {
+    check_silent_validators(3, 1700);
 }
