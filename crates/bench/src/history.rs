@@ -255,6 +255,7 @@ pub struct HostUsage {
     /// The time between the first and the last reading. A pause of the harness can extend it.
     pub span_s: f64,
     pub cpu_utilization: f64,
+    pub steal_fraction: Option<f64>,
     pub harness_cpu_cores: f64,
 }
 

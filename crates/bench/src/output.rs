@@ -166,6 +166,7 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
     let (combine, resources) = (&summary.combine, &summary.resources);
     let busiest =
         summary.hosts.iter().max_by(|left, right| left.cpu_utilization.total_cmp(&right.cpu_utilization));
+    let steal_fraction = summary.hosts.iter().filter_map(|host| host.steal_fraction).reduce(f64::max);
     let absence_reason = (resources.per_validator.validator_count == 0).then_some("no validator statistics");
     let per_block_absence_reason =
         absence_reason.or((resources.block_count == 0).then_some("no block in the measured window"));
@@ -204,11 +205,12 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
         format!("a validator and block: {}", format_measured(per_block_absence_reason, validator_cost)),
         format!("cluster: {}", format_measured(absence_reason, cluster_usage)),
         format!(
-            "busiest host: {:.0}% CPU{}, harness {:.2} cores; largest clock offset {:.1} ms",
+            "busiest host: {:.0}% CPU{}, harness {:.2} cores; largest clock offset {:.1} ms{}",
             busiest.map_or(0.0, |host| host.cpu_utilization * 100.0),
             if resources.host_saturated { " (saturated)" } else { "" },
             busiest.map_or(0.0, |host| host.harness_cpu_cores),
-            summary.hosts.iter().map(|host| host.clock_offset_ms.abs()).fold(0.0, f64::max)
+            summary.hosts.iter().map(|host| host.clock_offset_ms.abs()).fold(0.0, f64::max),
+            steal_fraction.map_or(String::new(), |fraction| format!(", steal time {:.1}%", fraction * 100.0))
         ),
     ]
 }

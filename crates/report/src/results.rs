@@ -426,6 +426,8 @@ pub struct HostSummary {
     /// The part of all cores' time that any process used, the harness and foreign ones included, or the
     /// run's own part of the cores that it may use, if that is greater.
     pub cpu_utilization: f64,
+    /// The part of all cores' time that a hypervisor withheld, if it was measured. It counts as used.
+    pub steal_fraction: Option<f64>,
     pub harness_cpu_cores: f64,
     /// Whether `cpu_utilization` is above 85%, so that latencies mostly measure queueing for cores.
     pub is_saturated: bool,

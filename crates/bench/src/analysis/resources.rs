@@ -198,6 +198,7 @@ pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {
             hardware: history.header.hardware.clone(),
             serial_share_cost_ms: history.header.serial_share_cost_ms,
             cpu_utilization,
+            steal_fraction: usage.steal_fraction,
             harness_cpu_cores: usage.harness_cpu_cores,
             is_saturated: cpu_utilization > SATURATED_UTILIZATION,
             clock_offset_ms: convert_offset(offsets.last()),

@@ -47,12 +47,16 @@ pub(super) struct HostReading {
     time: Instant,
     total_ticks: u64,
     idle_ticks: u64,
+    steal_ticks: u64,
     harness_cpu_us: u64,
 }
 
 impl HostReading {
     pub fn read() -> Self {
-        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        Self::from_stat(&fs::read_to_string("/proc/stat").unwrap_or_default())
+    }
+
+    fn from_stat(stat: &str) -> Self {
         // The fields after the label: user, nice, system, idle, iowait, irq, softirq and steal.
         let ticks = parse_numbers(stat.lines().next().unwrap_or_default());
         let sum_fields = |range| ticks.get(range).map_or(0, |fields: &[u64]| fields.iter().sum());
@@ -60,6 +64,7 @@ impl HostReading {
             time: Instant::now(),
             total_ticks: sum_fields(1..9),
             idle_ticks: sum_fields(4..6),
+            steal_ticks: sum_fields(8..9),
             harness_cpu_us: read_process(std::process::id()).unwrap_or_default().cpu_us,
         }
     }
@@ -71,6 +76,8 @@ impl HostReading {
         HostUsage {
             span_s,
             cpu_utilization: busy_ticks as f64 / total_ticks.max(1) as f64,
+            steal_fraction: (total_ticks > 0)
+                .then(|| self.steal_ticks.saturating_sub(start.steal_ticks) as f64 / total_ticks as f64),
             harness_cpu_cores: self.harness_cpu_us.saturating_sub(start.harness_cpu_us) as f64 / 1e6 / span_s,
         }
     }
@@ -82,5 +89,19 @@ pub(crate) fn read_hardware() -> Hardware {
         core_count: std::thread::available_parallelism().map_or(1, usize::from),
         memory_mb: read_size_bytes("/proc/meminfo", "MemTotal").unwrap_or(0) / 1_000_000,
         kernel: rustix::system::uname().release().to_string_lossy().into_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steal_time_is_reported_and_counts_as_busy() {
+        let start = HostReading::from_stat("cpu  100 0 50 900 10 0 5 70 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0");
+        let end = HostReading::from_stat("cpu  180 0 70 940 20 0 5 120 7 0\ncpu0 2 2 2 2 2 2 2 2 0 0");
+        let usage = end.compute_usage_since(start);
+        assert_eq!((usage.cpu_utilization, usage.steal_fraction), (0.75, Some(0.25)));
+        assert_eq!(HostReading::from_stat("").compute_usage_since(start).steal_fraction, None);
     }
 }
