@@ -1,7 +1,7 @@
 # A validator's CPU time for one block
 
 **Problem.** At 109c206 a validator spent 9.0 ms on a block, combining aside, and the target was 4.5 ms. Huge pages, hints and signing ahead had
-been added without a measurement. **The target is missed:** 1,000 validators on one machine without AVX-512 take 9.2 to 11.2 ms.
+been added without a measurement. **The target is missed:** 1,000 validators on one machine without AVX-512 take 8.3 to 8.6 ms.
 
 ## The floor
 
@@ -65,7 +65,62 @@ Scheduling, with 1,000 validators, as full p50 / p99. None was kept.
 - **No async runtime on the main thread** (24aff60). Under tokio a message cost three `epoll_wait` calls, a kernel timer and a poll of seven futures. It was not timed alone.
 - **The disk** mattered more than any of these: see `storage-layout.md`.
 
+## The Miller loop with AVX2
+
+Timers around each operation, in `one-machine.toml` at d2fdaca, on 32 threads of Zen 3 (no AVX-512) at width 5. The total was 11.3 ms.
+
+| For each validator and block | Calls | ms |
+|---|---|---|
+| `verify_with_hint` | 3.95 | 3.16 |
+| Checking shares; merging them | 0.14; 0.07 | 0.96; 0.42 |
+| Signing the share; the votes | 1; 3.04 | 0.84; 0.79 |
+| `aggregate` | 0.27 | 0.66 |
+| Within these, on the main thread: Miller loops; their lines | 4.40; 3.40 | 2.34; 0.45 |
+| Hashes to the curve; key sums; final exponentiations | 4.03; 4.45; 0.47 | 0.43; 0.31; 0.28 |
+
+So nothing is verified or hashed twice. All that is not curve arithmetic takes 4.7 ms, which alone exceeds the target. Its largest
+items are the kernel's wake-up and scheduling paths (0.8 ms), SHA-256 (0.26), `malloc` (0.2) and `memmove` (0.18).
+
+The Miller loop was the one large item. AVX2 has only 32-bit multipliers, so a product takes 147 multiplications of 28-bit limbs with one level of
+Karatsuba. The IFMA layout, an Fp2 coefficient in each of six lanes, does not fit four lanes. One Fp4 value does, and leaves none idle.
+
+| Two pairs and a hint on Zen 3, µs, three runs | One thread, fastest call | 32 threads, median |
+|---|---|---|
+| `blst` | 328 | 533 to 589 |
+| AVX2 intrinsics | 249 to 252 | 434 to 444 |
+| A row of a product in assembly, since the compiler spilled the columns | 208, 208, 272 | 357 to 381 |
+| **And the generator's lines normalized,** as for an aggregate | 198, 198, 273 | 321 to 372 |
+| **And the group key's too,** as for a threshold signature | 187 | 322 to 349 |
+
+The estimate had been 150 µs. The products do run near the limit of the vector units: normalizing saves 408 of them and 11 µs, so 26 ns for 294
+instructions. But reductions and shuffles take as long again, and a sibling thread gains less than it does with `blst`.
+
+| 1,000 validators, 30 rounds, alternating, no steal time | Full p50 | Slowest round | CPU ms, combining aside |
+|---|---|---|---|
+| `TIERCERT_DISABLE_IFMA=1` | 512, 483, 532 | 605, 508, 596 | 9.13, 9.38, 9.34 |
+| AVX2 (2c2d760) | 447, 474, 453 | 497, 515, 492 | 8.40, 8.56, 8.34 |
+
+No Intel processor was timed. Processors with IFMA run the same code as before.
+
+## Two designs that lost
+
+Thread CPU time in µs, the fastest of 600 alternating calls on a busy machine with AVX-512, so only the ratios within a column count.
+
+| | IFMA | AVX2 | `blst` |
+|---|---|---|---|
+| **The preliminary, full and saved certificates, each with its hint** | 602 | 1,105 | 1,270 |
+| The three in one check | 808 | 1,564 | 1,562 |
+| **A share of width 5 by five multiplications of `blst`** (no vector code in any column) | 588 | 468 | 435 |
+| By a comb: four tables of 15 points, and a selection with masks | 455 | 369 | 340 |
+
+A hint already removes the final exponentiation, and a batch needs one again, and weights. The comb would save under 0.2 ms, but its own code would read
+the bits of secret keys (`secrets.md`).
+
 ## Not built
+
+Each of these is estimated at 0.1 to 0.4 ms without IFMA: the lines of a variable key with AVX2, the subgroup checks in four lanes, five steps of a fixed
+key's loop merged into one precomputed polynomial, and key sums from the previous set. Floating-point limbs would need 18,500 instructions a step
+instead of 22,700, but Intel runs them on two ports instead of three.
 
 A share of width 6, the commit vote and the store vote would fill eight lanes, for an estimated 1 ms in a cluster. Secret keys stay out of the unaudited
 arithmetic (`secrets.md`). Hashing a block's four statements in lanes would save an estimated 0.2 ms, but a fault in it would be signed.

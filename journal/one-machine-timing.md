@@ -2,6 +2,7 @@
 
 **Problem.** The targets for 1,000 validators on one 32-core machine are a p99 of 450 / 520 / 650 ms (preliminary, full, saved),
 800 ms to the full level in `individual` mode, and 5 ms of CPU per validator and block without combining. **All are missed.**
+The last section has the current state. The others are older, and at their time
 `batch` mode has a full p99 of 1.4 to 2.9 s and uses 11 to 14 ms; `individual` mode completes no round within 3 s.
 With 500 validators, the full p99 is 413 to 437 ms.
 
@@ -114,3 +115,29 @@ measurement. This mode was not timed again after `a1c1bd9`.
 ## Not timed
 
 Presigning (`d8c4893`) and the allocator setting (`334270f`) have no figure of their own here.
+
+## The tail of long runs
+
+At 5c00569, three runs of 200 rounds had a p99 of 1,400 to 1,700 ms, and one of 40 rounds had 508. The guess was work that grows with time, or that all
+validators do at one height. So `/proc/stat`, `/proc/diskstats` and `/proc/vmstat` were read every second, beside a process that synced one page every 20 ms.
+
+**The guess was wrong.** A run of d2fdaca had 485 / 563 ms and no missed slot, and every series was flat for its 100 s: 54 to 63% user time, 17,000 to
+20,000 writes and 275 to 365 MB a second, at most 1 MB of reads, and constant free memory. Slow rounds came with *steal time*, in which the hypervisor withholds the cores:
+
+| Run | Steal time | Full p50 / maximum |
+|---|---|---|
+| 2c2d760, the first 54 of 200 rounds | 29 to 40% | 1,887 / 2,657 |
+| The other 146. From the seventh on, all were under 600 ms | under 2% | 457 / 1,211 |
+| 2c2d760, 500 validators in `individual` mode, 200 rounds | under 2% | 430 / 474 |
+
+That first run had a p99 of 2,502 ms and 17 missed slots. Short runs of different variants on one machine had medians of 1,414, 672, 746, 624, 448 and 477 ms
+at 15, 10, 7, 3, 0 and 0% steal time. The virtual disk slows with it, from 14 to 79 ms a sync, which is why the tail seemed to follow the disk.
+`bench run` now prints the steal time. Two of the runs at 5c00569 had slow syncs with little steal time. That did not recur, so its cause is unknown.
+
+What is left to the program is headroom: see the AVX2 code in `cpu-roofline.md`.
+
+- **A real-time priority for the `log` thread** bounds what fewer or quicker wake-ups could gain, and gained nothing: 477 / 569 ms against 448 / 511, and with steal
+  time 746 / 1,090 against 672 / 937. One run each.
+- **Fewer disk requests.** A sync is three, even for an overwrite or with `O_DSYNC`: presumably the data, the inode and the flush, as this ext4 has no journal.
+- **The prepare vote** leaves 35 to 49 ms after the block arrives, and the commit vote 5 ms after its proof, because 130 MB pass one disk. Syncing the block only before the
+  commit vote would hide that, but a prepare proof could then outlive every copy of its block.
