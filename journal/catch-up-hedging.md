@@ -26,4 +26,4 @@ On real processes, the slowest recovery of the independent check fell from 57 s 
 
 `late_answers_do_not_congest_slow_links` checks that the repeated requests do not fill slow links.
 
-The repair of damaged blocks needed no change: it asks another peer after at most 3 `max_delay_ms` without a block.
+The repair of damaged blocks shares these requests, but ignores acknowledgements: see [catch-up.md](catch-up.md).

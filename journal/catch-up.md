@@ -22,4 +22,43 @@ which another peer is asked too, and a long one at which it is given up. See [ca
 **Peers.** The first requests went to random members of the own shard. A whole region can lack a block, and each such request then cost a timeout. The signers
 of the saved certificate provably store it, so the nearest ones are asked first. Every other retry may go to any validator, since those may all be faulty.
 
-The tests are `catch_up.rs` and `history_peers.rs` in `crates/sim/tests/simulator`.
+## One copy for each host
+
+**Problem.** With 500 validators on 24 machines at the peak load, three fault runs ended with one machine's 21 validators behind, and `damaged-disks`
+stopped finality. Samples of each machine showed no CPU or disk limit, but 40 to 70 MB/s in each tunnel, against 4 without a fault. A live block enters a
+host once. In a catch-up or repair, every validator fetched its own copy.
+
+The simulator had no link that a host's validators share. With one, the failure reproduces, and it is metastable: the copies delay the next live
+block, which all 21 then fetch too. Near the tip a block was even fetched twice, by its hash and by its height.
+
+| Simulated: 500 validators, 24 hosts, links of 50 MB/s, 2.5 MB/s of load, one seed | Before | After |
+|---|---|---|
+| One host is cut off for 2 s | 21 heights behind after 14 s, and falling back | Ready within 1 s |
+| One host is down for 8 s | 29 heights behind after 8 s, with 600 MB fetched | Ready within 3 s, 19 MB |
+| A quarter are down for 8 s | 1,580 MB cross the links, and a round takes 2.8 s | Under 1 MB, ready within 2 s |
+
+| Option | Result |
+|---|---|
+| Prefer the signers of the saved certificate on the own host | Kept, but not enough. It lists only the fastest f+1, and a host that is behind as a whole has none |
+| Divide the heights among the host's validators | Not built. The log is sequential, so a validator cannot serve its part before it has all lower ones |
+| Everybody fetches from whoever is furthest ahead | Not built. That one would serve 20 copies, 50 MB/s at the peak load, and its budget is 25 |
+| A root that rotates with time | Not built. On a slow link, the open requests of former roots add up |
+| **Ask the host and six of the region who stores the block. Those that are behind form a binary tree** | Chosen. The root changes only after a term without a gain on the chain, which also replaces one that sends a block now and then |
+
+A faulty validator can cost its own host a term in each catch-up, and more if it keeps the gain small. That is accepted, since a machine has one operator.
+
+The repair had its own timeout of 150 ms, and sent every other repetition to any region. It now uses the requests of the catch-up. With their
+acknowledgements it took over 5 s to resume, since peers that acknowledge and cannot read the block look like a slow link, so it ignores them.
+
+| Catch-up on 24 machines, one run each | Before | After |
+|---|---|---|
+| `quarter-restart` | 21 stayed behind; 3.6 s on other machines | 3.2 s |
+| `staggered-partition` | 21 stayed behind; 7.9 s on other machines | 1.8 s |
+| `one-way-partition` | 21 stayed behind | 4.1 and 2.7 s |
+| `damaged-disks` | Never, and finality stopped | 20.04 s, and 12.3 s with the harness's fix below |
+| `long-catch-up` | Not run | 2.25 s, 113 times the block rate |
+
+The harness audited and damaged a host's disks one after another, so the hosts restarted their validators between 5 and 15 s after the kill,
+not after 2. The catch-up time runs from the first of those restarts. The harness now does both on all cores once the restart is due.
+
+The tests are `catch_up.rs`, `history_peers.rs` and `shared_links.rs` in `crates/sim/tests/simulator`.
