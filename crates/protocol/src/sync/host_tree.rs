@@ -2,10 +2,12 @@
 //!
 //! Only the root fetches from other hosts. Each validator derives the tree from the queries that it hears, and nobody
 //! agrees on it. Whoever gains nothing on the chain for a whole term takes another root, by the clock that they share.
-//! So a faulty root costs one term, and a slow link causes no second root. See `journal/catch-up.md`.
+//! Each change doubles the term, because the new root's blocks wait behind those of the old one. See `journal/catch-up.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
 use crate::overlay::context::Context;
@@ -14,6 +16,8 @@ use crate::overlay::context::Context;
 const FAN_OUT: usize = 2;
 /// Nobody waits for a validator that is more heights behind it.
 const MAX_PARENT_LAG: u64 = 16;
+/// A term is doubled at most this many times.
+const MAX_BACKOFF_LEVEL: u32 = 3;
 
 /// Returns the validator of this host to ask for an unstored block, unless this one should ask other hosts. With each
 /// `attempt`, one more member of the cell does that.
@@ -32,7 +36,8 @@ struct Member {
 
 /// The term of the wall clock in which the gain on the chain is being measured.
 struct Term {
-    number: u64,
+    /// The wall time at which it began for all members.
+    boundary_us: u64,
     started_at_us: u64,
     initial_lag: u64,
 }
@@ -43,6 +48,7 @@ pub struct HostTree {
     members: BTreeMap<ValidatorIndex, Member>,
     /// The position in the cell at which the order begins.
     offset: usize,
+    backoff_level: u32,
     /// Set while this validator catches up.
     term: Option<Term>,
 }
@@ -63,18 +69,24 @@ impl HostTree {
     }
 
     pub fn end_catch_up(&mut self) {
-        (self.term, self.offset) = (None, 0);
+        (self.term, self.offset, self.backoff_level) = (None, 0, 0);
     }
 
     /// Takes the number of heights by which this validator is behind.
     pub fn record_lag(&mut self, lag: u64, context: &Context) {
-        let (term_us, now_us) = (context.timeouts.fallback_term_us, context.now.monotonic_us);
-        let number = context.now.wall_us / term_us;
-        let is_over = |term: &mut Term| term.number != number && now_us >= term.started_at_us + term_us / 2;
+        let (now, base_us) = (context.now, context.timeouts.fallback_term_us);
+        let get_boundary_us = |level: u32| now.wall_us - now.wall_us % (base_us << level);
+        let is_over = |term: &mut Term| {
+            term.boundary_us != get_boundary_us(self.backoff_level)
+                && now.monotonic_us >= term.started_at_us + (base_us << self.backoff_level) / 2
+        };
         if self.term.take_if(is_over).is_some_and(|term| lag >= term.initial_lag) {
-            self.offset = number as usize;
+            self.offset =
+                ChaCha8Rng::seed_from_u64(get_boundary_us(self.backoff_level)).random::<u32>() as usize;
+            self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
         }
-        self.term.get_or_insert(Term { number, started_at_us: now_us, initial_lag: lag });
+        let boundary_us = get_boundary_us(self.backoff_level);
+        self.term.get_or_insert(Term { boundary_us, started_at_us: now.monotonic_us, initial_lag: lag });
     }
 
     /// Returns `None` for the root.

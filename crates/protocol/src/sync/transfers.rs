@@ -86,7 +86,7 @@ pub struct Transfers {
     /// The peers that still send answers to closed requests. A new request would wait behind those answers, time
     /// out, and add another.
     busy_peers: BTreeMap<ValidatorIndex, LateBlock>,
-    block_bytes: usize,
+    block_bytes: Option<usize>,
     durations: BlockDurations,
     /// The timeouts since the last completed request.
     timeout_count: u32,
@@ -122,7 +122,10 @@ impl Transfers {
 
     /// The blocks that fit into one answer, and half as many after each timeout.
     pub fn get_batch_length(&self) -> usize {
-        let length = (MAX_ANSWER_BYTES / (self.block_bytes + 4096)).min(MAX_ANSWER_BLOCKS as usize);
+        // A timeout before the first block suggests that blocks are large.
+        let block_bytes =
+            self.block_bytes.unwrap_or(if self.timeout_count > 0 { MAX_ANSWER_BYTES } else { 0 });
+        let length = (MAX_ANSWER_BYTES / (block_bytes + 4096)).min(MAX_ANSWER_BLOCKS as usize);
         (length >> self.timeout_count.min(6)).max(1)
     }
 
@@ -162,7 +165,7 @@ impl Transfers {
         } else if let Some(late) = self.busy_peers.get(&sender) {
             self.durations.record_duration(sender, late.duration_us);
         }
-        self.block_bytes = block.body.len();
+        self.block_bytes = Some(block.body.len());
         self.overdue_peers.remove(&sender);
     }
 
