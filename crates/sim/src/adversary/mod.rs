@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::Schedule;
 use tiercert_protocol::{BlockId, Message, Proposal, ShareRoute};
-use tiercert_types::{Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
+use tiercert_types::{Block, Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
 use crate::{Config, MILLISECOND, SECOND, checker::Checker, config::Keys};
@@ -38,6 +38,8 @@ pub enum ProposalTactic {
     Variants,
     /// Proposes a valid block of the maximum size.
     FullBlock,
+    /// Proposes an empty block that would be valid 7,200 slots later.
+    DistantSlot,
     /// Proposes a small valid block, late.
     LateSmallBlock,
     /// Proposes a block of 3-byte transactions.
@@ -294,6 +296,11 @@ impl Adversary {
             }
             ProposalTactic::LateSmallBlock => self.send_late_small_block(original),
             ProposalTactic::TinyTransactions => self.send_tiny_transactions(original),
+            ProposalTactic::DistantSlot => {
+                let header = Header { slot: original.header.slot + 7200, ..original.header.clone() };
+                let block = Block::seal(header, original.metadata.clone(), []);
+                self.broadcast(proposer, self.sign_variant(&block, original));
+            }
             ProposalTactic::FullBlock => {
                 let block = self.build_full_block(original.header.clone(), original.metadata.clone());
                 self.broadcast(proposer, self.sign_variant(&block, original));

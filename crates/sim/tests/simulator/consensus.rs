@@ -77,8 +77,9 @@ fn votes_and_proofs_are_sent_again_after_a_restart() -> TestResult {
 
 #[test]
 fn block_with_a_distant_slot_gets_no_vote() -> TestResult {
-    let mut simulation = start_cluster(Config::new(4))?;
-    simulation.processes[3].clock_offset_us = 3600 * SECOND as i64;
+    let mut simulation = start_cluster(build_config(4, &[3]))?;
+    simulation.set_tactics(Tactics { proposals: ProposalTactic::DistantSlot, ..Tactics::default() });
+    // Correct validators relay these.
     let distant_proposals = record_messages(&mut simulation, |_, message| {
         matches!(message, Message::Stripes { proposal, .. } if proposal.header.slot > 7000).then_some(())
     });
