@@ -92,28 +92,34 @@ struct Account {
     bytes: usize,
 }
 
-/// An entry during a selection.
+/// An entry during a selection, with copies of the compared fields, which save cache misses.
 struct Candidate<'a> {
-    /// The bytes that precede it in its group.
-    offset: usize,
     size: usize,
+    sender: ValidatorIndex,
+    flow: u64,
+    expires_at_ms: u64,
     entry_id: EntryId,
     entry: &'a Entry,
 }
 
-/// Interleaves the groups of `candidates` in proportion to their weights, and keeps the order within each.
-fn interleave_groups<Key: Ord>(
-    candidates: &mut [Candidate],
+/// Interleaves the groups of the `candidates` at `indices` in proportion to their weights, and keeps the order within each.
+fn interleave_groups<Key: Eq + std::hash::Hash>(
+    (candidates, indices): (&[Candidate], &mut [usize]),
     get_group: impl Fn(&Candidate) -> Key,
     get_weight: impl Fn(&Key) -> usize,
 ) {
-    let mut groups = BTreeMap::<Key, (usize, usize)>::new();
-    for candidate in candidates.iter_mut() {
+    // The seed is new for each table, so no sender can choose flows that collide.
+    let mut groups = HashMap::<Key, (usize, usize), IdHasher>::default();
+    // The bytes that precede a candidate in its group, its size and its index. One integer sorts fastest.
+    let mut keys = Vec::from_iter(indices.iter().map(|&index| {
+        let candidate = &candidates[index];
         let (bytes, weight) =
             groups.entry(get_group(candidate)).or_insert_with_key(|key| (0, get_weight(key)));
-        candidate.offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
-    }
-    candidates.sort_unstable_by_key(|candidate| (candidate.offset, candidate.size, candidate.entry_id));
+        let offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
+        (offset as u128) << 64 | (candidate.size as u128) << 32 | index as u128
+    }));
+    keys.sort_unstable();
+    indices.iter_mut().zip(keys).for_each(|(index, key)| *index = key as u32 as usize);
 }
 
 /// Chooses among `entries`, which are in order of arrival, as close to `limit` encoded bytes as it can: at least
@@ -127,26 +133,33 @@ pub fn select_entries<'a>(
     get_weight: impl Fn(ValidatorIndex) -> usize,
 ) -> Vec<(EntryId, &'a Entry)> {
     let candidates = entries.map(|(entry_id, entry)| Candidate {
-        offset: 0,
+        sender: entry.sender,
+        flow: entry.flow,
+        expires_at_ms: entry.transaction.expires_at_ms,
         size: entry.transaction.get_encoded_size(),
         entry_id,
         entry,
     });
-    let (mut candidates, mut used_bytes): (Vec<_>, _) = (candidates.collect(), 0);
+    let (candidates, mut used_bytes) = (Vec::from_iter(candidates), 0);
+    let mut indices = Vec::from_iter(0..candidates.len());
     if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
-        interleave_groups(&mut candidates, |candidate| (candidate.entry.sender, candidate.entry.flow), |_| 1);
-        interleave_groups(&mut candidates, |candidate| candidate.entry.sender, |&sender| get_weight(sender));
+        interleave_groups((&candidates, &mut indices), |candidate| (candidate.sender, candidate.flow), |_| 1);
+        interleave_groups(
+            (&candidates, &mut indices),
+            |candidate| candidate.sender,
+            |&sender| get_weight(sender),
+        );
         let mut shared_bytes = 0;
-        let is_shared = |candidate: &&Candidate| {
+        let is_shared = |&&index: &&usize| {
             let offset = shared_bytes;
-            shared_bytes += candidate.size;
+            shared_bytes += candidates[index].size;
             offset < limit / 2
         };
-        let shared_count = candidates.iter().take_while(is_shared).count();
-        candidates[shared_count..]
-            .sort_by_cached_key(|candidate| (candidate.entry.transaction.expires_at_ms, candidate.entry_id));
+        let shared_count = indices.iter().take_while(is_shared).count();
+        indices[shared_count..]
+            .sort_by_cached_key(|&index| u128::from(candidates[index].expires_at_ms) << 64 | index as u128);
     }
-    let selected = candidates.into_iter().take_while(|candidate| {
+    let selected = indices.into_iter().map(|index| &candidates[index]).take_while(|candidate| {
         let offset = used_bytes;
         used_bytes += candidate.size;
         offset <= limit / 2 || offset + candidate.size / 2 <= limit
