@@ -2,7 +2,8 @@
 //! scheduled time, so a stall of the cluster or of the harness itself shows in the results.
 //!
 //! The load is split among generators that share nothing, each with one thread, so a request
-//! never wakes another thread. Each named sender has generators of its own. See `journal/harness.md`.
+//! never wakes another thread. One more thread draws the schedule for them, ahead of time. Each named sender has
+//! generators of its own. See `journal/harness.md`.
 
 use std::{
     collections::HashSet,
@@ -20,6 +21,7 @@ use tiercert_client::{Client, Error, Failure, Height, Options};
 use tiercert_types::{Hash, Level, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
+    sync::mpsc,
     time::{sleep, timeout},
 };
 
@@ -29,6 +31,7 @@ use super::{
 };
 use crate::{
     history::{Event, Outcome, Refusal, TIMEOUT_REASON, UNREACHABLE_REASON},
+    plan::Plan,
     scenario::FaultKind,
     schedule::{Schedule, ScheduledTransaction},
     time::convert_to_us,
@@ -40,6 +43,12 @@ const ENDPOINT_COUNT: usize = 3;
 /// Other scenarios keep the short list, because a refused transaction is offered to every entry.
 const EXTENDED_ENDPOINT_COUNT: usize = 8;
 const FIRST_SENDER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+/// A generator gets its transactions in batches of this duration, up to [`MAX_QUEUED_BATCH_COUNT`] ahead.
+const BATCH_US: i64 = 50_000;
+const MAX_QUEUED_BATCH_COUNT: usize = 64;
+
+/// Some transactions of one generator, and the time before which it gets no others.
+type Batch = (Vec<ScheduledTransaction>, i64);
 
 pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
 
@@ -56,19 +65,46 @@ struct Generator {
 impl Load {
     /// Sends this host's transactions that are scheduled from `first_time_us` on.
     pub fn start(context: &Arc<Context>, first_time_us: i64) -> anyhow::Result<Self> {
-        let partition = Arc::new(LoadPartition::new(&context.plan, context.host));
-        let generators = partition.list_senders().into_iter().enumerate().map(|(index, named_sender)| {
+        let (partition, mut queues) = (LoadPartition::new(&context.plan, context.host), Vec::new());
+        let generators = partition.list_senders().into_iter().map(|named_sender| {
             let (generator, runtime) =
                 (Arc::new(Generator::new(context, named_sender)?), start_runtime("load")?);
-            runtime.spawn(generator.clone().dispatch_transactions(partition.clone(), index, first_time_us));
+            let (queue, batches) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
+            queues.push(queue);
+            runtime.spawn(generator.clone().dispatch_transactions(batches));
             Ok((generator, runtime))
         });
-        generators.collect::<anyhow::Result<_>>().map(Self)
+        let (generators, plan) = (generators.collect::<anyhow::Result<_>>()?, context.plan.clone());
+        std::thread::Builder::new()
+            .name("schedule".into())
+            .spawn(move || distribute_schedule(&plan, &partition, &queues, first_time_us))?;
+        Ok(Self(generators))
     }
 
     /// Whether every transaction of the measured window has an outcome.
     pub fn is_resolved(&self) -> bool {
         self.0.iter().all(|(generator, _)| generator.pending_count.load(Ordering::Acquire) == 0)
+    }
+}
+
+/// Returns at the end of the schedule, or when a generator has stopped.
+fn distribute_schedule(
+    plan: &Plan,
+    partition: &LoadPartition,
+    queues: &[mpsc::Sender<Batch>],
+    first_time_us: i64,
+) {
+    let mut schedule = Schedule::new(plan).filter(|scheduled| scheduled.time_us >= first_time_us).peekable();
+    while let Some(end_us) = schedule.peek().map(|first| first.time_us + BATCH_US) {
+        let mut batches = Vec::from_iter(queues.iter().map(|_| Vec::new()));
+        while let Some(scheduled) = schedule.next_if(|scheduled| scheduled.time_us < end_us) {
+            if let Some(index) = partition.find_generator(&scheduled) {
+                batches[index].push(scheduled);
+            }
+        }
+        if queues.iter().zip(batches).any(|(queue, batch)| queue.blocking_send((batch, end_us)).is_err()) {
+            return;
+        }
     }
 }
 
@@ -113,32 +149,23 @@ impl Generator {
         regions.flatten().map(move |other| plan.find_neighbor(plan.regions[other].start, entry as usize))
     }
 
-    async fn dispatch_transactions(
-        self: Arc<Self>,
-        partition: Arc<LoadPartition>,
-        index: usize,
-        first_time_us: i64,
-    ) {
-        let context = &self.context;
-        let end_us = convert_to_us(context.plan.scenario.duration_s);
-        let is_own = |scheduled: &ScheduledTransaction| {
-            partition.find_generator(scheduled) == Some(index) && scheduled.time_us >= first_time_us
-        };
-        let mut schedule = Schedule::new(&context.plan).filter(is_own).peekable();
-        while let Some(scheduled) = schedule.next_if(|scheduled| scheduled.time_us < end_us) {
-            context.sleep_until(scheduled.time_us).await;
-            self.pending_count.fetch_add(1, Ordering::Relaxed);
-            let generator = self.clone();
-            tokio::spawn(async move {
-                generator.clone().send_transaction(scheduled).await;
-                generator.pending_count.fetch_sub(1, Ordering::Release);
-            });
+    async fn dispatch_transactions(self: Arc<Self>, mut batches: mpsc::Receiver<Batch>) {
+        let (end_us, mut is_measuring) = (convert_to_us(self.context.plan.scenario.duration_s), true);
+        while let Some((batch, batch_end_us)) = batches.recv().await {
+            for scheduled in batch {
+                self.context.sleep_until(scheduled.time_us).await;
+                let (generator, measured_count) = (self.clone(), usize::from(scheduled.time_us < end_us));
+                self.pending_count.fetch_add(measured_count, Ordering::Relaxed);
+                tokio::spawn(async move {
+                    generator.clone().send_transaction(scheduled).await;
+                    generator.pending_count.fetch_sub(measured_count, Ordering::Release);
+                });
+            }
+            if batch_end_us >= end_us {
+                self.pending_count.fetch_sub(std::mem::take(&mut is_measuring).into(), Ordering::Release);
+            }
         }
-        self.pending_count.fetch_sub(1, Ordering::Release);
-        for scheduled in schedule {
-            context.sleep_until(scheduled.time_us).await;
-            tokio::spawn(self.clone().send_transaction(scheduled));
-        }
+        self.pending_count.fetch_sub(is_measuring.into(), Ordering::Release);
     }
 
     async fn send_transaction(self: Arc<Self>, scheduled: ScheduledTransaction) {
