@@ -31,6 +31,7 @@ mod seeds;
 mod shared_links;
 mod slow_clock;
 mod slowness;
+mod small_hosts;
 mod small_regions;
 mod start;
 mod support;
