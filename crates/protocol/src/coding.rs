@@ -188,7 +188,7 @@ impl StripeLayout {
         self.data_count.into()
     }
 
-    fn count_segments(&self) -> usize {
+    pub fn count_segments(&self) -> usize {
         self.get_data_count().div_ceil(MAX_DATA_STRIPE_COUNT)
     }
 

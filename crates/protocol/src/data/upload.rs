@@ -10,6 +10,7 @@ use crate::{
 
 /// What a link of 1 Gbit/s carries in a round trip of 2 ms.
 const WINDOW_BYTES: usize = 256 << 10;
+/// For each segment. A large body implies a fast link, which few connections in slow start do not fill.
 const MIN_WINDOW_STRIPE_COUNT: usize = 4;
 
 pub struct Upload {
@@ -28,7 +29,7 @@ impl Upload {
             true => stripe_count,
             false => (WINDOW_BYTES / layout.get_stripe_bytes())
                 .min(layout.get_data_count())
-                .max(MIN_WINDOW_STRIPE_COUNT),
+                .max(MIN_WINDOW_STRIPE_COUNT * layout.count_segments()),
         };
         Self {
             stripe_count,
@@ -78,7 +79,7 @@ mod tests {
 
     #[test]
     fn acknowledgements_and_timeouts_move_the_window() {
-        let (layout, _) = StripeLayout::encode(&vec![1; 4 << 20].into(), &Parameters::default(), 100);
+        let (layout, _) = StripeLayout::encode(&vec![1; 1 << 20].into(), &Parameters::default(), 100);
         let (mut upload, mut timers) = (Upload::new(&layout), Timers::new(Time::default()));
         let mut release = |acknowledged: &[usize], now_us| {
             upload.acknowledge(acknowledged.iter().copied().collect());
