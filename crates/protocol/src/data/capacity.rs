@@ -20,6 +20,8 @@ const MAX_REDUCTION: u64 = 4;
 const MAX_DISPERSION_FACTOR: u64 = 8;
 /// The part of a slot that the transfer of a full block may take.
 const TRANSFER_PERCENT: u64 = 60;
+/// A measured transfer includes sealing, hashing and storing the body, at about this rate. The links are then idle.
+const PROCESSED_BYTES_PER_US: u64 = 100;
 /// What this many of the latest blocks prove counts in full, and then halves with each block.
 const RECENT_COUNT: usize = 3;
 /// Each sample multiplies the weights of the earlier ones by this.
@@ -132,7 +134,8 @@ impl Capacity {
             return self.record_own_block(delivery, target_us);
         }
         // The links also carry the parity, the copies beyond a quorum and the next transactions.
-        let max_transfer_us = target_us.max(self.timeouts.block_interval_us) * TRANSFER_PERCENT / 100;
+        let max_transfer_us = target_us.max(self.timeouts.block_interval_us) * TRANSFER_PERCENT / 100
+            + body_bytes / PROCESSED_BYTES_PER_US;
         let capacity_bytes = delivery.scale_body(vote_round_us, target_us, max_transfer_us);
         if capacity_bytes >= 2 * body_bytes {
             self.min_bytes = raised_bytes;
