@@ -18,7 +18,7 @@ Faults begin at a random moment: f are paused on 6 seeds, and 31% withhold on 2.
 | Every hop to 5 fixed candidates | 72.8 | 5 | 17.8 ms | 1,590 to 1,802 | 572 and 637; 451 and 471 |
 
 Fixed redundancy is best at the onset of withholding, since there is a margin. With exactly t left, one dead route of hundreds stalls each vote again, and
-`individual` mode would pay five checks a share. `redundancy = 4` selects the second row: a quicker first failover for 23% more CPU, but only in the simulator: see the last section.
+`individual` mode would pay five checks a share. `redundancy = 4` selects the second row: a quicker first failover for 23% more CPU.
 
 ## Decisions within the timed design
 
@@ -62,22 +62,55 @@ Medians of the first event on 24 machines with 1,000 validators and the proposer
 The coordinating aggregator handles about 500 messages a block, 126 of them reports of held shares. It used 62 to 73 ms, a quarter of that in the kernel.
 Verifying the regional sums costs what their fewer messages save, so the busiest role is no cheaper than before.
 
-## What still misses
+## One certificate reveals a mass failure
 
-At 5c00569 on 24 machines, f silent validators cost over 1.5 s in 4 of 10 seeds, and a silent middle region in 3 of 3. The simulator's 40 seeds with
-100 validators all pass, so it lacks something of the real case. The slow round is not always the first after the fault: the rounds of one run took
-517, 735, 558 and then 2,359 ms, with the prepare proof at 1,132 and the preliminary certificate at 2,295. A guess, not traced: with exactly t left every
-route is needed, and a later view still meets a silent role holder that its senders have not probed.
+At 5c00569 on 24 machines, f silent validators cost over 1.5 s in 4 of 10 seeds, and a silent middle region in 3 of 3. The simulator's tests passed,
+since they had 100 validators and no load. I guessed at role holders that nobody had probed. Traces of every message showed mostly other causes:
 
-At the peak load with 500 validators, three fault runs ended with exactly 21 validators behind, which is one machine's number. The busiest machine was at 80 to 84%
-CPU in the two that were read. A guess again: live blocks enter a machine about once, but each validator fetches its own copy in catch-up. That is 420 Mbit/s
-through a tunnel that carries a few hundred, so a machine that falls behind stays behind. Catch-up should prefer peers on the same host.
+| Cause | Cost | Change |
+|---|---|---|
+| A stripe's lane has one member in each region, so only 8 of 27 lanes survive. After skipped views the block is too large for the push to the next region | The far region voted 375 to 447 ms after the proposal, not 100 | The proposal names the absent validators, and its stripes take intact lanes, whose connections are open |
+| With exactly t left, one early skip vote costs the view its commit quorum | A further view, 700 ms | The same |
+| Combiners and checkers waited for silent members in every vote | 16 to 48 ms a vote, and five views in a row were skipped | They expect no absent member |
+| Once a shard's expected members were complete, each further vote was verified and sent alone | The likely reason why `redundancy = 4` took 46 ms of CPU a block | Unexpected votes are batched |
 
-`redundancy = 4` is worse on those machines. With f silent, 8 of the same 10 seeds exceed 1.5 s, the worst round takes 4.9 s, and up to 64% of the transactions fail.
-The mean CPU for a block rises to 46 ms and the busiest validator's to 653, against 10 and 90 with the default. So some failover work still feeds itself,
-and that setting is the easiest way to profile it.
+`Failure::Absent` carries all of this, and replaces the pacemaker's own reading of the last proof. Drawing new lanes from the block's report would have
+been simpler, but a new connection between regions takes up to 900 ms. The first version took any certificate during a round of probes as
+evidence. On slow links that named proposers which were only late, so now the validator's own vote must have timed out.
 
-`damaged-disks` at the peak load lost 7 rounds to timeouts after f validators restarted together. It was not diagnosed.
+Three of the seeds that had missed then took 1,034, 1,019 and 1,131 ms, against 2,359, 2,042 and 1,621. With `redundancy = 4` one run took 974 ms and 9.1 ms of CPU.
+The changes were not timed one by one.
 
-The ordinary day became slower. In three alternating runs, the full p50 was 362, 359 and 354 ms, against 352, 355 and 350 for 0.2.0. The CPU for a block was 8.7 to 9.0 ms
-against 9.1 to 9.3.
+## A silent middle region
+
+Of 1,000 validators it has 334, so the quorum needs its last one. Simulated, 20 seeds, with 500 KB/s of load. Each row adds to the previous one.
+
+| Change | Validators | Median of the slowest rounds | Worst | Over 1.5 s |
+|---|---|---|---|---|
+| `Failure::Absent`, and no detour through a region that the last certificate lacks | 298 | 1,939 | 2,786 | 14 |
+| The first stripe also goes directly, so that the far region does not vote to skip. Quicker pulls when isolated | 298 | 1,578 | 2,771 | 11 |
+| The last validator pulls through the first peer that answers, and casts no early skip vote while it hears nobody | 151 | 1,294 | 1,608 | 2 |
+
+The first rule for that gateway wanted five unanswered local probes. A checker gets its remote answer after two, so on real machines it never applied,
+and rounds took 2.2 to 2.5 s. What remains is inherent in the schedule: until a final report drops the region, each third view costs a
+timeout of 450 ms and a skip vote, and the next block three crossings of the longest link.
+
+## The ordinary day
+
+The first 20 to 30 rounds of each run were 25 ms slower, and set the p99. Aggregators measured the delays once in eight views, starting with a sample
+that included the handshake, so they found the detour late. They now probe in each view until they have eight samples.
+
+Full p50 / p99 in ms, 1,000 validators on 24 machines, 30 to 42 rounds, each beside the unchanged code on the same machines:
+
+| Design | With it | Without | Decision |
+|---|---|---|---|
+| A combiner also sends its first five votes at once, since the quorum needs only 27 of the last region | 359 / 385, 359 / 405 | 360 / 408, 360 / 415 | No gain in the median, and 8 ms more CPU for the busiest. Not kept |
+| Combiners hold the preliminary certificate for 4 ms, so that the mergers run on idle hosts | 358 / 404 | 360 / 408 | Within the noise. Not kept |
+| `individual` mode: each merge on three threads | 407 / 474 | 416 / 435 | A worse tail. Not kept |
+
+The p99 of so few rounds is the slowest one. Those above 400 ms were single rounds that were 50 ms late, as if they had missed the detour. They were not
+traced, and did not occur in 80 rounds after further changes to the datagram path. In the slowest rounds of that run, the last stripe reaches the far region's
+cells up to 22 ms after the first, and the last of 24 mergers answers 9 to 15 ms after the first. Both wait for a core on a machine with 42 validators.
+
+The merge moved from the first aggregator to a standby one. In traced runs on different machines, an aggregator's mean CPU time for a block was 43 ms before,
+and 36 to 40 afterwards. It still makes about 20 checks, mostly of the regional sums that it answers for, and handles about 250 messages. A combiner takes 22 to 25 ms.
