@@ -132,13 +132,31 @@ both before the last changes to the limits on relayed stripes and on the backlog
 
 ## 100,000 seeds of 0.3.0
 
-Seeds from 20000000 ran at 5c00569, for 4.2 million blocks. None broke P1 to P5, and ten failed another check. Only the first is fixed.
+Seeds from 20000000 ran at 5c00569, for 4.2 million blocks. None broke P1 to P5, and ten failed another check.
 
 | Seeds | Check | Finding |
 |---|---|---|
 | 20044528 | Recovery | Catch-up repeated a commit vote that an old log lacked. While it waited for its sync, it hid the peers' evidence of the earlier one, and the validator resumed. A vote now accounts for a signature only after its sync, a store vote too |
-| 20002781, 20046762, 20064035, 20069476, 20081501 | Latency | False reports of held shares still add 44 to 178 ms to a merge |
-| 20029744 | Progress | After 30 minutes of slow disks, views still took 10 to 25 s. The first commit votes for the 52 waiting heights left 73 s later, against a limit of 75 s for a saved block |
-| 20098287 | Progress | With blocks every 60 s, two of the four correct validators sent nothing for the last 800 s. Their last messages pass on surveys with forged timeouts. Whether the protocol or the model of shared cores stalls them is unknown |
-| 20020934 | Memory | 0.3% above the bound |
-| 20073349 | Relaying | Six validators sent one stripe to the same recipient |
+| 20098287 | Progress | A fault of the campaign. It stalled one host's cores for 1,030 s, and `end_faults` did not end stalls, so the whole limit of 670 s lay inside the fault. The forged survey timeouts in the last messages were a wrong lead. The campaign now waits for the end of each stall, and the seed passes on unchanged protocol code |
+| 20002781, 20046762, 20064035, 20069476, 20081501 | Latency | False reports of held shares added 44 to 178 ms to a merge. See below |
+| 20029744 | Progress | After 30 minutes of slow disks, views still took 10 to 25 s. The view timeout was not the cause. A quick sync lowered the old samples only to 150 ms, and the waits for hedges then kept `hedge_us` at 2,850 ms. A disk that recovers from over 1.5 s now clears both kinds of samples. With shares lost for 600 ms soon after, the median gap falls from 1,567 to 634 ms |
+| 20020934 | Memory | 0.3% above the bound. With 36 blocks pending, tallies held 568 kB and merge sessions 261 kB, at heights where only the faulty validator signed. Store votes far above the final height, and unknown blocks far below the top, are now dropped. The bound is unchanged |
+| 20073349 | Relaying | A fault of the check. Six validators sent one stripe to one recipient within 4.6 s of repeated crashes. The next candidate rightly replaces a relay that refuses connections, so no constant bounds the senders over time. The limit of five now applies to those that still run |
+
+**False reports.** Four traces were read; 20069476 passed already at the next commit. A merger was judged only when an attempt timed out.
+Another region's certificate often came first, so the same false reporter was asked at every height. Where it had been judged, it still ranked above
+distant substitutes, and an attempt with it blocked a better one until the timeout.
+
+| Option | Result |
+|---|---|
+| Count every open request as `Late` when the block is full | Not built. It would move correct mergers out of all their roles whenever another region is faster |
+| Replace an attempt by a better one | Not built. A correct merger whose attempt is always replaced could never clear its record |
+| Rank mergers by their last unanswered request, hedge, and let every attempt complete | Kept. In 300 random small layouts, the worst added delay fell from 87 to 16 ms |
+
+## Seeds from 30000000
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 30003462 | Progress | With `global_merge` and one validator in each region, all regions borrowed the same merger, which got every share. A merge must be split, so each block needed a hedge, and the backlog never shrank. A global merge now borrows none: 645 to 148 ms for the slowest round |
+| 30007757 | Work | 321 failed checks beyond the allowance, while 450 heights were merged after an outage. The relayed shares of a suspected merger were verified, and nobody was charged. They are now dropped: 1,679 to 32 failed checks in 100 blocks. That this was the seed's cause is inferred from its tactics |
+| 30100302 and about 1 in 330 | Relaying | A new push of lost stripes came from all six repairers, where the cell's relay was itself one of them |
