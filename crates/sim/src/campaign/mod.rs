@@ -21,7 +21,10 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Parameters, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound};
 
-use crate::{Config, Flood, HostConfig, MILLISECOND, ProcessId, Property, Simulation, Violation};
+use self::requirements::allows_schedule_capture;
+use crate::{
+    Config, Flood, HostConfig, MILLISECOND, ProcessId, Property, Simulation, Violation, config::Keys,
+};
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
@@ -137,6 +140,10 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
     rng.set_stream(1);
     let mut config = draw_config(seed, options, &mut rng);
     let has_load = load::configure_load(&mut config);
+    if allows_schedule_capture(&config) && rng.random_bool(0.8) {
+        config.byzantine = Keys::new(&config).compute_proposer_order()[..config.byzantine.len()].to_vec();
+        config.twins.clear();
+    }
     let mut campaign = Campaign {
         fault_bound: get_fault_bound(config.regions.len()),
         exceeds_fault_bound: rng.random_bool(0.1),
@@ -231,7 +238,7 @@ impl Campaign {
             self.end_faults()?;
             self.require_progress()?;
             if self.rng.random_bool(if self.simulation.processes.len() < 10 { 0.03 } else { 0.5 })
-                || self.allows_schedule_capture()
+                || allows_schedule_capture(&self.simulation.config)
             {
                 self.require_inclusion()?;
             }

@@ -24,6 +24,12 @@ const MAX_CATCH_UP_STALL_US: u64 = 7 * SECOND;
 /// Likewise after peers acknowledged requests and sent nothing, which looks like a slow link.
 const MAX_ACKNOWLEDGED_STALL_US: u64 = 60 * SECOND;
 
+/// Whether a few turns outlast a transaction, and the Byzantine validators can hold the three consecutive turns from
+/// which they pass further ones to each other.
+pub(super) fn allows_schedule_capture(config: &Config) -> bool {
+    config.byzantine.len() >= 3 && config.block_interval_ms > MAX_SHORT_INTERVAL_MS
+}
+
 impl Campaign {
     /// Ends every fault that has a duration.
     pub(super) fn undo_faults(&mut self) {
@@ -185,12 +191,6 @@ impl Campaign {
         }
         simulation.network.bulk_bytes_per_second = None;
         simulation.wait_for_new_block(&correct, Level::Saved, 60 * SECOND).map(drop)
-    }
-
-    /// Whether Byzantine proposers can pass turns to each other, and a few turns outlast a transaction. That is rare.
-    pub(super) fn allows_schedule_capture(&self) -> bool {
-        let Config { byzantine, block_interval_ms, .. } = &self.simulation.config;
-        byzantine.len() > 1 && *block_interval_ms > MAX_SHORT_INTERVAL_MS
     }
 
     /// The Byzantine validators perform their roles, and censor in all other ways.
