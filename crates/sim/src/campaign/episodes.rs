@@ -171,18 +171,31 @@ impl Campaign {
         Ok(())
     }
 
-    /// Restores an old disk in a stalled cluster. Only votes for final blocks show that it is old, and they arrive after
-    /// the validator has fetched those blocks.
+    /// Restores an old disk in a stalled cluster. Only a store vote shows that it is old, and that arrives after the
+    /// validator has fetched the missing blocks.
     fn run_catch_up_before_evidence(&mut self) -> Result<(), Violation> {
         let (victim, all) = (self.draw_correct_process(), self.list_processes(|_, _| true));
         self.undo_faults();
         self.simulation.back_up_disk(victim);
-        self.run_for(6 * SECOND)?;
+        let mut withheld = Traffic::ALL.to_vec();
+        withheld.retain(|traffic| {
+            ![Traffic::StoreVotes, Traffic::SavedCertificates, Traffic::Other].contains(traffic)
+        });
+        self.simulation.drop_traffic(&[victim], &all, &withheld, 6 * SECOND);
+        // Most saved certificates then need the store vote of `victim`.
+        let others = self.list_processes(|_, process| process != victim);
+        self.simulation.drop_traffic(
+            &others[self.fault_bound..],
+            &all,
+            &[Traffic::StoreVotes, Traffic::SavedCertificates],
+            6 * SECOND,
+        );
+        self.run_for(5 * SECOND)?;
         if !self.is_within_fault_bound(victim) {
             return Ok(());
         }
         self.simulation.drop_traffic(&all, &all, &VIEW_VOTE_TRAFFIC, 12 * SECOND);
-        self.run_for_up_to(SECOND)?;
+        self.run_for(SECOND)?;
         self.log(format_args!("Old disk on process {victim}"));
         self.simulation.replace_disk(victim, DiskFault::Old);
         self.simulation.drop_traffic(&all, &[victim], &[Traffic::Recovery], 5 * SECOND);
