@@ -385,10 +385,7 @@ impl Assembly {
                 lost | (tree.get_cell_stripes(self.proposal.header.get_proposer()) - self.relayed_in_region);
             if tree.is_repair_cheap() && pushed.count() <= MAX_PUSHED_STRIPE_COUNT {
                 for index in pushed.iter() {
-                    let mut relays = tree.list_cell_relays(index);
-                    // A repairer restores the stripe itself, and would get it from all others.
-                    relays
-                        .retain(|relay| dependents.contains(relay) && !tree.get_repairers().contains(relay));
+                    let relays = tree.list_repaired_relays(index);
                     self.send(&relays, StripeSet::from_iter([index]), StripeSet::default(), outbox);
                 }
             }

@@ -224,6 +224,21 @@ impl<'a> Tree<'a> {
         self.roles.relays.list_dependents(self.context.config.index)
     }
 
+    /// The cells' relays to which this validator pushes the lost stripe `index`. Each gets it from the first of its
+    /// repairers that is not the failed relay. A repairer restores the stripe itself.
+    pub fn list_repaired_relays(&self, index: usize) -> Vec<ValidatorIndex> {
+        let (repairers, dependents) = (self.get_repairers(), self.list_dependents());
+        let mut relays = self.list_cell_relays(index);
+        relays.retain(|relay| dependents.contains(relay) && !repairers.contains(relay));
+        let unavailable = [self.get_relay(index), self.proposal.header.get_proposer()];
+        let earlier = repairers.iter().take_while(|&&repairer| repairer != self.context.config.index);
+        for &repairer in earlier.filter(|repairer| !unavailable.contains(repairer)) {
+            let served = self.roles.relays.list_dependents(repairer);
+            relays.retain(|relay| !served.contains(relay));
+        }
+        relays
+    }
+
     /// Whether a role of `peer` has it announce stripe `index`.
     pub fn is_expected_source(&self, peer: ValidatorIndex, index: usize) -> bool {
         let region = self.context.config.topology.get_region(peer);
