@@ -1,6 +1,7 @@
 //! How soon the timeouts follow a sudden change of speed, while every running validator is needed for a quorum.
 
 use rand::RngExt;
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::get_fault_bound;
 
@@ -69,7 +70,7 @@ fn sudden_delay_of_one_validator_causes_no_gap_over_10_s() {
 }
 
 #[test]
-fn lost_shares_are_repeated_quickly_after_slow_disks_recover() {
+fn lost_votes_are_repeated_quickly_after_slow_disks_recover() {
     run_trials(24, |trial| {
         let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(5) })?;
         simulation.processes.iter_mut().for_each(|process| process.max_sync_us = 15 * SECOND);
@@ -80,11 +81,17 @@ fn lost_shares_are_repeated_quickly_after_slow_disks_recover() {
             get_diagnostics(simulation, 0).roles.view > view + 1
         })?;
         let all = list_others(&simulation, &[]);
-        simulation.drop_traffic(&all, &all, &[Traffic::Shares], 600 * MILLISECOND);
+        drop_traffic(&mut simulation, &all, &all, &[Traffic::CommitVotes]);
+        let senders = record_messages(&mut simulation, |sender, message| {
+            matches!(message, Message::Vote { attempt: 3.., .. }).then_some(sender)
+        });
+        let elapsed_us =
+            simulation.wait_until("a vote is repeated", 60 * SECOND, |_| !senders.borrow().is_empty())?;
+        // A slot, a round to the prepare proof, and three timeouts of a healthy cluster.
         trial.record_figure(
-            "longest gap (ms)",
-            simulation.measure_max_gap_us(10 * SECOND)? / MILLISECOND,
-            1300,
+            "time to the third repetition (ms)",
+            elapsed_us / MILLISECOND,
+            500 + 450 + 3 * 450,
         );
         simulation.finish()
     });
