@@ -139,7 +139,7 @@ Seeds from 20000000 ran at 5c00569, for 4.2 million blocks. None broke P1 to P5,
 | 20044528 | Recovery | Catch-up repeated a commit vote that an old log lacked. While it waited for its sync, it hid the peers' evidence of the earlier one, and the validator resumed. A vote now accounts for a signature only after its sync, a store vote too |
 | 20098287 | Progress | A fault of the campaign. It stalled one host's cores for 1,030 s, and `end_faults` did not end stalls, so the whole limit of 670 s lay inside the fault. The forged survey timeouts in the last messages were a wrong lead. The campaign now waits for the end of each stall, and the seed passes on unchanged protocol code |
 | 20002781, 20046762, 20064035, 20069476, 20081501 | Latency | False reports of held shares added 44 to 178 ms to a merge. See below |
-| 20029744 | Progress | After 30 minutes of slow disks, views still took 10 to 25 s. The view timeout was not the cause. A quick sync lowered the old samples only to 150 ms, and the waits for hedges then kept `hedge_us` at 2,850 ms. A disk that recovers from over 1.5 s now clears both kinds of samples. With shares lost for 600 ms soon after, the median gap falls from 1,567 to 634 ms |
+| 20029744 | Progress | After 30 minutes of slow disks, views still took 10 to 25 s. The view timeout was not the cause. A quick sync lowered the old samples only to 150 ms, and the waits for hedges then kept `hedge_us` at 2,850 ms. A disk that recovers from over 1.5 s now clears both kinds of samples. Two views later, the third repetition of a lost vote follows after 920 ms instead of 3,300 |
 | 20020934 | Memory | 0.3% above the bound. With 36 blocks pending, tallies held 568 kB and merge sessions 261 kB, at heights where only the faulty validator signed. Store votes far above the final height, and unknown blocks far below the top, are now dropped. The bound is unchanged |
 | 20073349 | Relaying | A fault of the check. Six validators sent one stripe to one recipient within 4.6 s of repeated crashes. The next candidate rightly replaces a relay that refuses connections, so no constant bounds the senders over time. The limit of five now applies to those that still run |
 
@@ -159,4 +159,4 @@ distant substitutes, and an attempt with it blocked a better one until the timeo
 |---|---|---|
 | 30003462 | Progress | With `global_merge` and one validator in each region, all regions borrowed the same merger, which got every share. A merge must be split, so each block needed a hedge, and the backlog never shrank. A global merge now borrows none: 645 to 148 ms for the slowest round |
 | 30007757 | Work | 321 failed checks beyond the allowance, while 450 heights were merged after an outage. The relayed shares of a suspected merger were verified, and nobody was charged. They are now dropped: 1,679 to 32 failed checks in 100 blocks. That this was the seed's cause is inferred from its tactics |
-| 30100302 and about 1 in 330 | Relaying | A new push of lost stripes came from all six repairers, where the cell's relay was itself one of them |
+| 30100302 and about 1 in 330 | Relaying | A new push of lost stripes came from all six repairers, where the cell's relay was itself one of them, or its cell was small. Each relay now has one such sender |

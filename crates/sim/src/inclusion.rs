@@ -10,11 +10,11 @@ const FORWARDING_MS: u64 = 2000;
 const MAX_MISSED_BLOCK_COUNT: usize = 2;
 
 impl Simulation {
-    /// Runs for two cycles of proposers. Byzantine proposers must not add the lifetime of a transaction to the turns
+    /// Runs for eight cycles of proposers. Byzantine proposers must not add the lifetime of a transaction to the turns
     /// that the permutation gives them in a row. That holds on a reliable network on which all validators run.
     pub fn require_fair_schedule(&mut self) -> Result<(), Violation> {
         let (order, first_index) = (self.keys.compute_proposer_order().repeat(2), self.get_chain().len());
-        self.run_for(order.len() as u64 * self.config.block_interval_ms * MILLISECOND)?;
+        self.run_for(4 * order.len() as u64 * self.config.block_interval_ms * MILLISECOND)?;
         let count_longest_run = |proposers: &[ValidatorIndex]| {
             let runs = proposers.split(|proposer| !self.config.byzantine.contains(proposer));
             runs.map(<[_]>::len).max().unwrap_or(0) as u64

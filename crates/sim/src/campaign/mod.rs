@@ -140,6 +140,9 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
     rng.set_stream(1);
     let mut config = draw_config(seed, options, &mut rng);
     let has_load = load::configure_load(&mut config);
+    if !has_load && config.byzantine.len() >= 3 && rng.random_bool(0.05) {
+        config.block_interval_ms = 60_000;
+    }
     if allows_schedule_capture(&config) && rng.random_bool(0.8) {
         config.byzantine = Keys::new(&config).compute_proposer_order()[..config.byzantine.len()].to_vec();
         config.twins.clear();
