@@ -10,6 +10,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tiercert_types::Status;
 
@@ -34,6 +35,8 @@ pub struct Endpoints {
     pub(super) timing: Timing,
     /// The endpoint that most recently provided a verified answer. Requests start there.
     pub(super) preferred_index: Arc<AtomicUsize>,
+    /// The time that the latest submission waited at the endpoint that proved it.
+    pub(super) proof_latency: Arc<Mutex<Duration>>,
     pub(super) pools: Arc<Pools>,
 }
 
@@ -56,7 +59,14 @@ impl Endpoints {
         if list.is_empty() {
             return Err(Error::NoEndpoint);
         }
-        Ok(Self { list, options, timing, preferred_index: Arc::default(), pools })
+        Ok(Self {
+            list,
+            options,
+            timing,
+            preferred_index: Arc::default(),
+            proof_latency: Arc::default(),
+            pools,
+        })
     }
 
     pub fn get_count(&self) -> usize {

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_types::{Finality, Hash, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use super::{Client, EndpointError, Error, Failure, Served, transport::fetch_json};
 
@@ -160,12 +163,17 @@ impl Client {
         report_failure: impl Fn(&Failure),
     ) -> Result<Served<TransactionProof>, Error> {
         let (id, report_failure) = (&compute_checked_id(transaction)?, &report_failure);
-        let hedge_delay =
+        let min_delay =
             self.get_options().hedge_delay.saturating_add(self.endpoints.timing.get_extra_hedge_delay());
+        // Behind a backlog every submission is slow, and hedges for all would add to its cause.
+        let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
             .request_with_hedging(hedge_delay, &AtomicBool::new(false), |index| async move {
+                let start = Instant::now();
                 let proof = self.post_transaction(index, transaction, Some(level)).await;
-                proof.and_then(|proof| self.check_proof(proof, id, level)).inspect_err(report_failure)
+                (proof.and_then(|proof| self.check_proof(proof, id, level)))
+                    .inspect(|_| *self.endpoints.proof_latency.lock() = start.elapsed())
+                    .inspect_err(report_failure)
             })
             .await
     }

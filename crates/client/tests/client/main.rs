@@ -3,6 +3,7 @@
 mod cache;
 mod contract_fixture;
 mod follow;
+mod hedging;
 mod identity;
 mod liveness;
 mod outcome;
