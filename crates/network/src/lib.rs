@@ -24,6 +24,7 @@ mod alpn;
 mod control;
 mod datagram;
 mod engine;
+mod fan_out;
 mod interface;
 mod limits;
 mod resolver;

@@ -38,6 +38,10 @@ struct Lane {
 }
 
 impl Lane {
+    fn get_due_message(&self, now: Instant) -> Option<&QueuedMessage> {
+        self.messages.front().filter(|message| message.due <= now)
+    }
+
     fn has_space(&self, payload_bytes: usize, max_bytes: usize) -> bool {
         self.byte_count - self.overflow_bytes + payload_bytes + MESSAGE_OVERHEAD_BYTES <= max_bytes
     }
@@ -108,12 +112,32 @@ impl SendQueues {
         lane.messages.push_back(QueuedMessage { due, payload, is_overflow });
     }
 
-    /// Returns the message to write next, and the same one again until `finish_message`.
-    pub fn select_message(&mut self, peer: ValidatorIndex, now: Instant) -> Option<&Payload> {
+    /// The due time and the size of the next bulk message to `peer`, if it is due and not yet begun.
+    pub fn peek_bulk_message(&self, peer: ValidatorIndex, now: Instant) -> Option<(Instant, usize)> {
+        let (queue, lane_index) = (&self.peers[peer], Priority::Bulk as usize);
+        let message = queue.lanes[lane_index]
+            .get_due_message(now)
+            .filter(|_| queue.current_lane != Some(lane_index))?;
+        Some((message.due, message.payload.bytes.len()))
+    }
+
+    /// Returns the message to write next and whether it is a bulk message, and the same one again until
+    /// `finish_message`. Without `allows_bulk`, no bulk message is returned.
+    pub fn select_message(
+        &mut self,
+        peer: ValidatorIndex,
+        allows_bulk: bool,
+        now: Instant,
+    ) -> Option<(&Payload, bool)> {
         let PeerQueue { lanes, current_lane } = &mut self.peers[peer];
-        let has_due_message = |lane: &Lane| lane.messages.front().is_some_and(|message| message.due <= now);
-        *current_lane = current_lane.or_else(|| lanes.iter().position(has_due_message));
-        lanes[(*current_lane)?].messages.front().map(|message| &message.payload)
+        let has_due_message = |lane: &Lane| lane.get_due_message(now).is_some();
+        let lane_index = current_lane.or_else(|| lanes.iter().position(has_due_message))?;
+        let is_bulk = lane_index == Priority::Bulk as usize;
+        if is_bulk && !allows_bulk {
+            return None;
+        }
+        *current_lane = Some(lane_index);
+        Some((&lanes[lane_index].messages.front()?.payload, is_bulk))
     }
 
     pub fn finish_message(&mut self, peer: ValidatorIndex) {

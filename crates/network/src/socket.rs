@@ -96,6 +96,9 @@ pub struct TcpState {
     pub time_since_acknowledgement: Duration,
     /// The consecutive timeouts of the oldest unacknowledged segment.
     pub retransmission_count: u8,
+    pub unacknowledged_segment_count: u32,
+    /// Since the connection was opened.
+    pub retransmitted_segment_count: u32,
 }
 
 pub fn read_tcp_state(stream: &TcpStream) -> Option<TcpState> {
@@ -111,7 +114,17 @@ pub fn read_tcp_state(stream: &TcpStream) -> Option<TcpState> {
         has_unacknowledged_data: info.tcpi_unacked > 0,
         time_since_acknowledgement: Duration::from_millis(info.tcpi_last_ack_recv.into()),
         retransmission_count: info.tcpi_retransmits,
+        unacknowledged_segment_count: info.tcpi_unacked,
+        retransmitted_segment_count: info.tcpi_total_retrans,
     })
+}
+
+/// Returns the bytes that were written and are not yet acknowledged.
+pub fn read_send_queue_bytes(stream: &TcpStream) -> Option<usize> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `c_int`.
+    let status = unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    (status == 0).then_some(byte_count as usize)
 }
 
 /// Makes the close a reset. Otherwise the kernel would deliver old messages when the peer returns.

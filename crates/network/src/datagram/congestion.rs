@@ -24,7 +24,7 @@ use crate::Priority;
 /// The fragments whose indices have the same quotient by this number leave back to back.
 pub const TRAIN_LENGTH: usize = 16;
 /// Rates are in bytes of UDP payload a second.
-const MAX_RATE: f64 = 125e6;
+pub const MAX_RATE: f64 = 125e6;
 const MIN_CAPACITY: f64 = 250e3;
 /// The least capacity that fewer than `MIN_PEER_COUNT` peers can claim.
 const MIN_UNCONFIRMED_CAPACITY: f64 = 4e6;
@@ -41,6 +41,7 @@ const RATE_DOUBLING_TIME: Duration = Duration::from_secs(8);
 const CEILING_DOUBLING_TIME: Duration = Duration::from_secs(60);
 /// An idle sender may send this much of its rate at once.
 const BURST_TIME: Duration = Duration::from_millis(1);
+const MAX_STREAM_DELAY: Duration = Duration::from_millis(15);
 /// Bulk messages go over TCP while the backlog takes longer than this at the pacing rate. In an overload, one long
 /// queue for all peers would make every message late.
 const MAX_BACKLOG_TIME: Duration = Duration::from_millis(500);
@@ -184,6 +185,10 @@ impl Pacer {
         (fraction.min(elapsed.div_duration_f64(CEILING_DOUBLING_TIME).exp2()) * self.capacity).min(MAX_RATE)
     }
 
+    pub fn get_capacity(&self) -> f64 {
+        self.capacity
+    }
+
     /// Returns when the next train may leave. A control message need not wait for the last two trains.
     pub fn get_send_time(&self, is_control: bool, now: Instant) -> Instant {
         if !is_control || self.idle_at <= now {
@@ -205,6 +210,13 @@ impl Pacer {
     pub fn charge_bytes(&mut self, byte_count: usize, now: Instant) {
         let duration = Duration::from_secs_f64(byte_count as f64 / self.get_rate(now));
         self.idle_at = self.idle_at.max(now - BURST_TIME) + duration;
+    }
+
+    /// TCP does not wait for the pacer, so the delay that it causes is bounded.
+    pub fn charge_stream_bytes(&mut self, byte_count: usize, now: Instant) {
+        let latest_time = self.idle_at.max(now + MAX_STREAM_DELAY);
+        self.charge_bytes(byte_count, now);
+        self.idle_at = self.idle_at.min(latest_time);
     }
 
     pub fn record_outcome(&mut self, peer: ValidatorIndex, outcome: Outcome, sent_at: Instant, now: Instant) {

@@ -6,7 +6,7 @@ use super::{
     DatagramTransport, Output, PathId, Transmit, UrgentPacket,
     batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES},
     coding::MAX_SHARD_BYTES,
-    congestion::Outcome,
+    congestion::{MAX_RATE, Outcome},
     flight::{SentContent, SentPacket},
     get_path,
     outgoing::{BATCH_OVERHEAD_BYTES, OutgoingBatch},
@@ -70,6 +70,26 @@ impl DatagramTransport {
         {
             self.abandon_batches(largest_id);
         }
+    }
+
+    /// The rate at which peers receive this validator's trains, in bytes a second.
+    pub fn get_capacity(&self) -> f64 {
+        self.pacer.get_capacity()
+    }
+
+    /// The pacing rate in bytes a second, if congestion has lowered it.
+    pub fn get_congested_rate(&self, now: Instant) -> Option<f64> {
+        Some(self.pacer.get_rate(now)).filter(|&rate| rate < MAX_RATE)
+    }
+
+    /// Whether a bulk message that was due by `time` has not left yet.
+    pub fn has_bulk_due_by(&self, time: Instant) -> bool {
+        self.queue.get_first(Priority::Bulk).is_some_and(|(due, _)| due <= time)
+    }
+
+    /// Counts bytes that TCP has sent over the same link.
+    pub fn charge_stream_bytes(&mut self, byte_count: usize, now: Instant) {
+        self.pacer.charge_stream_bytes(byte_count, now);
     }
 
     /// Returns the next packets that are due, as far as the pacer allows: control, then urgent, then bulk.

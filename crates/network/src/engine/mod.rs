@@ -9,6 +9,7 @@ mod closing;
 mod datagrams;
 mod diagnosis;
 mod dialing;
+mod fan_out;
 mod receiving;
 mod sending;
 
@@ -37,6 +38,7 @@ use crate::{
     Error, Event, NetworkConfig, NetworkStatistics,
     control::{Control, Hello, list_parameters},
     datagram::{DatagramTransport, Messages},
+    fan_out::FanOut,
     limits::{Limits, Timeouts},
     resolver::Resolver,
     send_queue::SendQueues,
@@ -103,6 +105,8 @@ struct Connection {
     unconfirmed_since: Option<Instant>,
     /// When the receive buffer was last empty, or last yielded a message.
     drained_at: Instant,
+    /// The kernel's count when the fan-out window last read it.
+    retransmitted_segment_count: u32,
 }
 
 impl Connection {
@@ -185,6 +189,9 @@ pub struct Engine {
     queues: SendQueues,
     /// The peers whose `needs_write` is set.
     peers_to_write: VecDeque<ValidatorIndex>,
+    fan_out: FanOut,
+    /// The peer whose turn is being served.
+    fan_out_turn: Option<ValidatorIndex>,
     ready: VecDeque<SocketId>,
     events: VecDeque<Event>,
     timers: BTreeSet<(Instant, Timer)>,
@@ -263,6 +270,8 @@ impl Engine {
             queues: SendQueues::new(genesis.validators.len(), limits.lane_bytes),
             limits,
             peers_to_write: VecDeque::new(),
+            fan_out: FanOut::new(Instant::now()),
+            fan_out_turn: None,
             ready: VecDeque::new(),
             events: VecDeque::new(),
             timers: BTreeSet::new(),
@@ -391,6 +400,7 @@ impl Engine {
     pub fn flush(&mut self) {
         // Datagrams have the longest way.
         self.flush_datagrams();
+        self.resume_fan_out();
         loop {
             if let Some(peer) = self.peers_to_write.pop_front() {
                 self.peers[peer].needs_write = false;
@@ -417,7 +427,12 @@ impl Engine {
         }
         let datagram_deadline =
             self.udp.get_retry_time().or_else(|| self.datagrams.get_deadline(Instant::now()));
-        let deadlines = [self.timers.first().map(|&(time, _)| time), datagram_deadline, deadline];
+        let deadlines = [
+            self.timers.first().map(|&(time, _)| time),
+            datagram_deadline,
+            self.fan_out.get_deadline(),
+            deadline,
+        ];
         if let Some(time) = deadlines.into_iter().flatten().min()
             && self.timer_armed_for.replace(time) != Some(time)
         {
@@ -464,6 +479,7 @@ impl Engine {
             transfer_at: None,
             unconfirmed_since: None,
             drained_at: now,
+            retransmitted_segment_count: 0,
         });
         self.schedule_timeout(id);
         Ok(id)

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId, Stage, Timer};
-use crate::{Priority, control::Control, session::Payload};
+use crate::{Priority, control::Control, fan_out::MIN_COUNTED_BYTES, session::Payload};
 
 /// A write to a peer with this many queued bytes is part of a large transfer.
 const MIN_TRANSFER_BYTES: usize = 1 << 20;
@@ -108,6 +108,7 @@ impl Engine {
         let now = Instant::now();
         self.record_transfer(id, peer, now);
         while self.write_records(id)? && self.connections[id].stage == Stage::Open {
+            let (has_turn, mut bulk_bytes) = (is_primary && self.acquire_fan_out_turn(peer, now), 0);
             let connection = &mut self.connections[id];
             let session = connection.session.as_mut().expect("an open connection has a session");
             let batch = &mut self.write_scratch;
@@ -121,9 +122,15 @@ impl Engine {
                 }
             }
             while is_primary
-                && let Some(message) = self.queues.select_message(peer, now)
-                && session.append_message(batch, message)
+                && let Some((message, is_bulk)) =
+                    self.queues.select_message(peer, has_turn && bulk_bytes < MIN_COUNTED_BYTES, now)
             {
+                let previous_length = batch.len();
+                let is_complete = session.append_message(batch, message);
+                bulk_bytes += if is_bulk { batch.len() - previous_length } else { 0 };
+                if !is_complete {
+                    break;
+                }
                 self.queues.finish_message(peer);
                 (connection.has_carried_message, connection.active_at) = (true, now);
             }
@@ -133,6 +140,9 @@ impl Engine {
             session.tls.writer().write_all(batch)?;
             connection.stream_active_at = now;
             connection.unconfirmed_since.get_or_insert(now);
+            if !self.peers[peer].is_cross_region {
+                self.fan_out.record_write(id, bulk_bytes, &mut self.datagrams, now);
+            }
         }
         Ok(())
     }

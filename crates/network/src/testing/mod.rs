@@ -3,10 +3,11 @@
 //! Whatever they leave to TCP passes the same links, under a model of TCP's congestion control. Its acknowledgements
 //! take only the path's delay.
 
+mod fan_out;
 mod stream;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     net::{Ipv4Addr, SocketAddr},
     time::{Duration, Instant},
 };
@@ -18,7 +19,7 @@ use tiercert_emulator::{Links, Stage, Transit};
 use tiercert_types::ValidatorIndex;
 
 use self::stream::{Frame, MIN_RETRANSMISSION_TIMEOUT, Segment, Stream};
-use crate::{Network, NetworkStatistics, Priority};
+use crate::{Network, NetworkStatistics, Priority, fan_out::FanOut};
 pub use crate::{
     datagram::{DatagramTransport, Output, Route},
     limits::Limits,
@@ -66,6 +67,9 @@ pub struct VirtualNode {
     transport: DatagramTransport,
     /// By recipient.
     streams: BTreeMap<usize, Stream>,
+    fan_out: FanOut,
+    /// By recipient, the bulk messages that wait for a turn, with their times.
+    held_messages: BTreeMap<usize, VecDeque<(Instant, Bytes)>>,
     wake_at: Option<Instant>,
     /// The UDP port that others see. Changing it is a NAT rebinding.
     pub port: u16,
@@ -81,6 +85,7 @@ pub struct VirtualNetwork {
     /// The UDP packets that were sent, and those of them that were dropped.
     pub packet_count: usize,
     pub drop_count: usize,
+    pub segment_drop_count: usize,
     events: BTreeMap<(Instant, u64), Event>,
     event_count: u64,
     random: StdRng,
@@ -102,6 +107,8 @@ impl VirtualNetwork {
         let create_node = |_| VirtualNode {
             transport: DatagramTransport::new(0, limits, now),
             streams: BTreeMap::new(),
+            fan_out: FanOut::new(now),
+            held_messages: BTreeMap::new(),
             wake_at: None,
             port: 1,
             paused_until: Duration::ZERO,
@@ -130,6 +137,7 @@ impl VirtualNetwork {
             arrivals,
             packet_count: 0,
             drop_count: 0,
+            segment_drop_count: 0,
             events,
             event_count: 0,
             random,
@@ -201,10 +209,9 @@ impl VirtualNetwork {
     }
 
     fn schedule_wake(&mut self, node: usize) {
-        let VirtualNode { transport, wake_at, .. } = &mut self.nodes[node];
-        if let Some(time) =
-            transport.get_deadline(self.now).filter(|&time| wake_at.is_none_or(|other| time < other))
-        {
+        let VirtualNode { transport, fan_out, wake_at, .. } = &mut self.nodes[node];
+        let deadline = transport.get_deadline(self.now).into_iter().chain(fan_out.get_deadline()).min();
+        if let Some(time) = deadline.filter(|&time| wake_at.is_none_or(|other| time < other)) {
             *wake_at = Some(time);
             self.schedule_event(time, Event::Input(node, Input::Wake));
         }
@@ -253,6 +260,7 @@ impl VirtualNetwork {
             (Ok(time), payload) => self.schedule_event(time, Event::Transit(transit, payload)),
             (Err(_), Payload::Datagram { .. }) => self.drop_count += 1,
             (Err(_), Payload::Segment(segment)) => {
+                self.segment_drop_count += 1;
                 let delay =
                     if segment.is_retransmission { MIN_RETRANSMISSION_TIMEOUT } else { LOSS_DETECTION_DELAY };
                 let time = now + self.get_delay(from, to) + self.get_delay(to, from) + delay;
@@ -286,7 +294,7 @@ impl VirtualNetwork {
         match input {
             Input::Send { to, message, priority } => {
                 if !self.try_send(node, to, &message, priority) {
-                    self.send_frame(node, to, Frame::Message(message), priority);
+                    self.send_over_stream(node, to, message, priority);
                 }
             }
             Input::Packet { source, mut bytes, arrival } => {
@@ -331,6 +339,7 @@ impl VirtualNetwork {
         for (from, bytes) in self.nodes[node].transport.take_messages() {
             self.arrivals.push((time, from.as_usize(), node, Arrival::Datagram(bytes)));
         }
+        self.resume_fan_out(node);
         while let Some(output) = self.nodes[node].transport.take_output() {
             match output {
                 Output::Fallback { peer, bytes, priority, .. } => {

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::Priority;
+use crate::{Priority, fan_out::Progress};
 
 /// Linux's values.
 const INITIAL_WINDOW: f64 = 10.0;
@@ -21,6 +21,13 @@ pub enum Frame {
     Batch(Bytes),
     Probe { race_id: u64 },
     ProbeReply { race_id: u64 },
+}
+
+impl Frame {
+    fn get_wire_bytes(&self) -> usize {
+        FRAME_OVERHEAD_BYTES
+            + if let Self::Message(bytes) | Self::Batch(bytes) = self { bytes.len() } else { 8 }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +50,10 @@ pub struct Stream {
     missing_offsets: BTreeSet<usize>,
     lost_segments: VecDeque<Segment>,
     in_flight_count: usize,
+    /// The bytes of messages that were pushed and are not acknowledged.
+    unacknowledged_bytes: usize,
+    unreported_loss_count: u32,
+    round_trip: Duration,
     /// In segments.
     window: f64,
     /// The time of the last decrease, and the window after it, where slow start ends.
@@ -60,7 +71,16 @@ impl Stream {
             }
             Some(_) => {}
         }
+        self.unacknowledged_bytes += frame.get_wire_bytes();
         self.lanes[priority as usize].push_back(frame);
+    }
+
+    pub fn take_progress(&mut self) -> Progress {
+        Progress {
+            unacknowledged_bytes: self.unacknowledged_bytes,
+            retransmitted_segment_count: std::mem::take(&mut self.unreported_loss_count),
+            round_trip: self.round_trip,
+        }
     }
 
     /// Returns the next segment, if the window allows one.
@@ -79,9 +99,7 @@ impl Stream {
     fn create_segment(&mut self, max_bytes: usize, now: Instant) -> Option<Segment> {
         if self.next_offset == self.end_offset {
             let frame = self.lanes.iter_mut().find_map(VecDeque::pop_front)?;
-            let payload_bytes =
-                if let Frame::Message(bytes) | Frame::Batch(bytes) = &frame { bytes.len() } else { 8 };
-            self.end_offset += FRAME_OVERHEAD_BYTES + payload_bytes;
+            self.end_offset += frame.get_wire_bytes();
             self.frames.push_back((self.end_offset, frame));
         }
         let (offset, byte_count) = (self.next_offset, max_bytes.min(self.end_offset - self.next_offset));
@@ -110,6 +128,9 @@ impl Stream {
             self.window += if is_slow_start { 1.0 } else { 1.0 / self.window };
         }
         self.in_flight_count -= 1;
+        self.unacknowledged_bytes -= if is_lost { 0 } else { segment.byte_count };
+        self.unreported_loss_count += u32::from(is_lost);
+        self.round_trip = now - segment.sent_at;
         self.acknowledged_at = Some(now);
     }
 }

@@ -6,6 +6,7 @@ mod catch_up;
 mod connections;
 mod datagrams;
 mod diagnosis;
+mod fan_out;
 mod faulty_peers;
 mod fixture;
 mod limits;
