@@ -252,6 +252,8 @@ impl Ingress<'_> {
             Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
+            Message::SpaceClaim => Message::SpaceClaim,
+            Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },
@@ -312,19 +314,29 @@ impl Ingress<'_> {
     }
 
     fn verify_proposal(&self, proposal: Proposal) -> Result<VerifiedProposal, Rejection> {
-        require(proposal.header.get_view() >= self.chain.get_tree().get_highest_view(), Unneeded)?;
+        require(proposal.header.get_view() >= self.proposals.get_first_view(self.chain), Unneeded)?;
         // A new proof may change the schedule. It can do so only once.
         let has_new_proof =
             proposal.proofs.iter().any(|proof| self.chain.needs_certificate(&proof.statement));
         require(has_new_proof || is_scheduled(&proposal.header, self.chain), Unneeded)?;
         let (proposer, digest) =
             (proposal.header.get_proposer(), proposal.compute_digest(&self.config.chain_id));
-        let Proposal { header, metadata, layout, transits, absent, evidence, signature, proofs } = proposal;
+        let Proposal {
+            header,
+            metadata,
+            layout,
+            transits,
+            absent,
+            region_limit,
+            evidence,
+            signature,
+            proofs,
+        } = proposal;
         require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
         let is_valid = self.config.schedule.decode_metadata(&metadata).is_some();
         require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
         let proofs = self.verify_certificates(proofs)?;
-        Ok(Proposal { header, metadata, layout, transits, absent, evidence, signature, proofs })
+        Ok(Proposal { header, metadata, layout, transits, absent, region_limit, evidence, signature, proofs })
     }
 }
 

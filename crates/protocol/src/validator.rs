@@ -321,6 +321,7 @@ impl Validator {
                     proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
                 }
                 Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
+                Some(Message::BlockLimit { .. } | Message::SpaceClaim) => false,
                 Some(_) => true,
             };
         if let Some(message) = message {
@@ -451,6 +452,10 @@ impl Validator {
             Message::Full(proof) => self.accept_full(proof, sender),
             Message::Transactions { transactions, hop } => {
                 self.transactions.handle_transactions((sender, hop), transactions, chain, context)
+            }
+            Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
+            Message::BlockLimit { body_bytes } => {
+                self.transactions.region_limits.record_report(sender, body_bytes, context)
             }
             Message::Progress(progress) => {
                 chain
@@ -661,6 +666,8 @@ impl Validator {
             is_querying,
             has_proposal: self.proposals.get_arrival(self.chain.get_view()) != Arrival::Nothing,
             is_assembling: self.proposals.is_assembling(&self.chain),
+            is_arriving: self.proposals.poll_arrival(&self.chain, &mut self.outbox.timers),
+            is_link_slow: self.proposals.is_link_slow,
             proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.context),
             missing: self.agreement.get_missing(),
         };

@@ -45,6 +45,11 @@ impl Windows<'_> {
         self.highest_saved > self.tree.get_root_height() + self.get_max_backlog()
     }
 
+    /// Whether more final blocks are missing than can still arrive as stripes.
+    pub fn is_lagging(&self) -> bool {
+        self.tree.get_final_height().max(self.highest_saved) > self.tree.get_root_height() + 3
+    }
+
     pub fn is_near_full_height(&self, height: Height) -> bool {
         height <= self.full_height + if self.has_backpressure() { 32 } else { 4096 }
     }

@@ -1,6 +1,15 @@
 //! Decides which transactions of clients to accept: as many as the next blocks will take from this validator.
 
+use std::collections::BTreeMap;
+
+use tiercert_types::ValidatorIndex;
+
 use super::usage::Usage;
+use crate::{
+    config::Config,
+    message::Message,
+    overlay::{context::Context, outbox::Outbox},
+};
 
 /// Under overload, an accepted transaction waits for about this many blocks, or for [`BACKLOG_US`] if that is longer.
 const BACKLOG_BLOCK_COUNT: u64 = 8;
@@ -26,18 +35,90 @@ impl Backlog {
     }
 }
 
-/// The backlog up to which a transaction is accepted that expires after `lifetime_us`, if a full block has `limit`
-/// bytes and the latest ones have up to `used_bytes`.
+/// The claims of this shard's validators to the unused space of the blocks. Until the next block, only they tell a
+/// burst at one validator from one at all.
+#[derive(Default)]
+pub struct Claims {
+    /// The monotonic time at which each other member's claim ends.
+    ends_at_us: BTreeMap<ValidatorIndex, u64>,
+    pub is_own_due: bool,
+    own_renewal_at_us: u64,
+}
+
+/// By then the blocks show what a validator has accepted.
+fn get_claim_lifetime_us(context: &Context) -> u64 {
+    context.timeouts.inclusion_us
+}
+
+impl Claims {
+    pub fn record_claim(&mut self, sender: ValidatorIndex, context: &Context) {
+        if context.config.is_shard_member(sender) {
+            self.ends_at_us.insert(sender, context.get_deadline_us(get_claim_lifetime_us(context)));
+        }
+    }
+
+    pub fn make_own_claim(&mut self, context: &Context) {
+        self.is_own_due |= self.own_renewal_at_us <= context.now.monotonic_us;
+    }
+
+    pub fn send_own_claim(&mut self, context: &Context, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.is_own_due) {
+            self.own_renewal_at_us = context.get_deadline_us(get_claim_lifetime_us(context) / 2);
+            let members = context.config.get_shard_members().iter().copied();
+            outbox.send(members.filter(|&member| member != context.config.index), Message::SpaceClaim);
+        }
+    }
+
+    /// With this validator. If half of the shard claims, which faulty members rarely can alone, so do the other shards.
+    pub fn estimate_claimant_count(&self, context: &Context) -> usize {
+        let peer_count =
+            self.ends_at_us.values().filter(|&&end_us| context.now.monotonic_us < end_us).count();
+        let shard_size = context.config.get_shard_members().len();
+        let represented_count =
+            if 2 * peer_count >= shard_size { context.config.validator_count } else { shard_size };
+        (1 + peer_count) * represented_count / shard_size
+    }
+}
+
+/// The backlog up to which a transaction is accepted.
+pub struct Window {
+    pub total_bytes: usize,
+    /// The part that needs no claim to unused space.
+    pub unclaimed_bytes: usize,
+}
+
+/// For a transaction that expires after `lifetime_us`, if a full block has `limit` bytes and the latest ones have up to
+/// `used_bytes`. Several claimants count on blocks of `shared_limit` bytes.
 pub fn compute_window(
     usage: &Usage,
-    (limit, used_bytes): (usize, usize),
+    ([limit, shared_limit], used_bytes): ([usize; 2], usize),
     lifetime_us: u64,
-    validator_count: usize,
-) -> usize {
+    (validator_count, claimant_count): (usize, usize),
+) -> Window {
     let period_us = usage.get_period_us();
     let horizon_us = (lifetime_us * 2 / 3).min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
-    // Every validator may claim the unused space at once, and their estimates of `limit` differ.
-    let unused_bytes = limit.saturating_sub(used_bytes * 3 / 2) / 2;
-    let block_bytes = usage.scale_local_part(limit).max(limit / validator_count).max(unused_bytes);
-    (block_bytes as u64 * horizon_us.max(period_us) / period_us) as usize
+    let scale_to_horizon =
+        |block_bytes: usize| (block_bytes as u64 * horizon_us.max(period_us) / period_us) as usize;
+    // The validators' estimates of `limit` differ.
+    let unused_bytes = (limit.saturating_sub(used_bytes * 3 / 2) / 2).max(usage.scale_idle_part(limit));
+    let claimed_bytes =
+        unused_bytes.min(if claimant_count > 1 { shared_limit * 5 / 4 / claimant_count } else { limit });
+    let own_bytes = usage.scale_local_part(shared_limit).max(shared_limit / validator_count);
+    Window {
+        total_bytes: scale_to_horizon(own_bytes.max(claimed_bytes)),
+        unclaimed_bytes: scale_to_horizon(own_bytes),
+    }
+}
+
+/// The bytes that a forwarder offers to one proposer: a quarter more than its part of a full block of `limit` bytes.
+/// All forwarders send to one link, so they share the unused space like the validators that claim it.
+pub fn compute_quota(usage: &Usage, limit: usize, claimant_count: usize, config: &Config) -> usize {
+    let forwarder_count = (config.validator_count * config.topology.get_combiner_count())
+        .div_ceil(config.get_shard_members().len());
+    let used_bytes = usage.get_peak_bytes(|block| block.body_bytes);
+    let own_bytes =
+        limit * usage.get_peak_bytes(|block| block.offered_bytes) / used_bytes.max(limit * 2 / 3).max(1);
+    let rival_count = (forwarder_count * claimant_count / config.validator_count).max(1);
+    let unused_bytes = limit.saturating_sub(used_bytes * 3 / 2);
+    (own_bytes + unused_bytes / rival_count).max(limit / forwarder_count).max(1) * 5 / 4
 }

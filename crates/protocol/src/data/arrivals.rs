@@ -8,7 +8,7 @@ use super::{
     capacity::Delivery,
     proposals::{Arrival, Proposals},
 };
-use crate::{chain::Chain, message::VerifiedProposal, overlay::context::Context};
+use crate::{chain::Chain, config::Config, message::VerifiedProposal, overlay::context::Context};
 
 /// The views that are remembered, and the samples of each [`Samples`].
 const HISTORY_LENGTH: usize = 8;
@@ -36,19 +36,37 @@ impl Samples {
 /// proposer began, and stripes that must be repaired come later.
 struct StripeTrain {
     delay_us: u64,
+    quorum_delay_us: u64,
     body_bytes: u64,
     /// The first stripe index of each message.
     indices: Vec<u8>,
     first_bytes: u64,
     total_bytes: u64,
+    /// With those after the first half.
+    received_bytes: u64,
     first_at_us: u64,
     last_at_us: u64,
+    /// The longest time between two messages, and the bytes of the second.
+    longest_gap: (u64, u64),
 }
 
 impl StripeTrain {
     fn is_complete(&self) -> bool {
         self.total_bytes >= self.body_bytes
             || (self.total_bytes > self.body_bytes / 2 && self.indices.len() > 2)
+    }
+
+    /// The time that the missing part of the body would take at the rate so far.
+    fn predict_remaining_us(&self, now_us: u64) -> u64 {
+        (now_us - self.first_at_us) * self.body_bytes.saturating_sub(self.received_bytes)
+            / self.received_bytes.max(1)
+    }
+
+    /// The dispersion without the longest gap, which late relays cause too.
+    fn get_steady_dispersion_us(&self) -> Option<u64> {
+        let (gap_us, gap_bytes) = self.longest_gap;
+        ((self.last_at_us - self.first_at_us - gap_us) * self.body_bytes)
+            .checked_div(self.total_bytes - self.first_bytes - gap_bytes)
     }
 
     /// The time that the whole body takes at this spacing.
@@ -59,6 +77,20 @@ impl StripeTrain {
         };
         ((end_us - self.first_at_us) * self.body_bytes).checked_div(bytes)
     }
+}
+
+/// The least of `region_delays_us` within which a quorum lies, or 0 while too few regions are measured.
+fn compute_quorum_delay_us(region_delays_us: &BTreeMap<usize, u64>, config: &Config) -> u64 {
+    let count_within = |max_us: u64| -> usize {
+        let regions = region_delays_us.iter().filter(|(_, delay_us)| **delay_us <= max_us);
+        regions.map(|(&region, _)| config.topology.regions[region].len()).sum()
+    };
+    region_delays_us
+        .values()
+        .copied()
+        .filter(|&delay_us| count_within(delay_us) >= config.threshold)
+        .min()
+        .unwrap_or(0)
 }
 
 /// The monotonic times of one view.
@@ -107,17 +139,26 @@ impl Arrivals {
             *delay_us = (*delay_us + MAX_DELAY_INCREASE_US).min(max_us).min(age_us.max(0) as u64);
             StripeTrain {
                 delay_us: *delay_us,
+                quorum_delay_us: compute_quorum_delay_us(&self.region_delays_us, &context.config),
                 body_bytes: proposal.layout.body_bytes.into(),
                 first_bytes: bytes as u64,
                 total_bytes: 0,
+                received_bytes: 0,
                 indices: Vec::new(),
                 first_at_us: now_us,
                 last_at_us: now_us,
+                longest_gap: (0, 0),
             }
         });
-        if !train.is_complete() && !train.indices.contains(&index) {
+        if !train.indices.contains(&index) {
             train.indices.push(index);
-            (train.total_bytes, train.last_at_us) = (train.total_bytes + bytes as u64, now_us);
+            train.received_bytes += bytes as u64;
+            if !train.is_complete() {
+                if train.total_bytes > 0 {
+                    train.longest_gap = train.longest_gap.max((now_us - train.last_at_us, bytes as u64));
+                }
+                (train.total_bytes, train.last_at_us) = (train.received_bytes, now_us);
+            }
         }
     }
 
@@ -151,9 +192,12 @@ impl Arrivals {
                 body_bytes: own
                     .map(|block| block.body.len() as u64)
                     .or(train.map(|train| train.body_bytes))?,
-                duration_us: now_us.saturating_sub(start_us),
+                duration_us: now_us.saturating_sub(start_us)
+                    + train.map_or(0, |train| train.predict_remaining_us(now_us)),
                 dispersion_us: train.and_then(|train| train.get_dispersion_us(now_us)),
+                steady_dispersion_us: train.and_then(StripeTrain::get_steady_dispersion_us),
                 delay_us: train.map_or(0, |train| train.delay_us),
+                quorum_delay_us: train.map_or(0, |train| train.quorum_delay_us),
                 is_skipped: chain.get_tree().get_skip_proof(ended).is_some(),
                 is_own: own.is_some() && context.config.validator_count > 1,
             })

@@ -5,10 +5,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use tiercert_types::{Block, PartialBody, ValidatorIndex};
 
-use super::{pulls::Pulls, tree::Tree, upload::Upload};
+use super::{
+    pulls::{Pulls, SpreadHistory},
+    tree::Tree,
+    upload::Upload,
+};
 use crate::{
     chain::Chain,
     coding::StripeSet,
+    config::Config,
     message::{Message, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
 };
@@ -54,7 +59,9 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(proposal: Arc<VerifiedProposal>, context: &Context) -> Self {
+    pub fn new(proposal: Arc<VerifiedProposal>, history: &SpreadHistory, context: &Context) -> Self {
+        let spread_us =
+            history.predict_spread_us(proposal.layout.body_bytes).min(context.timeouts.body_us / 2);
         let stripe_count = proposal.layout.hashes.len();
         Self {
             proposal,
@@ -67,7 +74,7 @@ impl Assembly {
             pending_in_region: StripeSet::default(),
             cell_announcers: Vec::new(),
             is_announced: false,
-            pulls: Pulls::new(context.now.monotonic_us),
+            pulls: Pulls::new(spread_us, context.now.monotonic_us),
             upload: None,
             served_counts: BTreeMap::new(),
             sent_bytes: 0,
@@ -82,11 +89,14 @@ impl Assembly {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Self {
-        let (tree, mut assembly) = (Tree::new(&proposal, context), Self::new(proposal, context));
+        let (tree, mut assembly) =
+            (Tree::new(&proposal, context), Self::new(proposal, &SpreadHistory::default(), context));
         assembly.stripes = stripes.into_iter().map(Some).collect();
         assembly.timely = assembly.usable;
         assembly.block = Some(Arc::new(block));
-        assembly.upload = Some(Upload::new(&tree.proposal.layout));
+        let Config { topology, region, .. } = &*context.config;
+        assembly.upload =
+            Some(Upload::new(&tree.proposal.layout, topology.regions[*region].len(), topology.region_count));
         assembly.continue_upload(&tree, outbox);
         assembly
     }
@@ -133,6 +143,14 @@ impl Assembly {
     pub fn get_amplification(&self) -> Option<f64> {
         let is_large = self.proposal.layout.get_data_count() >= MIN_MEASURED_STRIPE_COUNT;
         Some(self.sent_bytes as f64 / self.block.as_ref().filter(|_| is_large)?.body.len() as f64)
+    }
+
+    pub fn get_expected_end_us(&self) -> u64 {
+        self.pulls.get_expected_end_us()
+    }
+
+    pub fn record_spread(&self, history: &mut SpreadHistory) {
+        history.record_spread(self.proposal.layout.body_bytes, &self.pulls);
     }
 
     /// Stores authentic `stripes`, and passes on those whose relay this validator is. Returns whether they complete

@@ -22,6 +22,12 @@ pub struct BlockRate {
     pub period_us: u64,
 }
 
+impl BlockRate {
+    pub fn get_batch_bytes(self) -> usize {
+        self.limit / 2
+    }
+}
+
 #[derive(Default)]
 pub struct Batcher {
     send_at_us: u64,
@@ -29,9 +35,9 @@ pub struct Batcher {
 }
 
 impl Batcher {
-    /// Returns the size of the batch that may be sent now.
-    pub fn poll(&self, rate: BlockRate, timers: &mut Timers) -> Option<usize> {
-        timers.poll(self.send_at_us).then_some(rate.limit / 2)
+    /// Returns whether a batch may be sent now.
+    pub fn poll(&self, timers: &mut Timers) -> bool {
+        timers.poll(self.send_at_us)
     }
 
     pub fn send(

@@ -27,6 +27,7 @@ const RECENT_COUNT: usize = 3;
 /// Each sample multiplies the weights of the earlier ones by this.
 const WEIGHT_DECAY: f64 = 0.7;
 const SAMPLE_COUNT: usize = 12;
+const LINK_LIMIT_COUNT: usize = 9;
 const OWN_LIMIT_BLOCK_COUNT: usize = 256;
 
 /// How one block reached this validator.
@@ -37,23 +38,37 @@ pub struct Delivery {
     pub duration_us: u64,
     /// The time that the body took at the spacing of its stripes, if it came in several.
     pub dispersion_us: Option<u64>,
+    /// The same without the longest gap.
+    pub steady_dispersion_us: Option<u64>,
     /// The one-way delay from its proposer, at most `max_delay_ms`.
     pub delay_us: u64,
+    /// Likewise from the farthest region of the nearest quorum.
+    pub quorum_delay_us: u64,
     pub is_own: bool,
     pub is_skipped: bool,
 }
 
 impl Delivery {
-    /// The size at which the view would have taken `target_us`, or the transfer `max_transfer_us`.
-    fn scale_body(&self, vote_round_us: u64, target_us: u64, max_transfer_us: u64) -> u64 {
-        let delay_us = self.delay_us + vote_round_us;
-        let max_excess_us =
-            self.dispersion_us.map_or(u64::MAX, |dispersion_us| MAX_DISPERSION_FACTOR * dispersion_us);
-        let excess_us = self.duration_us.saturating_sub(delay_us).min(max_excess_us).max(1);
-        let transfer_us = excess_us.max(self.dispersion_us.unwrap_or(0).min(self.duration_us));
-        (self.body_bytes * (target_us - delay_us) / excess_us)
-            .min(self.body_bytes * max_transfer_us / transfer_us)
-            .clamp(self.body_bytes / MAX_REDUCTION, self.body_bytes * MAX_GROWTH)
+    /// The size at which the view would have taken `target_us`, or the transfer `max_transfer_us`. The dispersion
+    /// alone raises it to at most `max_inferred_bytes`.
+    fn compute_capacity_bytes(
+        &self,
+        vote_round_us: u64,
+        (target_us, max_transfer_us): (u64, u64),
+        max_inferred_bytes: u64,
+    ) -> u64 {
+        // The block of a near proposer must still reach a quorum. Short rounds of votes show that this is compact.
+        let round_trip_us = self.quorum_delay_us + self.quorum_delay_us.min(2 * vote_round_us);
+        let delay_us = (self.delay_us + vote_round_us).max(round_trip_us);
+        let scale_body = |transfer_us: u64| {
+            (self.body_bytes * (target_us - delay_us).min(max_transfer_us) / transfer_us.max(1))
+                .clamp(self.body_bytes / MAX_REDUCTION, self.body_bytes * MAX_GROWTH)
+        };
+        let excess_us = self.duration_us.saturating_sub(delay_us);
+        let Some(dispersion_us) = self.dispersion_us else { return scale_body(excess_us) };
+        // Only half of the dispersion is measured.
+        scale_body(excess_us.max((dispersion_us / 2).min(self.duration_us)))
+            .max(scale_body(MAX_DISPERSION_FACTOR * dispersion_us).min(max_inferred_bytes))
     }
 }
 
@@ -77,6 +92,8 @@ pub struct Capacity {
     max_block_bytes: u64,
     /// The latest first.
     samples: VecDeque<Sample>,
+    /// For each of the latest blocks, the size whose steady dispersion is a third of a view.
+    link_limits: VecDeque<u64>,
     estimate_bytes: u64,
     /// The limit whatever the estimate is. It starts at the initial one, and falls only while most views are late,
     /// because the samples of small blocks are imprecise.
@@ -95,6 +112,7 @@ impl Capacity {
             initial_bytes,
             max_block_bytes: config.parameters.max_block_bytes as u64,
             samples: VecDeque::new(),
+            link_limits: VecDeque::new(),
             estimate_bytes: 0,
             min_bytes: initial_bytes,
             own_limit: (0, 0),
@@ -106,14 +124,43 @@ impl Capacity {
         self.estimate_bytes.max(self.min_bytes).min(self.max_block_bytes) as usize
     }
 
+    /// The limit after the next block. It is higher while the latest one was far within the capacity.
+    pub fn predict_next_limit(&self) -> usize {
+        let is_rising = self
+            .samples
+            .front()
+            .is_none_or(|sample| 4 * sample.capacity_bytes >= 7 * sample.delivery.body_bytes);
+        let is_full = self
+            .samples
+            .front()
+            .is_none_or(|sample| 3 * sample.delivery.body_bytes >= self.get_limit() as u64);
+        (self.get_limit() * if is_rising && is_full { 3 } else { 2 } / 2).min(self.max_block_bytes as usize)
+    }
+
     /// The limit that full blocks would reach. Blocks far below the limit understate the rate.
     pub fn predict_limit(&self) -> usize {
         let limit = self.get_limit() as u64;
         let tested_bytes = (limit / 4).max(limit.min(self.min_bytes) / 2);
         let is_tested =
             self.samples.iter().take(RECENT_COUNT).any(|sample| sample.delivery.body_bytes >= tested_bytes);
-        (if is_tested { limit } else { 2 * limit.max(2 * self.initial_bytes) }).min(self.max_block_bytes)
-            as usize
+        (if is_tested { limit } else { 2 * limit.max(2 * self.get_assumed_bytes()) })
+            .min(self.max_block_bytes) as usize
+    }
+
+    /// Likewise for a burst at many validators, where an overestimate costs more. It exceeds the limit only if the
+    /// latest blocks were too small to show any bound.
+    pub fn predict_shared_limit(&self) -> usize {
+        let is_bounded = |sample: &Sample| sample.capacity_bytes < sample.delivery.body_bytes * MAX_GROWTH;
+        let bounded_count =
+            self.samples.iter().take(RECENT_COUNT).filter(|sample| is_bounded(sample)).count();
+        if bounded_count == RECENT_COUNT { self.get_limit() } else { self.predict_limit() }
+    }
+
+    /// The initial limit, or down to half of it if many blocks have all shown less.
+    fn get_assumed_bytes(&self) -> u64 {
+        let best_bytes = self.samples.iter().map(|sample| sample.capacity_bytes).max();
+        let best_bytes = best_bytes.filter(|_| self.samples.len() >= SAMPLE_COUNT / 2);
+        best_bytes.unwrap_or(u64::MAX).clamp(self.initial_bytes / 2, self.initial_bytes)
     }
 
     /// The size of a full block of this validator.
@@ -121,10 +168,26 @@ impl Capacity {
         self.get_limit().min(if self.own_limit.1 > 0 { self.own_limit.0 as usize } else { usize::MAX })
     }
 
+    /// The largest blocks with which this validator's link keeps up, if that is far below `max_block_bytes`. Two thirds of
+    /// the latest blocks must show it, so that faulty proposers cannot.
+    pub fn get_link_limit(&self) -> Option<usize> {
+        let mut limits = Vec::from(self.link_limits.clone());
+        limits.sort_unstable();
+        limits
+            .get(limits.len() * 2 / 3)
+            .filter(|&&limit| limit < self.max_block_bytes / 2)
+            .map(|&limit| limit as usize)
+    }
+
+    /// No region lowers the limit further, which bounds the effect of false reports.
+    pub fn get_min_region_limit(&self) -> usize {
+        self.initial_bytes as usize * 4 / 3
+    }
+
     pub fn record_delivery(&mut self, delivery: Delivery, vote_round_us: u64) {
         let body_bytes = delivery.body_bytes;
         self.own_limit.1 = self.own_limit.1.saturating_sub(1);
-        let raised_bytes = (2 * self.min_bytes).min(self.initial_bytes);
+        let raised_bytes = (2 * self.min_bytes).min(self.get_assumed_bytes());
         if body_bytes < MIN_BYTES / 2 {
             self.min_bytes = raised_bytes;
             return;
@@ -136,11 +199,28 @@ impl Capacity {
         // The links also carry the parity, the copies beyond a quorum and the next transactions.
         let max_transfer_us = target_us.max(self.timeouts.block_interval_us) * TRANSFER_PERCENT / 100
             + body_bytes / PROCESSED_BYTES_PER_US;
-        let capacity_bytes = delivery.scale_body(vote_round_us, target_us, max_transfer_us);
+        if let Some(dispersion_us) = delivery.steady_dispersion_us {
+            self.link_limits.truncate(LINK_LIMIT_COUNT - 1);
+            self.link_limits
+                .push_front(body_bytes * (get_target_us(&self.timeouts, 0) / 3) / dispersion_us.max(1));
+        }
+        // A process that was stalled reads all stripes at once, so one short dispersion is no proof.
+        let is_confirmed = self.samples.iter().take(2).any(|sample| {
+            sample
+                .delivery
+                .dispersion_us
+                .is_some_and(|dispersion_us| 2 * MAX_DISPERSION_FACTOR * dispersion_us < max_transfer_us)
+        });
+        let max_inferred_bytes =
+            if is_confirmed { u64::MAX } else { 2 * body_bytes.max(self.get_limit() as u64) };
+        let capacity_bytes =
+            delivery.compute_capacity_bytes(vote_round_us, (target_us, max_transfer_us), max_inferred_bytes);
         if capacity_bytes >= 2 * body_bytes {
             self.min_bytes = raised_bytes;
         } else if delivery.duration_us > target_us {
-            self.min_bytes = (self.min_bytes * 2 / 3).max(MIN_BYTES);
+            // A nearly full block whose stripes alone took longer is precise enough.
+            let is_disproved = 2 * body_bytes >= self.min_bytes && delivery.dispersion_us > Some(target_us);
+            self.min_bytes = (self.min_bytes * if is_disproved { 1 } else { 2 } / 3).max(MIN_BYTES);
         }
         // No error of measurement explains a larger difference, so those blocks were slow for another reason.
         self.samples.retain(|sample| sample.capacity_bytes * MAX_DISPERSION_FACTOR > capacity_bytes);
@@ -210,7 +290,9 @@ mod tests {
             body_bytes,
             duration_us: delay_us + transfer_us + VOTE_ROUND_US + lateness_us,
             dispersion_us: Some(transfer_us / 2),
+            steady_dispersion_us: None,
             delay_us,
+            quorum_delay_us: delay_us,
             is_own: false,
             is_skipped: false,
         };
@@ -242,6 +324,13 @@ mod tests {
     fn lateness_without_dispersion_does_not_lower_the_limit() {
         let mut capacity = Capacity::new(&Config::for_test(4));
         assert!(deliver_full_blocks(&mut capacity, 10, 100, 2_000_000) > 6_000_000);
+    }
+
+    #[test]
+    fn stripes_that_a_stalled_process_reads_at_once_do_not_multiply_the_limit() {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        let limit = deliver_full_blocks(&mut capacity, 14, 1, 0);
+        assert!(deliver_block(&mut capacity, limit, 1000, 500_000) < limit * 5 / 4);
     }
 
     #[test]

@@ -91,10 +91,12 @@ impl Forwarding {
         if self.unsent.is_empty() {
             return Vec::new();
         }
-        let Some(batch_bytes) = self.batcher.poll(rate, &mut outbox.timers) else { return Vec::new() };
+        if !self.batcher.poll(&mut outbox.timers) {
+            return Vec::new();
+        }
         self.unsent.retain(|&entry_id| pool.get_entry(entry_id).is_some());
         let (mut forwarders, mut batches) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for entry_id in pool.select(&self.unsent, batch_bytes) {
+        for entry_id in pool.select(&self.unsent, rate.get_batch_bytes()) {
             self.unsent.remove(&entry_id);
             let Some(entry) = pool.get_entry_mut(entry_id) else { continue };
             let attempt = entry.backoff.get_attempt_count() as usize;

@@ -155,32 +155,29 @@ impl Offers {
         self.due = due.map(|(entry_id, _)| entry_id).collect();
     }
 
-    /// A proposer is offered a quarter more than the space that the other forwarders leave, who lately filled
-    /// `remote_bytes` of a block, and at least this forwarder's part by the number of validators.
+    /// A proposer is offered at most `get_quota` bytes, and one transaction more.
     pub fn send_due(
         &mut self,
-        (rate, remote_bytes, forecast): (BlockRate, usize, Forecast),
+        (get_quota, period_us, forecast): (impl Fn(ValidatorIndex) -> usize, u64, Forecast),
         pool: &mut Pool,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        if self.due.is_empty() {
+        if self.due.is_empty() || !self.batcher.poll(&mut outbox.timers) {
             return;
         }
-        let Some(batch_bytes) = self.batcher.poll(rate, &mut outbox.timers) else { return };
         let Target { view, proposer, transit, slack_us } = find_target(forecast, chain, context);
-        let config = &context.config;
-        let min_bytes = rate.limit * config.get_shard_members().len()
-            / (config.validator_count * config.topology.get_combiner_count());
-        let quota = rate.limit.saturating_sub(remote_bytes).max(min_bytes).max(1) * 5 / 4;
+        let (config, quota) = (&context.config, get_quota(proposer));
+        // The quota is spread over two thirds of a view, since all forwarders send to one link, which a block needs too.
+        let rate = BlockRate { limit: quota.div_ceil(2), period_us };
         self.sent.take_if(|sent| (sent.0, sent.1) != (view, proposer));
         let (.., sent_bytes) = self.sent.get_or_insert((view, proposer, 0));
         if *sent_bytes < quota || self.due.len() > pool.get_length() {
             self.due.retain(|&entry_id| pool.get_entry(entry_id).is_some());
         }
         if *sent_bytes < quota {
-            let entry_ids = pool.select(&self.due, batch_bytes.min(quota - *sent_bytes));
+            let entry_ids = pool.select(&self.due, rate.get_batch_bytes().min(quota - *sent_bytes));
             for &entry_id in &entry_ids {
                 self.due.remove(&entry_id);
                 if let Some(entry) = pool.get_entry_mut(entry_id) {

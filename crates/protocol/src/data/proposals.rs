@@ -12,13 +12,14 @@ use bytes::Bytes;
 use tiercert_consensus::ProposalPermit;
 use tiercert_types::{Block, Certificate, Header, ValidatorIndex, View};
 
-use super::{assembly::Assembly, tree::plan_transits};
+use super::{assembly::Assembly, pulls::SpreadHistory, tree::plan_transits};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
     coding::{StripeLayout, StripeSet},
     keys::Signer,
-    message::{Proposal, VerifiedProposal},
+    message::{Proposal, RegionLimit, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
+    time::Timers,
 };
 
 /// How much of a view's proposal has arrived.
@@ -41,7 +42,8 @@ fn get_keys(view: View) -> RangeInclusive<Key> {
 
 /// Whether `header` is of a near view and names its proposer.
 pub fn is_scheduled(header: &Header, chain: &Chain) -> bool {
-    header.get_view() <= chain.get_view() + VIEW_WINDOW && chain.is_scheduled(header)
+    let root_view = chain.get_tree().get_root().header.get_view();
+    (root_view..=chain.get_view() + VIEW_WINDOW).contains(&header.get_view()) && chain.is_scheduled(header)
 }
 
 /// The first proposal of each proposer in each recent view.
@@ -52,6 +54,10 @@ pub struct Proposals {
     completed: Vec<Key>,
     /// The peers that asked for the proposal of this view before it was complete here.
     waiters: (View, BTreeSet<ValidatorIndex>),
+    /// The assemblies of earlier views were dropped.
+    first_view: View,
+    spreads: SpreadHistory,
+    pub is_link_slow: bool,
     pub max_amplification: f64,
 }
 
@@ -90,7 +96,8 @@ impl Proposals {
     ) {
         let key = get_key(&proposal.header);
         if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain) {
-            let assembly = self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, context));
+            let assembly =
+                self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, &self.spreads, context));
             if assembly.insert(sender, content, context, outbox) {
                 self.completed.push(key);
             }
@@ -138,7 +145,7 @@ impl Proposals {
     /// Signs this validator's `block`, and begins to send it.
     pub fn publish(
         &mut self,
-        (block, evidence): (Block, Vec<Certificate>),
+        (block, evidence, region_limit): (Block, Vec<Certificate>, Option<RegionLimit>),
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
@@ -153,6 +160,7 @@ impl Proposals {
             layout,
             transits: plan_transits(chain, context),
             absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
+            region_limit,
             evidence,
             signature: Default::default(),
             proofs: chain.collect_proofs(permit.view - 1, VerifiedProposal::MAX_ATTACHED_VIEWS),
@@ -172,8 +180,10 @@ impl Proposals {
         for block in self.assemblies.values().rev().filter_map(|assembly| assembly.block.as_ref()) {
             chain.insert_block(block);
         }
-        let first_key = (chain.get_view() - 1, ValidatorIndex(0));
-        for (_, assembly) in self.assemblies.extract_if(..first_key, |_, _| true) {
+        self.first_view = self.get_first_view(chain);
+        for (_, assembly) in self.assemblies.extract_if(..(self.first_view, ValidatorIndex(0)), |_, _| true) {
+            assembly.record_spread(&mut self.spreads);
+            self.is_link_slow = self.spreads.get_usual_spread_us() > context.timeouts.local_us;
             self.max_amplification = self.max_amplification.max(assembly.get_amplification().unwrap_or(0.0));
         }
     }
@@ -183,12 +193,26 @@ impl Proposals {
         self.assemblies.values().any(|assembly| assembly.is_missed_by(chain) && !assembly.has_wrong_parity())
     }
 
+    /// Whether the stripes of such a block are not yet late for this validator's link.
+    pub fn poll_arrival(&self, chain: &Chain, timers: &mut Timers) -> bool {
+        self.assemblies
+            .values()
+            .any(|assembly| assembly.is_missed_by(chain) && !timers.poll(assembly.get_expected_end_us()))
+    }
+
+    /// The oldest view whose stripes are still taken. Over a slow link, the proofs of later views overtake them.
+    pub fn get_first_view(&self, chain: &Chain) -> View {
+        self.first_view.max(chain.get_view().saturating_sub(if self.is_link_slow { 3 } else { 1 }))
+    }
+
     /// Announces complete bodies, and pulls the overdue stripes of the current view on and of proven blocks.
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        // On a slow link, a pull would only compete with the catch-up that fetches the block anyway.
+        let is_fetched = chain.get_windows().is_lagging() && self.is_link_slow;
         for (key, assembly) in &mut self.assemblies {
             assembly.poll_sending(context, outbox);
             assembly.announce_body(context, outbox);
-            if key.0 >= chain.get_view() || assembly.is_missed_by(chain) {
+            if !is_fetched && (key.0 >= chain.get_view() || assembly.is_missed_by(chain)) {
                 assembly.pull_missing(context, outbox);
             }
         }

@@ -3,6 +3,8 @@
 //! A stripe is requested only from a peer that has announced it, and from one peer at a time. So a request never goes
 //! to a peer that is silent or still waiting, and none is made while all are slow.
 
+use std::collections::VecDeque;
+
 use tiercert_types::ValidatorIndex;
 
 use super::tree::Tree;
@@ -11,6 +13,37 @@ use crate::{
     message::Message,
     overlay::{backoff::Backoff, outbox::Outbox},
 };
+
+/// The sizes of the latest bodies, and the times over which their stripes arrived.
+#[derive(Default)]
+pub struct SpreadHistory(VecDeque<(u64, u64)>);
+
+impl SpreadHistory {
+    const LENGTH: usize = 5;
+    /// The spread of a small body is mostly jitter, so it is scaled by at most this factor.
+    const MAX_GROWTH: u64 = 4;
+
+    pub fn record_spread(&mut self, body_bytes: u32, pulls: &Pulls) {
+        if pulls.arrivals_us.len() > 1 {
+            self.0.truncate(Self::LENGTH - 1);
+            self.0.push_front((body_bytes.max(1).into(), pulls.measure_spread_us()));
+        }
+    }
+
+    pub fn get_usual_spread_us(&self) -> u64 {
+        self.0.front().map_or(0, |&(body_bytes, _)| self.predict_spread_us(body_bytes as u32))
+    }
+
+    /// The median, so that one proposer cannot delay the repair of the next blocks.
+    pub fn predict_spread_us(&self, body_bytes: u32) -> u64 {
+        let scale_spread = |&(bytes, spread_us): &(u64, u64)| {
+            spread_us * u64::from(body_bytes).min(Self::MAX_GROWTH * bytes) / bytes
+        };
+        let mut spreads_us: Vec<u64> = self.0.iter().map(scale_spread).collect();
+        spreads_us.sort_unstable();
+        spreads_us.get(spreads_us.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    }
+}
 
 struct Source {
     peer: ValidatorIndex,
@@ -23,6 +56,7 @@ struct Source {
 pub struct Pulls {
     /// When the first message of the proposal arrived.
     pub started_at_us: u64,
+    expected_spread_us: u64,
     /// Each time from then at which a relay delivered or announced a new data stripe.
     arrivals_us: Vec<u64>,
     arrived: StripeSet,
@@ -36,10 +70,11 @@ pub struct Pulls {
 }
 
 impl Pulls {
-    pub fn new(now_us: u64) -> Self {
+    pub fn new(expected_spread_us: u64, now_us: u64) -> Self {
         let (sources, answer_backoffs, query_backoff) = Default::default();
         Self {
             started_at_us: now_us,
+            expected_spread_us,
             arrivals_us: Vec::new(),
             arrived: StripeSet::default(),
             sources,
@@ -73,16 +108,26 @@ impl Pulls {
 
     /// How long the stripes of this block have taken so far, which is long where links or hosts are slow. It follows
     /// from the median, so that a few late relays do not prolong it.
-    fn get_spread_us(&self) -> u64 {
+    fn measure_spread_us(&self) -> u64 {
         self.arrivals_us
             .get(self.arrivals_us.len().saturating_sub(1) / 2)
             .map_or(0, |median_us| 2 * median_us)
     }
 
+    /// The first stripes say nothing of the rate, so the spread of earlier blocks counts too.
+    fn get_spread_us(&self) -> u64 {
+        self.measure_spread_us().max(self.expected_spread_us)
+    }
+
+    /// Until then, the rate of earlier blocks explains why stripes are missing.
+    pub fn get_expected_end_us(&self) -> u64 {
+        self.started_at_us + 4 * self.expected_spread_us
+    }
+
     /// The time at which a missing stripe trails the others by their spread and `quarter_count` quarters of `local_us`.
     pub fn get_overdue_us(&self, quarter_count: u64, tree: &Tree) -> u64 {
         self.started_at_us
-            + 2 * self.get_spread_us().min(tree.context.timeouts.pull_us)
+            + 2 * self.get_spread_us().min(tree.context.timeouts.pull_us.max(self.expected_spread_us))
             + quarter_count * tree.context.timeouts.local_us / 4
     }
 

@@ -12,7 +12,7 @@ use tiercert_types::{
 };
 
 use super::{
-    admission::compute_window,
+    admission::{Claims, Window, compute_quota, compute_window},
     arrivals::Arrivals,
     batching::BlockRate,
     capacity::Capacity,
@@ -20,12 +20,13 @@ use super::{
     offers::{Forecast, Offers},
     pool::{Entry, Offer, PendingIds, Pool, select_entries},
     proposals::{Arrival, Proposals},
+    region_limits::{RegionLimits, report_limit},
     usage::{BlockUsage, Usage},
 };
 use crate::{
     chain::Chain,
     config::Config,
-    message::Hop,
+    message::{Hop, RegionLimit},
     overlay::{context::Context, outbox::Outbox},
     timeouts::Timeouts,
 };
@@ -40,6 +41,10 @@ pub struct Transactions {
     pool: Pool,
     pub arrivals: Arrivals,
     capacity: Capacity,
+    pub region_limits: RegionLimits,
+    pub claims: Claims,
+    /// The monotonic time until which the last refusal shows an overload.
+    overloaded_until_us: u64,
     usage: Usage,
     /// The current view, and the monotonic time at which it was entered.
     entered: (View, u64),
@@ -53,6 +58,9 @@ impl Transactions {
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),
             capacity: Capacity::new(&config),
+            region_limits: RegionLimits::default(),
+            claims: Claims::default(),
+            overloaded_until_us: 0,
             usage: Usage::new(Timeouts::new(&config)),
             entered: Default::default(),
             forwarding: Forwarding::default(),
@@ -65,13 +73,33 @@ impl Transactions {
         self.pool.get_length()
     }
 
+    pub fn find_region_limit(&self, context: &Context) -> Option<RegionLimit> {
+        self.region_limits.find_limit(&self.capacity, context)
+    }
+
+    fn apply_region_limit(&self, limit: usize) -> usize {
+        self.region_limits.apply_proposed_limit(limit, &self.capacity)
+    }
+
     /// The backlog up to which a transaction of `size` bytes is accepted.
-    fn compute_window(&self, size: usize, lifetime_us: u64) -> usize {
+    fn compute_window(&self, size: usize, lifetime_us: u64, context: &Context) -> Window {
         let delivered_bytes = self.usage.get_peak_bytes(|block| block.body_bytes);
         let used_bytes = delivered_bytes.max(self.arrivals.latest_body_bytes);
         let max_bytes = self.config.slots.get_max_transaction_count().saturating_mul(size);
-        let limit = self.capacity.predict_limit().max(delivered_bytes).min(max_bytes);
-        compute_window(&self.usage, (limit, used_bytes), lifetime_us, self.config.validator_count)
+        let [limit, mut shared_limit] = [self.capacity.predict_limit(), self.capacity.predict_shared_limit()]
+            .map(|limit| {
+                self.apply_region_limit(used_bytes.clamp(limit, 2 * limit))
+                    .max(delivered_bytes)
+                    .min(max_bytes)
+            });
+        // Under overload, the parts that all validators expect add up to more than a block.
+        if context.now.monotonic_us < self.overloaded_until_us
+            && let Some(mean_bytes) = self.usage.get_saturated_bytes()
+        {
+            shared_limit = shared_limit.min(mean_bytes * 3 / 4);
+        }
+        let counts = (self.config.validator_count, self.claims.estimate_claimant_count(context));
+        compute_window(&self.usage, ([limit, shared_limit], used_bytes), lifetime_us, counts)
     }
 
     /// Accepts a client's transaction, at a validator that is ready.
@@ -93,11 +121,16 @@ impl Transactions {
         // The last block of the memory is for clients with less than an equal part of the backlog.
         let is_heavy = backlog.client_bytes * backlog.client_count >= backlog.total_bytes;
         let max_bytes = (POOL_BLOCK_COUNT - usize::from(is_heavy)) * config.parameters.max_block_bytes;
+        let window = self.compute_window(size, lifetime_us, context);
         if self.pool.get_bytes(config.index) >= max_bytes
             || chain.get_windows().is_backlog_full()
-            || !backlog.has_room(size, self.compute_window(size, lifetime_us))
+            || !backlog.has_room(size, window.total_bytes)
         {
+            self.overloaded_until_us = context.get_deadline_us(2 * context.timeouts.inclusion_us);
             return Err(Refusal::Overloaded);
+        }
+        if backlog.total_bytes > window.unclaimed_bytes {
+            self.claims.make_own_claim(context);
         }
         let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
         let entry = Entry::new(id, transaction, (config.index, client.0), clock_us);
@@ -112,7 +145,7 @@ impl Transactions {
 
     /// Likewise for a submission.
     pub fn defers_submissions(&self) -> bool {
-        self.forwarding.has_unsent() && self.pool.has_local_entries()
+        self.forwarding.has_unsent() && self.pool.has_local_entries() && !self.claims.is_own_due
     }
 
     pub fn handle_transactions(
@@ -155,7 +188,8 @@ impl Transactions {
             usage.local_bytes += if entry.sender == self.config.index { size } else { 0 };
             usage.offered_bytes += if matches!(entry.offer, Some(Offer::Sent(..))) { size } else { 0 };
         }
-        self.usage.record_block(usage, self.capacity.get_limit(), context.now.monotonic_us);
+        let limit = self.apply_region_limit(self.capacity.get_limit());
+        self.usage.record_block(usage, limit, context.now.monotonic_us);
     }
 
     /// Removes the transactions of the final `block`, the expired ones, and old ones of other validators.
@@ -196,7 +230,11 @@ impl Transactions {
             true => topology.shards[topology.get_shard(sender)].members.len(),
             false => 1,
         };
-        let mut entries = select_entries(eligible, self.capacity.get_own_limit(), get_weight);
+        let mut entries = select_entries(
+            eligible,
+            self.region_limits.compute_own_limit(&self.capacity, context),
+            get_weight,
+        );
         let mut body_bytes = 0;
         let fitting = entries.iter().take_while(|(_, entry)| {
             body_bytes += entry.transaction.get_encoded_size();
@@ -221,10 +259,31 @@ impl Transactions {
         while let Some(delivery) = self.arrivals.take_delivery(due_at_us, proposals, chain, context) {
             self.capacity.record_delivery(delivery, self.arrivals.get_vote_round_us());
         }
+        self.claims.send_own_claim(context, outbox);
+        proposals
+            .iter_proposals(view - 1)
+            .chain(proposals.iter_proposals(view))
+            .for_each(|proposal| self.region_limits.record_proposal(proposal));
+        let limit = self.apply_region_limit(self.capacity.predict_next_limit());
         self.record_usage(&chain.get_latest().block, context);
-        let Self { config, pool, arrivals, capacity, usage, entered, forwarding, offers } = self;
+        let Self {
+            config,
+            pool,
+            arrivals,
+            capacity,
+            region_limits,
+            claims,
+            usage,
+            entered,
+            forwarding,
+            offers,
+            ..
+        } = self;
         if entered.0 != view {
             *entered = (view, now_us);
+            if let Some(link_limit) = capacity.get_link_limit() {
+                report_limit(link_limit, chain, context, outbox);
+            }
         }
         if pool.get_length() == 0 && !offers.has_due() {
             return;
@@ -239,7 +298,7 @@ impl Transactions {
         let sealed_at_us = slot_us.max(now_us.saturating_sub(timeouts.delay_us));
         let forecast = Forecast { open_view, sealed_at_us, period_us };
         // The network has just delivered those blocks, even if they reached this validator late.
-        let limit = capacity.get_limit().max(usage.get_peak_bytes(|block| block.body_bytes));
+        let limit = usage.get_peak_bytes(|block| block.body_bytes).clamp(limit, 2 * limit);
         let rate = BlockRate { limit, period_us: period_us.min(timeouts.body_us) };
 
         let clock_us = usage.get_inclusion_clock_us(now_us);
@@ -252,7 +311,9 @@ impl Transactions {
             && proposals.get_arrival(view) == Arrival::Nothing
             && outbox.timers.poll(slot_us.max(entered.1) + timeouts.hedge_us * 2 / 3);
         offers.scan_entries(open_view + u64::from(is_overdue), pool, &pending_ids, chain);
-        let remote_bytes = usage.get_peak_bytes(|block| block.body_bytes - block.offered_bytes);
-        offers.send_due((rate, remote_bytes, forecast), pool, chain, context, outbox);
+        let quota = compute_quota(usage, limit, claims.estimate_claimant_count(context), config);
+        let get_quota =
+            |proposer| quota.div_ceil(region_limits.get_size_divisor(config.topology.get_region(proposer)));
+        offers.send_due((get_quota, rate.period_us, forecast), pool, chain, context, outbox);
     }
 }

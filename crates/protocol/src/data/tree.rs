@@ -7,7 +7,7 @@
 //!
 //! A validator's own role decides what it passes on, and no message does. Parity stripes end at the regions' relays.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use tiercert_types::ValidatorIndex;
 
@@ -113,15 +113,13 @@ impl<'a> Tree<'a> {
         topology.get_cell(peer) == self.cell && topology.is_host_cell(self.cell)
     }
 
-    /// The other members of this validator's cell that need the block. Its repairers come first, so that a relay with
-    /// a slow link does not look to them like one that has failed.
+    /// The other members of this validator's cell that need the block. Each relay counts down from itself, so that few
+    /// send to one member's link at a time. Counting up would align relays that get their stripes one after another.
     pub fn list_members(&self) -> Vec<ValidatorIndex> {
-        let (config, repairers) = (&self.context.config, self.get_cell_repairers());
+        let config = &self.context.config;
         let mut members = config.topology.cells[self.cell].members.clone();
         members.retain(|member| ![config.index, self.proposal.header.get_proposer()].contains(member));
-        members.sort_by_cached_key(|member| {
-            repairers.iter().position(|other| other == member).unwrap_or(usize::MAX)
-        });
+        members.sort_unstable_by_key(|&member| (member > config.index, Reverse(member)));
         members
     }
 

@@ -23,13 +23,18 @@ pub struct Upload {
 }
 
 impl Upload {
-    pub fn new(layout: &StripeLayout) -> Self {
+    /// The proposer is one of `region_size` relays, and passes its own stripes on to the other regions without an
+    /// acknowledgement. The window leaves room for those.
+    pub fn new(layout: &StripeLayout, region_size: usize, region_count: usize) -> Self {
+        let peer_count = (region_size - 1).max(1);
         let stripe_count = layout.hashes.len();
         let window_count = match layout.is_copied() {
             true => stripe_count,
             false => (WINDOW_BYTES / layout.get_stripe_bytes())
                 .min(layout.get_data_count())
-                .max(MIN_WINDOW_STRIPE_COUNT * layout.count_segments()),
+                .max(MIN_WINDOW_STRIPE_COUNT * layout.count_segments())
+                .saturating_mul(peer_count)
+                .div_ceil(peer_count + region_count - 1),
         };
         Self {
             stripe_count,
@@ -80,7 +85,7 @@ mod tests {
     #[test]
     fn acknowledgements_and_timeouts_move_the_window() {
         let (layout, _) = StripeLayout::encode(&vec![1; 1 << 20].into(), &Parameters::default(), 100);
-        let (mut upload, mut timers) = (Upload::new(&layout), Timers::new(Time::default()));
+        let (mut upload, mut timers) = (Upload::new(&layout, 100, 3), Timers::new(Time::default()));
         let mut release = |acknowledged: &[usize], now_us| {
             upload.acknowledge(acknowledged.iter().copied().collect());
             Vec::from_iter(upload.release_stripes(100, now_us, &mut timers).iter())

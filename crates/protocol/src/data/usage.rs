@@ -28,12 +28,13 @@ pub struct Usage {
     blocks: VecDeque<BlockUsage>,
     /// The monotonic time at which the latest block was recorded, and the inclusion clock at that time.
     recorded_at_us: (u64, u64),
-    is_full: bool,
+    /// The size of a full block at that time.
+    latest_limit: usize,
 }
 
 impl Usage {
     pub fn new(timeouts: Timeouts) -> Self {
-        Self { timeouts, blocks: VecDeque::new(), recorded_at_us: (0, 0), is_full: false }
+        Self { timeouts, blocks: VecDeque::new(), recorded_at_us: (0, 0), latest_limit: usize::MAX }
     }
 
     pub fn is_new(&self, slot: Slot) -> bool {
@@ -44,7 +45,7 @@ impl Usage {
     pub fn record_block(&mut self, block: BlockUsage, limit: usize, now_us: u64) {
         self.recorded_at_us = (now_us, self.get_inclusion_clock_us(now_us));
         self.blocks.truncate(BLOCK_COUNT - 1);
-        self.is_full = block.body_bytes >= limit / 2;
+        self.latest_limit = limit;
         self.blocks.push_front(block);
     }
 
@@ -53,7 +54,8 @@ impl Usage {
     pub fn get_inclusion_clock_us(&self, now_us: u64) -> u64 {
         let view_us = self.timeouts.block_interval_us.max(3 * self.timeouts.delay_us);
         let elapsed_us = (now_us - self.recorded_at_us.0).min(view_us);
-        self.recorded_at_us.1 + elapsed_us / if self.is_full { FULL_BLOCK_SLOWDOWN } else { 1 }
+        let is_full = self.blocks.front().is_some_and(|block| block.body_bytes >= self.latest_limit / 2);
+        self.recorded_at_us.1 + elapsed_us / if is_full { FULL_BLOCK_SLOWDOWN } else { 1 }
     }
 
     /// The expected time between two blocks.
@@ -71,7 +73,21 @@ impl Usage {
     /// The bytes that this validator's clients can expect in a block of `limit` bytes.
     pub fn scale_local_part(&self, limit: usize) -> usize {
         let local_bytes: usize = self.blocks.iter().map(|block| block.local_bytes).sum();
-        let body_bytes: usize = self.blocks.iter().map(|block| block.body_bytes).sum();
-        limit * (local_bytes + IDLE_BYTES.saturating_sub(body_bytes)) / body_bytes.max(IDLE_BYTES)
+        limit * local_bytes / self.sum_body_bytes().max(IDLE_BYTES)
+    }
+
+    /// The part of such a block about which the latest ones say nothing.
+    pub fn scale_idle_part(&self, limit: usize) -> usize {
+        limit * IDLE_BYTES.saturating_sub(self.sum_body_bytes()) / IDLE_BYTES
+    }
+
+    /// The mean size of the latest blocks, if they were nearly full.
+    pub fn get_saturated_bytes(&self) -> Option<usize> {
+        Some(self.sum_body_bytes() / BLOCK_COUNT)
+            .filter(|&mean_bytes| mean_bytes >= self.latest_limit / 4 * 3)
+    }
+
+    fn sum_body_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.body_bytes).sum()
     }
 }

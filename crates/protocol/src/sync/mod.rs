@@ -88,11 +88,17 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         self.neighbours.announce_to_children(chain, log, context, outbox);
-        self.history.poll(self.pending.source, &mut self.neighbours, chain, context, outbox);
+        // A fetched copy would halve the rate that is left for the next block.
+        let awaits_stripes = status.is_arriving && !chain.get_windows().is_lagging();
+        if !awaits_stripes {
+            self.history.poll(self.pending.source, &mut self.neighbours, chain, context, outbox);
+        }
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
             self.repair.poll(&mut self.neighbours, chain, context, outbox);
         }
-        self.pending.pull_blocks(status, !self.history.is_expecting_blocks(chain), chain, context, outbox);
+        let awaits_history = self.history.is_expecting_blocks(chain)
+            || (status.is_link_slow && chain.get_highest_saved() > chain.get_preliminary_height());
+        self.pending.pull_blocks(status, !(awaits_stripes || awaits_history), chain, context, outbox);
         self.pending.pull_certificates(status, chain, context, outbox)
     }
 }

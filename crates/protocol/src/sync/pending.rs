@@ -60,6 +60,9 @@ pub struct ViewStatus {
     pub has_proposal: bool,
     /// Whether the stripes of a proven block are being pulled.
     pub is_assembling: bool,
+    /// Whether they are still expected from their relays, at the rate of a slow link.
+    pub is_arriving: bool,
+    pub is_link_slow: bool,
     pub proposal_time_us: u64,
     /// What keeps a proposal from being judged.
     pub missing: Option<Missing>,

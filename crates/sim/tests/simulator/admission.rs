@@ -15,7 +15,7 @@ fn build_regions(validator_count: usize, delays_ms: Vec<Vec<u64>>) -> Config {
     Config { delays_ms, ..config }
 }
 
-fn build_four_regions(validator_count: usize) -> Config {
+pub fn build_four_regions(validator_count: usize) -> Config {
     build_regions(validator_count, FOUR_REGION_DELAYS_MS.map(Vec::from).to_vec())
 }
 
@@ -77,18 +77,6 @@ fn check_steady_load(config: Config, mbit_s: u64, sender: Sender, duration_s: u6
         run.apply_load(senders, duration_s)?;
         run.finish_without_refusal(1500)
     });
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_16_mbit_s_on_links_of_100_in_four_regions() {
-    check_steady_load(build_four_regions(8), 100, Sender::new(0..8, 2_000_000, 8000..=8000), 30);
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_peak_load_on_links_of_100_mbit_s() {
-    check_steady_load(Config::new(48), 100, Sender::new(0..48, 2_620_000, 2000..=3000), 20);
 }
 
 #[test]

@@ -30,6 +30,7 @@ mod roles;
 mod seeds;
 mod shared_links;
 mod slow_clock;
+mod slow_links;
 mod slowness;
 mod small_hosts;
 mod small_regions;

@@ -13,6 +13,33 @@ use crate::{
 
 const VALIDATOR_COUNT: usize = 13;
 
+/// `mbit_s` has the link rate of each region.
+pub fn start_on_links<'a>(
+    trial: &'a mut Trial,
+    config: Config,
+    mbit_s: &[u64],
+    wide_area_path: Path,
+    excess_policy: ExcessPolicy,
+) -> Result<Run<'a>, Violation> {
+    let create_path = |&delay_ms: &u64| Path {
+        delay: Duration::from_micros(delay_ms * MILLISECOND + 100),
+        ..if delay_ms == 0 { Path::default() } else { wide_area_path }
+    };
+    let topology = Topology {
+        node_regions: config.regions.clone(),
+        paths: config.delays_ms.iter().map(|row| row.iter().map(create_path).collect()).collect(),
+        node_mbit_s: mbit_s.iter().map(|&rate| Some(rate as f64)).collect(),
+        excess_policy,
+        mtu: 1500,
+        congestion_control: String::new(),
+    };
+    let network = VirtualNetwork::new(topology, trial.rng.random());
+    let mut run = Run::start(trial, config, None)?;
+    run.simulation.network.packet_network = Some(network);
+    run.simulation.run_for(SECOND)?;
+    Ok(run)
+}
+
 /// Returns a run on links of 10 to 60 Mbit/s, and the bytes per second of the slowest.
 fn start_on_random_links(trial: &mut Trial) -> Result<(Run<'_>, u64), Violation> {
     let (config, random) = (Config::new(VALIDATOR_COUNT), &mut trial.rng);
@@ -22,10 +49,6 @@ fn start_on_random_links(trial: &mut Trial) -> Result<(Run<'_>, u64), Violation>
         reordering: Duration::from_millis(*[0, 1, 5].choose(random).unwrap()),
         ..Path::default()
     };
-    let create_path = |&delay_ms: &u64| Path {
-        delay: Duration::from_micros(delay_ms * MILLISECOND + 100),
-        ..if delay_ms == 0 { Path::default() } else { wide_area_path }
-    };
     let excess_policy = match *[None, Some(20), Some(50), Some(500)].choose(random).unwrap() {
         Some(queue_ms) => ExcessPolicy::Queue(Duration::from_millis(queue_ms)),
         None => ExcessPolicy::Policer { bucket_bytes: random.random_range(64_000..500_000) },
@@ -34,18 +57,7 @@ fn start_on_random_links(trial: &mut Trial) -> Result<(Run<'_>, u64), Violation>
         "{mbit_s:?} Mbit/s, {excess_policy:?}, loss {}, reordering {:?}",
         wide_area_path.loss_probability, wide_area_path.reordering
     );
-    let topology = Topology {
-        node_regions: config.regions.clone(),
-        paths: config.delays_ms.iter().map(|row| row.iter().map(create_path).collect()).collect(),
-        node_mbit_s: mbit_s.iter().map(|&rate| Some(rate as f64)).collect(),
-        excess_policy,
-        mtu: 1500,
-        congestion_control: String::new(),
-    };
-    let network = VirtualNetwork::new(topology, random.random());
-    let mut run = Run::start(trial, config, None)?;
-    run.simulation.network.packet_network = Some(network);
-    run.simulation.run_for(SECOND)?;
+    let run = start_on_links(trial, config, &mbit_s, wide_area_path, excess_policy)?;
     Ok((run, mbit_s.iter().min().unwrap() * 125_000))
 }
 

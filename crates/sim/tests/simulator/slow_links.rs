@@ -1,0 +1,105 @@
+//! Loads on slow links with short queues, at packet level.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tiercert_network::testing::{ExcessPolicy, Path};
+use tiercert_protocol::Message;
+use tiercert_sim::{Config, Violation};
+
+use crate::{
+    admission::build_four_regions,
+    load::*,
+    packets::start_on_links,
+    support::to_index,
+    trials::{Trial, run_trials},
+};
+
+/// `mbit_s` has the link rate of each region.
+fn start_run<'a>(trial: &'a mut Trial, config: Config, mbit_s: &[u64]) -> Result<Run<'a>, Violation> {
+    let path = Path { jitter: Duration::from_millis(2), loss_probability: 0.001, ..Path::default() };
+    start_on_links(trial, config, mbit_s, path, ExcessPolicy::Queue(Duration::from_millis(50)))
+}
+
+/// Measures on links of 100 Mbit/s, after a warm-up of 10 s.
+fn check_fitting_load(config: Config, bytes_per_second: u64) {
+    run_trials(get_seed_count() / 2, |trial| {
+        let senders = [Sender::new(0..config.regions.len(), bytes_per_second, 8000..=8000)];
+        let mut run = start_run(trial, config.clone(), &[100; 4])?;
+        run.apply_load(&senders, 10)?;
+        run.submissions.clear();
+        run.apply_load(&senders, 20)?;
+        run.finish_without_refusal(1500)
+    });
+}
+
+#[test]
+fn links_of_100_mbit_s_carry_16_in_four_small_regions() {
+    check_fitting_load(build_four_regions(8), 2_000_000);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_peak_load_on_links_of_100_mbit_s() {
+    check_fitting_load(Config::new(48), 2_620_000);
+}
+
+/// The overload of `sender` follows a tenth of it.
+fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = start_run(trial, config.clone(), mbit_s)?;
+        let light =
+            Sender::new(sender.entries.clone(), sender.bytes_per_second / 10, sender.payload_bytes.clone());
+        run.apply_load(&[light], 6)?;
+        run.apply_load(std::slice::from_ref(&sender), 20)?;
+        run.check_finality(&sender.entries)?;
+        let unready_count = run.finish()?[0].unready_count;
+        run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn slow_region_that_no_quorum_needs_keeps_up() {
+    check_overload(build_four_regions(16), &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
+}
+
+#[test]
+fn first_full_blocks_do_not_stall_links_of_5_mbit_s() {
+    check_overload(Config::new(13), &[5; 3], Sender::new(0..13, 250_000, SMALL_BYTES));
+}
+
+/// Half of a region has no effect, and a whole one leaves blocks of 150 KiB.
+#[test]
+fn false_reports_of_a_slow_region_have_a_bounded_effect() {
+    for (byzantine, bytes_per_second) in [(&[3, 7][..], 1_500_000), (&[3, 7, 11, 15], 200_000)] {
+        run_trials(get_seed_count() / 2, |trial| {
+            let byzantine = Vec::from_iter(byzantine.iter().copied().map(to_index));
+            let mut run =
+                Run::start(trial, Config { byzantine: byzantine.clone(), ..build_four_regions(16) }, None)?;
+            for _ in 0..15 {
+                for (&sender, process) in
+                    byzantine.iter().flat_map(|sender| (0..16).map(move |other| (sender, other)))
+                {
+                    run.simulation.inject_message(sender, process, Message::BlockLimit { body_bytes: 0 });
+                }
+                run.apply_load(&[Sender::new(0..3, bytes_per_second, 2000..=3000)], 1)?;
+            }
+            run.finish_without_refusal(3000)
+        });
+    }
+}
+
+/// Each batch alone would be accepted whole. Together they are twice what the links carry within the lifetime.
+#[test]
+fn simultaneous_batches_at_all_idle_validators_do_not_expire() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = start_run(trial, Config::new(24), &[40; 3])?;
+        let sender = Sender::new(0..24, 0, MEDIUM_BYTES);
+        for _ in 0..24 * 130 {
+            run.submit(0, &sender, 10_000);
+            run.simulation.run_for(run.trial.rng.random_range(0..40))?;
+        }
+        run.finish().map(drop)
+    });
+}
