@@ -184,12 +184,7 @@ impl Campaign {
         self.simulation.drop_traffic(&[victim], &all, &withheld, 6 * SECOND);
         // Most saved certificates then need the store vote of `victim`.
         let others = self.list_processes(|_, process| process != victim);
-        self.simulation.drop_traffic(
-            &others[self.fault_bound..],
-            &all,
-            &[Traffic::StoreVotes, Traffic::SavedCertificates],
-            6 * SECOND,
-        );
+        self.simulation.drop_traffic(&others, &others, &[Traffic::StoreVotes], 17 * SECOND);
         self.run_for(5 * SECOND)?;
         if !self.is_within_fault_bound(victim) {
             return Ok(());
