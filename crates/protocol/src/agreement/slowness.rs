@@ -3,7 +3,7 @@
 //! A sample is the time from the start of a view until a block of that view or a later one is final. The slack follows
 //! the latest samples, up and down. Faulty proposers choose the samples of their own views, and no validator can tell
 //! those from a slow network. So the slack is *confirmed* only as far as nearly all recent views were slow, some of which
-//! have correct proposers. The rest is paid from a budget that only a final block renews, which bounds its share of a gap.
+//! have correct proposers. The rest is paid from a budget of one view timeout, which only a final block renews.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -16,8 +16,6 @@ use crate::timeouts::Timeouts;
 const WINDOW_SAMPLE_COUNT: usize = 9;
 /// The highest of this many samples counts before it is confirmed. They span the views that finality lags behind.
 const LATEST_SAMPLE_COUNT: usize = 3;
-/// The budget for unconfirmed slack, relative to the longest timeout.
-const BUDGET_PERCENTAGE: u64 = 150;
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 48;
 /// Covers the distance from the low quantile to the slowest views.
@@ -61,7 +59,7 @@ impl Slowness {
         let latency_us =
             latest.map(|sample| sample.latency_us.min(now_us.saturating_sub(sample.start_us))).max();
         let confirmed_us = self.get_confirmed_slack_us(timeout_us);
-        let budget_us = (timeouts.view_us * BUDGET_PERCENTAGE / 100).saturating_sub(self.spent_us);
+        let budget_us = timeouts.view_us.saturating_sub(self.spent_us);
         compute_slack_us(latency_us.unwrap_or(0), timeouts).clamp(confirmed_us, confirmed_us + budget_us)
     }
 
@@ -158,7 +156,7 @@ mod tests {
         let get_slack_ms =
             |slowness: &Slowness| slowness.get_slack_us(timeouts.view_us, 5_000_000, &timeouts) / 1000;
         assert_eq!(get_slack_ms(&slowness), 0);
-        for expected_ms in [2250, 1250, 250, 0] {
+        for expected_ms in [1500, 500, 0] {
             record_views(&mut slowness, 1, None, 0);
             assert_eq!(get_slack_ms(&slowness), expected_ms);
             slowness.record_wait(timeouts.view_us + 1_000_000, timeouts.view_us);
