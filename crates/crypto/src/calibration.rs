@@ -22,6 +22,8 @@ const SAMPLED_SHARE_COUNT: usize = 300;
 const MAX_SAMPLE_COUNT: usize = 1500;
 /// The first sample on a core fills its caches.
 const SAMPLES_PER_CORE: usize = 4;
+/// Most cores stay idle during a calibration, so that its threads do not slow each other.
+const CORES_PER_THREAD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
@@ -45,7 +47,7 @@ pub fn get_thread_cpu_time() -> Duration {
 }
 
 /// Returns the thread CPU time, in milliseconds, of the decoding, the subgroup check, the pairing check and the
-/// scalar multiplication of `share_width` points. It takes 0.3 s for each point, and at most 1.5 s.
+/// scalar multiplication of `share_width` points. It takes 0.3 s of CPU time for each point, and at most 1.5 s.
 ///
 /// The points of a share have no work in common, so a sample is one point, which is short enough to often run
 /// undisturbed. The fastest sample counts: load on the machine only adds time, and would lead to a narrower share.
@@ -64,13 +66,21 @@ pub fn measure_share_cost(share_width: usize) -> f64 {
         (get_thread_cpu_time() - start).as_secs_f64() * 1e3
     };
     let visit_count = (SAMPLED_SHARE_COUNT * share_width).min(MAX_SAMPLE_COUNT) / SAMPLES_PER_CORE;
-    let find_fastest_ms = || {
-        let samples = rotate_over_cores().take(visit_count).flat_map(|()| [(); SAMPLES_PER_CORE]);
+    let thread_count =
+        thread::available_parallelism().map_or(1, |count| count.get() / CORES_PER_THREAD).max(1);
+    let find_fastest_ms = &|thread_index: usize| {
+        // The odd stride keeps the threads off each other's siblings, which are adjacent or half of the cores apart.
+        let visits = rotate_over_cores().skip(thread_index * (CORES_PER_THREAD + 1));
+        let samples = visits.take(visit_count.div_ceil(thread_count)).flat_map(|()| [(); SAMPLES_PER_CORE]);
         samples.map(|()| measure_point()).fold(f64::INFINITY, f64::min)
     };
-    // A separate thread leaves the caller's affinity as it is.
-    share_width as f64
-        * thread::scope(|scope| scope.spawn(find_fastest_ms).join().expect("a sample does not panic"))
+    // Separate threads leave the caller's affinity as it is.
+    thread::scope(|scope| {
+        let threads =
+            Vec::from_iter((0..thread_count).map(|index| scope.spawn(move || find_fastest_ms(index))));
+        let results_ms = threads.into_iter().map(|thread| thread.join().expect("a sample does not panic"));
+        share_width as f64 * results_ms.fold(f64::INFINITY, f64::min)
+    })
 }
 
 /// Each step moves the calling thread to the next core that it may use.
