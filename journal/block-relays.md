@@ -121,7 +121,8 @@ as one slot later. With 12 such validators, the slowest round fell from 800 ms (
 | One arrival does not count as a spread of 0 | 0 in 60 | 1, in 3 of 40 |
 | Up to two stripes are pushed | 0 in 60 | 1, in 1 of 60 |
 
-The tests run the first 8 seeds, as before. I did not trace the pull of the remaining seed. The urgent timeout of 4.7 ms is close to the simulated jitter of three hops.
+The tests run the first 8 seeds, as before. In the remaining seed, the parity stripe trails the data by over 4.7 ms, so a repairer lacks two stripes and pulls once.
+Making the cells' relays wait 4.7 ms longer left that seed as it was, and I dropped it.
 The push costs a region six stripes a block, and at most four more for each cell. Pushing to relays that are also repairers failed the checker's
 bound on the senders of a stripe, since those hear from all other repairers.
 
