@@ -96,7 +96,7 @@ impl Transactions {
         if context.now.monotonic_us < self.overloaded_until_us
             && let Some(mean_bytes) = self.usage.get_saturated_bytes()
         {
-            shared_limit = shared_limit.min(mean_bytes * 3 / 4);
+            shared_limit = shared_limit.min(mean_bytes * 5 / 8);
         }
         let counts = (self.config.validator_count, self.claims.estimate_claimant_count(context));
         compute_window(&self.usage, ([limit, shared_limit], used_bytes), lifetime_us, counts)
