@@ -22,6 +22,8 @@ use crate::{
 
 /// The most requests that are not overdue. The transport's receive buffers hold their answers.
 pub const MAX_REQUEST_COUNT: usize = 4;
+/// A peer of this host is slow if one answer takes this many times `pull_us`: 2.4 s, or about 1 MB/s.
+const SLOW_HOST_PULL_COUNT: u64 = 16;
 const MAX_TIMEOUT_US: u64 = 60_000_000;
 const MAX_BACKOFF_LEVEL: u32 = 16;
 
@@ -283,6 +285,15 @@ impl Transfers {
         source.into_iter().chain(responsive).chain(signer).chain(others).find(|&peer| self.is_idle(peer))
     }
 
+    /// Whether a peer of this host is so slow that other hosts are asked too.
+    fn is_host_slow(&self, context: &Context, timers: &mut Timers) -> bool {
+        self.requests.iter().any(|request| {
+            !request.is_overdue
+                && context.config.shares_host(request.peer)
+                && timers.poll(request.sent_at_us + SLOW_HOST_PULL_COUNT * context.timeouts.pull_us)
+        })
+    }
+
     /// Requests `heights`, as far as the peer stores them. Returns the last requested one, unless no peer is available.
     pub fn send_request(
         &mut self,
@@ -293,7 +304,9 @@ impl Transfers {
         outbox: &mut Outbox,
     ) -> Option<Height> {
         let (peer, stored_height) = match self.select_holder(holders, context) {
-            None if !holders.is_exclusive => (self.select_other_peer(other_peers, context)?, Height::MAX),
+            None if !holders.is_exclusive || self.is_host_slow(context, &mut outbox.timers) => {
+                (self.select_other_peer(other_peers, context)?, Height::MAX)
+            }
             holder => holder?,
         };
         let (from_height, last_height) = (*heights.start(), stored_height.min(*heights.end()));
