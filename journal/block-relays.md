@@ -128,3 +128,22 @@ bound on the senders of a stripe, since those hear from all other repairers.
 
 If all 96 validators that ever relay the first 8 stripes withhold in *every* role, 400 validators settle at 433 ms. Nothing replaces a lane's member
 before its term ends. With only those lanes silent, the slowest round is 270 ms.
+
+## Large blocks when a third of the relays fail
+
+Each region loses a third of the stripes that it gets, so the second holds 11 of 24 and needs 16. The regions then pull in turn, and the last one asks
+across the longest link. In the simulator a block of 1.2 MB took 750 to 1,080 ms to reach all, the timeout for a partial proposal is 750, and with exactly t validators one
+skip vote costs the view its certificate. That caused the long rounds of `silent-f` and `offline-f`. Lanes without absent validators now leave only the
+first such block, and withholders, who are not absent.
+
+I tried two further changes together: a repairer that lost a sixth of a large body pushes it to the next region, and a member pulls at once from its own host.
+
+| Slowest round in ms, and refusals | Without | With both | Also 1,500 ms for a partial proposal |
+|---|---|---|---|
+| Simulated, 313 validators, the 4 of 10 seeds that differ | 1,412; 2,063; 2,060; 1,554 | 975; 1,462; 1,669; 1,593 | |
+| `silent-f` on 24 machines, one run each | 1,708; none | 1,074; none | 2,291; none |
+| `offline-f` | 1,454; 945 | 3,303; 11,245 | 2,377; 1,005 |
+| `byzantine` | 2,200; 30,483 | 2,841; 14,411 | |
+
+They are not in the code, because the real runs vary more than the variants do, and their cost on slow links is not measured. The push is the most
+promising: the rounds under withholding took 0.5 to 1.2 s, against 0.7 to 1.5.

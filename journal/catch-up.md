@@ -45,6 +45,10 @@ block, which all 21 then fetch too. Near the tip a block was even fetched twice,
 | A root that rotates with time | Not built. On a slow link, the open requests of former roots add up |
 | **Ask the host and six of the region who stores the block. Those that are behind form a binary tree** | Chosen. The root changes only after a term without a gain on the chain, which also replaces one that sends a block now and then |
 
+With a fixed term of 2 s, a congested link made every new root fail in turn, since its blocks waited behind those of the last: 7 of 8 seeds with two
+withholders on the host were still behind after 12 s. With a term that doubles, 1 of 16 was. The seed campaign then found validators that used only one
+slow peer of their host while other links were idle. After 2.4 s for one answer they now ask other hosts too.
+
 A faulty validator can cost its own host a term in each catch-up, and more if it keeps the gain small. That is accepted, since a machine has one operator.
 
 The repair had its own timeout of 150 ms, and sent every other repetition to any region. It now uses the requests of the catch-up. With their
