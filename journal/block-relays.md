@@ -120,10 +120,12 @@ as one slot later. With 12 such validators, the slowest round fell from 800 ms (
 | No urgent pull while stripes still arrive; a stripe from the proposer does not prove its relay | 0 in 40 | 2, in 7 of 40 |
 | One arrival does not count as a spread of 0 | 0 in 60 | 1, in 3 of 40 |
 | Up to two stripes are pushed | 0 in 60 | 1, in 1 of 60 |
+| One repairer pushes to each relay; with the day's changes to the overlay | In 3 of 60 | 1, in 9 of 60 |
+| A cell's relay waits one hop longer for that push | 2, in 4 of 90 | 0 in 90 |
 
-The tests run the first 8 seeds, as before. In the remaining seed, the parity stripe trails the data by over 4.7 ms, so a repairer lacks two stripes and pulls once.
-Making the cells' relays wait 4.7 ms longer left that seed as it was, and I dropped it.
-The push costs a region six stripes a block, and at most four more for each cell. Pushing to relays that are also repairers failed the checker's
+The tests run the first 8 seeds, as before. In the one seed of the fifth row, the parity stripe trails the data by over 4.7 ms, so a repairer lacks two stripes and pulls once.
+In the 4 seeds of the last row, a whole block reaches one region 47 ms after its announcement. The likely cause is a proposer that omits the detour.
+The push costs a region six stripes a block, and at most two more for each cell. Pushing to relays that are also repairers failed the checker's
 bound on the senders of a stripe, since those hear from all other repairers.
 
 If all 96 validators that ever relay the first 8 stripes withhold in *every* role, 400 validators settle at 433 ms. Nothing replaces a lane's member

@@ -158,7 +158,8 @@ impl Pulls {
         let step_us = tree.context.timeouts.local_us / 8;
         let settled_us =
             self.get_spread_us().max(self.arrivals_us.iter().skip(1).next_back().copied().unwrap_or(step_us));
-        let urgent_us = self.started_at_us + settled_us + step_us;
+        // What a repairer pushes reaches a cell's relay one hop later.
+        let urgent_us = self.started_at_us + settled_us + step_us * if rank.is_some() { 1 } else { 2 };
         self.is_overdue = (is_urgent && outbox.timers.poll(urgent_us))
             || outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
         if !self.is_overdue {
