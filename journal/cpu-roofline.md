@@ -1,7 +1,7 @@
 # A validator's CPU time for one block
 
 **Problem.** At 109c206 a validator spent 9.0 ms on a block, combining aside, and the target was 4.5 ms. Huge pages, hints and signing ahead had
-been added without a measurement. **The target is missed:** 1,000 validators on one machine without AVX-512 take 8.3 to 8.6 ms.
+been added without a measurement. **The target is missed:** 1,000 validators on one machine without AVX-512 take 8.3 to 9.2 ms.
 
 ## The floor
 
@@ -100,7 +100,7 @@ instructions. But reductions and shuffles take as long again, and a sibling thre
 | `TIERCERT_DISABLE_IFMA=1` | 512, 483, 532 | 605, 508, 596 | 9.13, 9.38, 9.34 |
 | AVX2 (2c2d760) | 447, 474, 453 | 497, 515, 492 | 8.40, 8.56, 8.34 |
 
-No Intel processor was timed. Processors with IFMA run the same code as before.
+Over 200 rounds on another machine, 290c255 took 8.97 to 9.19 ms. No Intel processor was timed. Processors with IFMA run the same code as before.
 
 ## Two designs that lost
 

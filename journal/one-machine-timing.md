@@ -134,6 +134,10 @@ That first run had a p99 of 2,502 ms and 17 missed slots. Short runs of differen
 at 15, 10, 7, 3, 0 and 0% steal time. The virtual disk slows with it, from 14 to 79 ms a sync, which is why the tail seemed to follow the disk.
 `bench run` now prints the steal time. Two of the runs at 5c00569 had slow syncs with little steal time. That did not recur, so its cause is unknown.
 
+Three runs of 290c255 then had 467 / 532, 468 / 581 and 482 / 699 ms, and no missed slot. So **one of three missed the p99 of 600 ms.** Its nine rounds above
+that fell within five seconds, with 1 to 4% steal time and probe syncs of up to 176 ms. The mean steal time was 0.3 to 0.4% in all three, so the printed
+figure does not reveal so short an episode.
+
 What is left to the program is headroom: see the AVX2 code in `cpu-roofline.md`.
 
 - **A real-time priority for the `log` thread** bounds what fewer or quicker wake-ups could gain, and gained nothing: 477 / 569 ms against 448 / 511, and with steal
