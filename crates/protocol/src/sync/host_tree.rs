@@ -68,6 +68,11 @@ impl HostTree {
         self.term.is_some()
     }
 
+    /// Whether two terms have brought no gain on the chain, so that the sources on this host do not suffice.
+    pub fn is_too_slow(&self) -> bool {
+        self.backoff_level >= 2
+    }
+
     pub fn end_catch_up(&mut self) {
         (self.term, self.offset, self.backoff_level) = (None, 0, 0);
     }
