@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::View;
+use tiercert_types::{Slot, View};
 
 use super::{
     capacity::Delivery,
@@ -116,6 +116,7 @@ pub struct Arrivals {
     pub sealing_offset_us: i64,
     /// The size of the latest block of which a stripe has arrived, which is the first sign of a burst.
     pub latest_body_bytes: usize,
+    pub latest_slot: Slot,
 }
 
 impl Arrivals {
@@ -129,7 +130,7 @@ impl Arrivals {
         let (header, now_us) = (&proposal.header, context.now.monotonic_us);
         let train = self.views.entry(header.get_view()).or_default().train.get_or_insert_with(|| {
             let age_us = context.get_cluster_time().get_age_us(context.config.slots.get_time_ms(header.slot));
-            self.latest_body_bytes = proposal.layout.body_bytes as usize;
+            (self.latest_slot, self.latest_body_bytes) = (header.slot, proposal.layout.body_bytes as usize);
             self.slot_ages_us.add(age_us);
             let (region, max_us) =
                 (context.config.topology.get_region(header.get_proposer()), context.timeouts.delay_us);

@@ -98,8 +98,10 @@ impl Transactions {
         {
             shared_limit = shared_limit.min(mean_bytes * 5 / 8);
         }
+        let load_bytes =
+            self.usage.get_peak_load_bytes((self.arrivals.latest_slot, self.arrivals.latest_body_bytes));
         let counts = (self.config.validator_count, self.claims.estimate_claimant_count(context));
-        compute_window(&self.usage, ([limit, shared_limit], used_bytes), lifetime_us, counts)
+        compute_window(&self.usage, ([limit, shared_limit], load_bytes), lifetime_us, counts)
     }
 
     /// Accepts a client's transaction, at a validator that is ready.

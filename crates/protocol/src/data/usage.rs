@@ -70,6 +70,19 @@ impl Usage {
         self.blocks.iter().take(BLOCK_COUNT / 2).map(get_bytes).max().unwrap_or(0)
     }
 
+    /// The highest load of one period in the `announced` block and the latest ones. A block that follows missed slots
+    /// holds the load of them all, unless it is full.
+    pub fn get_peak_load_bytes(&self, announced: (Slot, usize)) -> usize {
+        let recorded = self.blocks.iter().map(|block| (block.slot, block.body_bytes));
+        let period_slots = self.get_period_us() / self.timeouts.block_interval_us;
+        let compute_load = |(slot, body_bytes): (Slot, usize)| {
+            let parent = self.blocks.iter().find(|block| block.slot < slot && body_bytes < self.latest_limit);
+            let slot_count = parent.map_or(0, |parent| slot - parent.slot).max(period_slots);
+            (body_bytes as u64 * period_slots / slot_count) as usize
+        };
+        recorded.take(BLOCK_COUNT / 2).chain([announced]).map(compute_load).max().unwrap_or(0)
+    }
+
     /// The bytes that this validator's clients can expect in a block of `limit` bytes.
     pub fn scale_local_part(&self, limit: usize) -> usize {
         let local_bytes: usize = self.blocks.iter().map(|block| block.local_bytes).sum();
@@ -89,5 +102,22 @@ impl Usage {
 
     fn sum_body_bytes(&self) -> usize {
         self.blocks.iter().map(|block| block.body_bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Config;
+
+    #[test]
+    fn block_after_missed_slots_counts_in_full_only_if_it_is_full() {
+        let mut usage = Usage::new(Timeouts::new(&Config::for_test(4)));
+        for (slot, body_bytes) in [(1, 100), (2, 100), (6, 440)] {
+            usage.record_block(BlockUsage { slot, body_bytes, ..Default::default() }, 500, 0);
+        }
+        let loads =
+            [(6, 440), (7, 300), (9, 450), (9, 500)].map(|announced| usage.get_peak_load_bytes(announced));
+        assert_eq!(loads, [110, 300, 150, 500]);
     }
 }
