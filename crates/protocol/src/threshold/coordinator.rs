@@ -146,7 +146,7 @@ impl Coordinator {
                 || roles.regions[config.region].mergers.contains(&merger));
             if !is_reliable || (risk.failure_count, failure, is_substitute) == (0, None, false) {
                 let is_distant = is_substitute && config.topology.get_region(merger) != config.region;
-                let tier = (!is_reliable).then_some((risk, is_distant, failure, is_substitute));
+                let tier = (risk, is_distant, failure, is_substitute);
                 tiers.entry(tier).or_default().push((merger, risk, owners.iter(), 0));
                 available.union_with(owners);
             }
@@ -186,8 +186,11 @@ impl Coordinator {
         let (local_us, latest) =
             (context.timeouts.local_us, self.attempts.last().filter(|attempt| !attempt.is_expired));
         if std::mem::take(&mut self.is_changed) {
-            if !self.attempts.iter().any(|attempt| attempt.is_reliable && !attempt.is_expired)
+            let open = self.attempts.iter().filter(|attempt| attempt.is_reliable && !attempt.is_expired);
+            let min_risk = open.map(|attempt| attempt.risk).min();
+            if min_risk != Some(Risk::default())
                 && let Some(assignment) = self.assign_parts(true, status, context)
+                && min_risk.is_none_or(|risk| assignment.risk < risk)
             {
                 return Some((assignment, true));
             }
@@ -220,7 +223,7 @@ impl Coordinator {
             return;
         };
         let (config, timeouts) = (&context.config, &context.timeouts);
-        // Reliable mergers are chosen whatever their risk, so a safer assignment may exist already.
+        // Substitutes may already allow a safer assignment than the reliable mergers.
         (self.has_safer_assignment, self.is_changed) = (false, true);
         self.attempt_count += 1;
         let id = (context.now.wall_us as u32).wrapping_add(self.attempt_count);
