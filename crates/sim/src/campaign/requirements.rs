@@ -17,7 +17,7 @@ const REFUSAL_TIMEOUT_US: u64 = 5 * SECOND;
 const MAX_SHORT_INTERVAL_MS: u64 = 2000;
 
 const CATCH_UP_PAYLOAD_BYTES: usize = 60_000;
-const CATCH_UP_TRANSACTION_COUNT: usize = 500;
+const CATCH_UP_TRANSACTION_COUNT: usize = 640;
 const LINK_BYTES_PER_SECOND: u64 = 100_000;
 /// The longest time until a validator that catches up gets a block over idle links.
 const MAX_CATCH_UP_STALL_US: u64 = 7 * SECOND;

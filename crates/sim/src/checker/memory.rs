@@ -12,7 +12,7 @@ const BYTES_PER_VALIDATOR: usize = 16 << 10;
 /// Proposals in flight and the pool, in multiples of `max_block_bytes`.
 const BLOCK_COUNT: usize = 32;
 /// The most that catch-up may buffer.
-const CATCH_UP_BYTES: usize = 16 << 20;
+const CATCH_UP_BYTES: usize = 24 << 20;
 /// The header and the certificates of a block that catch-up buffers.
 const BYTES_PER_STORED_BLOCK: usize = 1 << 10;
 /// The proofs, votes and shares of one view that has no full certificate.

@@ -67,7 +67,14 @@ impl Checker {
                 .blocks
                 .get(&block_hash)
                 .is_some_and(|block| is_unlogged(block.header.get_view(), VoteKind::Commit(block_hash))),
-            Statement::Store { height } => height > log.get_tip_height(),
+            // A current log records its floor before it has stored the blocks that an earlier disk held.
+            Statement::Store { height } => {
+                height > log.get_tip_height()
+                    && self
+                        .chain
+                        .get(height.0 as usize - 1)
+                        .is_none_or(|block| block.header.get_view() > log.floor)
+            }
         }
     }
 
