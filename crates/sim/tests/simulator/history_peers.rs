@@ -75,23 +75,28 @@ fn prepared_block_is_fetched_from_another_region() -> TestResult {
     Ok(())
 }
 
-/// One link carries the missing 7 MB in 72 s.
+/// One link carries the missing 14 MB in 144 s.
 #[test]
 fn slow_peer_of_the_same_host_is_not_the_only_source() -> TestResult {
-    let mut config = Config { regions: vec![0; 4], ..Config::new(4) }.with_hosts(2, 2);
+    let mut config =
+        Config { regions: vec![0; 4], block_interval_ms: 250, ..Config::new(4) }.with_hosts(2, 2);
     config.parameters.max_block_bytes = 65_536;
     let mut simulation = start_cluster(config)?;
-    simulation.crash(0);
-    for _ in 0..120 {
+    drop_traffic(&mut simulation, &[1, 2, 3], &[0], &[Traffic::Blocks]);
+    simulation.drop_traffic(&[1, 2, 3], &[0], &[Traffic::Proposals], 5 * SECOND);
+    simulation.network.filter =
+        Some(Box::new(|message| !matches!(message, Message::FinalAcknowledgement { .. })));
+    for _ in 0..240 {
         let transaction = simulation.create_transaction(60_000, 60_000);
         simulation.submit(1, &transaction);
-        simulation.run_for(SECOND / 2)?;
+        simulation.run_for(SECOND / 4)?;
     }
     simulation.run_for(5 * SECOND)?;
-    assert!(simulation.get_chain().iter().map(|block| block.body.len()).sum::<usize>() > 6_500_000);
+    assert!(simulation.get_chain().iter().map(|block| block.body.len()).sum::<usize>() > 13_000_000);
     let height = simulation.get_height(1, Level::Full);
     simulation.network.bulk_bytes_per_second = Some(100_000);
-    simulation.start(0);
+    simulation.network.drop_rules.clear();
+    simulation.network.filter = None;
     let has_caught_up = |simulation: &Simulation| simulation.get_height(0, Level::Full) >= height;
-    simulation.wait_until("process 0 has caught up", 50 * SECOND, has_caught_up).map(drop)
+    simulation.wait_until("process 0 has caught up", 100 * SECOND, has_caught_up).map(drop)
 }
