@@ -19,6 +19,8 @@ use crate::{
 };
 
 const MAX_CHEAP_BODY_BYTES: u32 = 256 << 10;
+/// A certificate may have all shards of one region, and only the first of a working one.
+const MAX_SIGNER_RATIO: usize = 16;
 
 /// Returns the regions that this validator reaches sooner through another one. That one is nearer, so it has failed
 /// if the latest certificate has a much smaller part of its validators.
@@ -36,7 +38,8 @@ pub fn plan_transits(chain: &Chain, context: &Context) -> Vec<Transit> {
     };
     let transits = (0..config.topology.region_count).filter_map(|destination| {
         let via = find_transit(destination).filter(|&via| {
-            find_transit(via).is_none() && 2 * compute_percentage(via) >= compute_percentage(destination)
+            find_transit(via).is_none()
+                && MAX_SIGNER_RATIO * compute_percentage(via) >= compute_percentage(destination)
         })?;
         Some(Transit { via: via as u32, destination: destination as u32 })
     });
