@@ -168,15 +168,12 @@ impl Capacity {
         self.get_limit().min(if self.own_limit.1 > 0 { self.own_limit.0 as usize } else { usize::MAX })
     }
 
-    /// The largest blocks with which this validator's link keeps up, if that is far below `max_block_bytes`. Two thirds of
-    /// the latest blocks must show it, so that faulty proposers cannot.
+    /// The largest blocks with which this validator's link keeps up. Two thirds of the latest blocks must show it, so that
+    /// faulty proposers cannot.
     pub fn get_link_limit(&self) -> Option<usize> {
         let mut limits = Vec::from(self.link_limits.clone());
         limits.sort_unstable();
-        limits
-            .get(limits.len() * 2 / 3)
-            .filter(|&&limit| limit < self.max_block_bytes / 2)
-            .map(|&limit| limit as usize)
+        limits.get(limits.len() * 2 / 3).map(|&limit| limit as usize)
     }
 
     /// No region lowers the limit further, which bounds the effect of false reports.

@@ -283,7 +283,9 @@ impl Transactions {
         } = self;
         if entered.0 != view {
             *entered = (view, now_us);
-            if let Some(link_limit) = capacity.get_link_limit() {
+            if let Some(link_limit) = capacity.get_link_limit()
+                && link_limit < config.parameters.max_block_bytes / 2
+            {
                 report_limit(link_limit, chain, context, outbox);
             }
         }
