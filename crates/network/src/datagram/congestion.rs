@@ -317,7 +317,126 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
     use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(300);
+    const SLOW_RATE: f64 = 5e6;
+
+    /// A pacer that sends a burst every 500 ms through a drop-tail queue with 1% random loss, in virtual time.
+    struct Model {
+        pacer: Pacer,
+        now: Instant,
+        random: StdRng,
+        /// The rate of the link, which trains show, and the part of it that other traffic leaves.
+        link_rate: f64,
+        available_rate: f64,
+        queue_bytes: f64,
+        idle_at: Instant,
+        feedback: VecDeque<(Instant, Outcome)>,
+    }
+
+    impl Model {
+        fn new(link_rate: f64, available_rate: f64, queue_bytes: f64) -> Self {
+            let (now, random, feedback) = (Instant::now(), StdRng::seed_from_u64(1), VecDeque::new());
+            Self {
+                pacer: Pacer::new(now),
+                now,
+                random,
+                link_rate,
+                available_rate,
+                queue_bytes,
+                idle_at: now,
+                feedback,
+            }
+        }
+
+        /// Sends up to `max_bytes` within 500 ms. Returns the bytes sent, and those that overflowed the queue.
+        fn send_burst(&mut self, max_bytes: usize) -> (usize, usize) {
+            let (end, mut sent_bytes, mut overflow_bytes) = (self.now + SAMPLE_TIME, 0, 0);
+            while self.now < end {
+                while let Some((sent_at, outcome)) =
+                    self.feedback.pop_front_if(|(sent_at, _)| *sent_at + ROUND_TRIP <= self.now)
+                {
+                    let peer = ValidatorIndex(self.random.random_range(0..12));
+                    self.pacer.record_report(peer, self.link_rate as u32, self.now);
+                    self.pacer.record_outcome(peer, outcome, sent_at, self.now);
+                }
+                while sent_bytes < max_bytes && self.pacer.get_send_time(false, self.now) <= self.now {
+                    let queue_time = self.idle_at - self.now;
+                    let mut outcome =
+                        if queue_time.as_millis() > 100 { Outcome::Delayed } else { Outcome::Delivered };
+                    if queue_time.as_secs_f64() * self.available_rate > self.queue_bytes {
+                        (outcome, overflow_bytes) = (Outcome::Lost, overflow_bytes + PACKET_BYTES);
+                    } else {
+                        let duration = Duration::from_secs_f64(PACKET_BYTES as f64 / self.available_rate);
+                        self.idle_at = self.idle_at.max(self.now) + duration;
+                    }
+                    self.feedback.push_back((
+                        self.now,
+                        if self.random.random_bool(0.01) { Outcome::Lost } else { outcome },
+                    ));
+                    self.pacer.charge_bytes(PACKET_BYTES, self.now);
+                    sent_bytes += PACKET_BYTES;
+                }
+                self.now += Duration::from_micros(500);
+            }
+            (sent_bytes, overflow_bytes)
+        }
+
+        /// Sends as fast as the pacer allows for 20 s. Returns the link's utilization, and the overflowed fraction.
+        fn saturate_link(&mut self) -> (f64, f64) {
+            let (sent, overflowed): (Vec<_>, Vec<_>) = (0..40).map(|_| self.send_burst(usize::MAX)).unzip();
+            let [sent, overflowed] = [sent, overflowed].map(|counts| counts.iter().sum::<usize>() as f64);
+            ((sent - overflowed) / 20.0 / self.available_rate, overflowed / sent)
+        }
+    }
+
+    #[test]
+    fn random_loss_does_not_lower_the_rate() {
+        for burst_bytes in [5000, 250_000, 2_000_000] {
+            let mut model = Model::new(MAX_RATE, MAX_RATE, 1e6);
+            (0..200).for_each(|_| assert_eq!(model.send_burst(burst_bytes).1, 0));
+            assert!(model.pacer.decrease.is_none());
+        }
+    }
+
+    #[test]
+    fn one_burst_adapts_the_rate_to_a_slow_link_and_one_to_its_recovery() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
+        assert!(model.send_burst(250_000).1 > 150_000);
+        for _ in 0..40 {
+            assert_eq!(model.send_burst(250_000).1, 0);
+            assert!(model.pacer.get_rate(model.now) >= SLOW_RATE);
+        }
+        (model.link_rate, model.available_rate) = (MAX_RATE, MAX_RATE);
+        model.send_burst(250_000);
+        assert_eq!(model.pacer.get_rate(model.now), MAX_RATE);
+    }
+
+    #[test]
+    fn sustained_overload_backs_off_to_the_available_rate() {
+        for (available_rate, queue_bytes) in
+            [(SLOW_RATE, 64e3), (SLOW_RATE / 2.0, 256e3), (SLOW_RATE / 3.0, 64e3)]
+        {
+            let mut model = Model::new(SLOW_RATE, available_rate, queue_bytes);
+            model.saturate_link();
+            let (utilization, overflow) = model.saturate_link();
+            assert!(utilization > 0.75 && overflow < 0.03, "{available_rate}: {utilization}, {overflow}");
+        }
+    }
+
+    #[test]
+    fn an_idle_sender_forgets_congestion() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE, 64e3);
+        model.send_burst(250_000);
+        assert!(model.pacer.get_rate(model.now) < 2.0 * SLOW_RATE);
+        let later = model.now + BOTTLENECK_LIFETIME;
+        assert_eq!(model.pacer.get_rate(later), MAX_RATE);
+        model.pacer.record_report(ValidatorIndex(0), 1, later);
+        assert_eq!(model.pacer.get_rate(later), MAX_RATE);
+    }
 
     #[test]
     fn timeouts_show_congestion_only_at_three_peers_and_an_idle_sender_forgets_them() {

@@ -202,6 +202,20 @@ fn sustained_loss_moves_a_path_to_tcp_for_most_of_the_time() {
 }
 
 #[test]
+fn light_or_brief_loss_does_not_suspend_udp() {
+    for (loss_probability, burst_count) in [(0.02, 6), (0.5, 1)] {
+        run_seeds(Path::default(), |network| {
+            network.links.topology.paths[0][1].loss_probability = loss_probability;
+            send_on_flows(network, &[(0, 1)], 50_000, burst_count);
+            network.links.topology.paths[0][1].loss_probability = 0.0;
+            // The measurement starts 3 s after the first loss, and a suspension lasts 5 s.
+            send_on_flows(network, &[(0, 1)], 50_000, 6 - burst_count);
+            assert_eq!(send_on_flows(network, &[(0, 1)], 50_000, 10).datagram_fraction, 1.0);
+        });
+    }
+}
+
+#[test]
 fn a_delay_of_both_transports_changes_neither_the_choice_nor_the_rate() {
     run_seeds(Path::default(), |network| {
         change_paths(network, |path| path.delay = 2 * DELAY);

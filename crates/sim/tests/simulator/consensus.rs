@@ -134,17 +134,24 @@ fn transaction_is_included_once_and_never_after_its_expiry() -> TestResult {
 #[test]
 fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
     // The preliminary level shows the view timeout alone, and the full level adds the hedges of the merge.
-    check_rounds_after_slow_period(Level::Preliminary, 1000)?;
-    check_rounds_after_slow_period(Level::Full, 2000)
+    for period in [(700, 1), (1500, 2)] {
+        check_rounds_after_slow_period(period, Level::Preliminary, 1000)?;
+        check_rounds_after_slow_period(period, Level::Full, 2000)?;
+    }
+    Ok(())
 }
 
-fn check_rounds_after_slow_period(level: Level, limit_ms: u64) -> TestResult {
+fn check_rounds_after_slow_period(
+    (delay_ms, min_timeout_count): (u64, u64),
+    level: Level,
+    limit_ms: u64,
+) -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     ALL.into_iter()
-        .for_each(|process| simulation.set_faults(process, Faults { delay_ms: 700, ..Faults::default() }));
+        .for_each(|process| simulation.set_faults(process, Faults { delay_ms, ..Faults::default() }));
     simulation.run_for(2 * SECOND)?;
     simulation.wait_for_new_block(&ALL, Level::Saved, 60 * SECOND)?;
-    assert!(get_diagnostics(&simulation, 0).statistics.view_timeouts > 0);
+    assert!(get_diagnostics(&simulation, 0).statistics.view_timeouts >= min_timeout_count);
 
     ALL.into_iter().for_each(|process| simulation.set_faults(process, Faults::default()));
     simulation.run_for(10 * SECOND)?;

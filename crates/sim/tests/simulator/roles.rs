@@ -132,12 +132,20 @@ fn stripe_of_a_silent_relay_is_repaired_without_a_pull() {
         let mut simulation = start_seeded_cluster(trial, &[])?;
         let all = list_others(&simulation, &[]);
         drop_traffic(&mut simulation, &all, &silent, &[Traffic::Proposals]);
-        let dropped = silent.clone();
-        let pulls = record_messages(&mut simulation, move |sender, message| {
-            (matches!(message, Message::StripeRequest { .. }) && !dropped.contains(&sender)).then_some(sender)
-        });
+        let (regions, pulls) = (simulation.config.regions.clone(), Rc::new(RefCell::new(Vec::new())));
+        let writer = pulls.clone();
+        simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
+            let is_remote = recipients.iter().any(|&recipient| regions[recipient] != regions[sender]);
+            if matches!(message, Message::StripeRequest { .. }) {
+                writer.borrow_mut().push((sender, is_remote));
+            }
+        }));
         require_normal_rounds(trial, &mut simulation, (&silent, 0))?;
-        trial.record_figure("pulls", pulls.borrow().len() as u64, 0);
+        let pulls = pulls.take();
+        let other_count = pulls.iter().filter(|(sender, _)| !silent.contains(sender)).count();
+        trial.record_figure("pulls by other validators", other_count as u64, 0);
+        let remote_count = pulls.iter().filter(|(_, is_remote)| *is_remote).count();
+        trial.record_figure("pulls between regions", remote_count as u64, 0);
         Ok(())
     });
 }
