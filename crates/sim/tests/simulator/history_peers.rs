@@ -2,11 +2,12 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use rand::RngExt;
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic};
 use tiercert_types::Level;
 
-use crate::support::*;
+use crate::{support::*, trials::*};
 
 /// The other members of the region of validator 0.
 const NEIGHBOURS: [usize; 3] = [1, 2, 3];
@@ -75,28 +76,40 @@ fn prepared_block_is_fetched_from_another_region() -> TestResult {
     Ok(())
 }
 
-/// One link carries the missing 14 MB in 144 s.
+/// One link carries the missing 30 MB in 300 s, and the chain grows faster than that.
 #[test]
-fn slow_peer_of_the_same_host_is_not_the_only_source() -> TestResult {
-    let mut config =
-        Config { regions: vec![0; 4], block_interval_ms: 250, ..Config::new(4) }.with_hosts(2, 2);
-    config.parameters.max_block_bytes = 65_536;
-    let mut simulation = start_cluster(config)?;
-    drop_traffic(&mut simulation, &[1, 2, 3], &[0], &[Traffic::Blocks]);
-    simulation.drop_traffic(&[1, 2, 3], &[0], &[Traffic::Proposals], 5 * SECOND);
-    simulation.network.filter =
-        Some(Box::new(|message| !matches!(message, Message::FinalAcknowledgement { .. })));
-    for _ in 0..240 {
-        let transaction = simulation.create_transaction(60_000, 60_000);
-        simulation.submit(1, &transaction);
-        simulation.run_for(SECOND / 4)?;
-    }
-    simulation.run_for(5 * SECOND)?;
-    assert!(simulation.get_chain().iter().map(|block| block.body.len()).sum::<usize>() > 13_000_000);
-    let height = simulation.get_height(1, Level::Full);
-    simulation.network.bulk_bytes_per_second = Some(100_000);
-    simulation.network.drop_rules.clear();
-    simulation.network.filter = None;
-    let has_caught_up = |simulation: &Simulation| simulation.get_height(0, Level::Full) >= height;
-    simulation.wait_until("process 0 has caught up", 100 * SECOND, has_caught_up).map(drop)
+fn slow_peer_of_the_same_host_is_not_the_only_source() {
+    run_trials(8, |trial| {
+        let mut config = Config {
+            seed: trial.rng.random(),
+            regions: vec![0; 5],
+            delays_ms: vec![vec![1]],
+            block_interval_ms: 250,
+            ..Config::new(5)
+        };
+        (config.parameters.max_block_bytes, config.parameters.shard_size) = (65_536, 2);
+        let mut simulation = start_cluster(config.with_hosts(2, 2))?;
+        let lagging = 4;
+        let others = list_others(&simulation, &[lagging]);
+        drop_traffic(&mut simulation, &others, &[lagging], &[Traffic::Blocks]);
+        simulation.drop_traffic(&others, &[lagging], &[Traffic::Proposals], 5 * SECOND);
+        if trial.rng.random() {
+            simulation.network.filter =
+                Some(Box::new(|message| !matches!(message, Message::FinalAcknowledgement { .. })));
+        }
+        for _ in 0..500 {
+            let transaction = simulation.create_transaction(60_000, 60_000);
+            simulation.submit(others[0], &transaction);
+            simulation.run_for(SECOND / 4)?;
+        }
+        simulation.run_for(trial.rng.random_range(2 * SECOND..5 * SECOND))?;
+        assert!(simulation.get_chain().iter().map(|block| block.body.len()).sum::<usize>() > 27_000_000);
+        let height = simulation.get_height(others[0], Level::Full);
+        simulation.network.drop_rules.clear();
+        (simulation.network.filter, simulation.network.bulk_bytes_per_second) = (None, Some(100_000));
+        let has_caught_up = |simulation: &Simulation| simulation.get_height(lagging, Level::Full) >= height;
+        let elapsed_us = simulation.wait_until("the validator has caught up", 400 * SECOND, has_caught_up)?;
+        trial.record_figure("time to catch up (s)", elapsed_us / SECOND, 225);
+        Ok(())
+    });
 }
