@@ -1,8 +1,9 @@
 //! What faulty proposers, silent regions, wrong clocks and a slow cluster cost in time.
 
 use rand::RngExt;
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Simulation, Tactics, Violation};
-use tiercert_types::get_fault_bound;
+use tiercert_types::{Statement, get_fault_bound};
 
 use crate::{support::*, trials::*};
 
@@ -19,8 +20,12 @@ fn check_gaps(validator_count: usize, seed_count: u64, proposals: ProposalTactic
     run_trials(seed_count, |trial| {
         let mut simulation = start_with_byzantine(trial, validator_count)?;
         simulation.set_tactics(Tactics { proposals, ..Tactics::default() });
+        let skip_proofs = record_messages(&mut simulation, |_, message| {
+            matches!(message, Message::Certificate(proof) if matches!(proof.statement, Statement::Skip { .. })).then_some(())
+        });
         let gap_ms = simulation.measure_max_gap_us(120 * SECOND)? / MILLISECOND;
-        assert!(count_skipped_views(&simulation) > 0, "{proposals:?} cost no view");
+        // A block that is both prepared and skipped may still join the chain, so the heights need not show a lost view.
+        assert!(!skip_proofs.borrow().is_empty(), "{proposals:?} cost no view");
         trial.record_figure("longest gap (ms)", gap_ms, limit_ms);
         simulation.finish()
     });
