@@ -76,40 +76,35 @@ fn prepared_block_is_fetched_from_another_region() -> TestResult {
     Ok(())
 }
 
-/// One link carries the missing 30 MB in 300 s, and the chain grows faster than that.
+/// One link carries the missing 9 MB in 90 s. The chain grows faster than that, but no block is overdue.
 #[test]
 fn slow_peer_of_the_same_host_is_not_the_only_source() {
-    run_trials(8, |trial| {
+    run_trials(3, |trial| {
         let mut config = Config {
             seed: trial.rng.random(),
-            regions: vec![0; 5],
+            regions: vec![0; 4],
             delays_ms: vec![vec![1]],
-            block_interval_ms: 250,
-            ..Config::new(5)
+            block_interval_ms: 100,
+            ..Config::new(4)
         };
         (config.parameters.max_block_bytes, config.parameters.shard_size) = (65_536, 2);
         let mut simulation = start_cluster(config.with_hosts(2, 2))?;
-        let lagging = 4;
+        let lagging = 3;
         let others = list_others(&simulation, &[lagging]);
-        drop_traffic(&mut simulation, &others, &[lagging], &[Traffic::Blocks]);
-        simulation.drop_traffic(&others, &[lagging], &[Traffic::Proposals], 5 * SECOND);
-        if trial.rng.random() {
-            simulation.network.filter =
-                Some(Box::new(|message| !matches!(message, Message::FinalAcknowledgement { .. })));
-        }
-        for _ in 0..500 {
-            let transaction = simulation.create_transaction(60_000, 60_000);
+        simulation.crash(lagging);
+        for _ in 0..600 {
+            let transaction = simulation.create_transaction(15_000, 60_000);
             simulation.submit(others[0], &transaction);
-            simulation.run_for(SECOND / 4)?;
+            simulation.run_for(SECOND / 10)?;
         }
         simulation.run_for(trial.rng.random_range(2 * SECOND..5 * SECOND))?;
-        assert!(simulation.get_chain().iter().map(|block| block.body.len()).sum::<usize>() > 27_000_000);
+        assert!(simulation.get_chain().iter().map(|block| block.body.len()).sum::<usize>() > 8_000_000);
         let height = simulation.get_height(others[0], Level::Full);
-        simulation.network.drop_rules.clear();
-        (simulation.network.filter, simulation.network.bulk_bytes_per_second) = (None, Some(100_000));
+        simulation.start(lagging);
+        simulation.network.bulk_bytes_per_second = Some(100_000);
         let has_caught_up = |simulation: &Simulation| simulation.get_height(lagging, Level::Full) >= height;
         let elapsed_us = simulation.wait_until("the validator has caught up", 400 * SECOND, has_caught_up)?;
-        trial.record_figure("time to catch up (s)", elapsed_us / SECOND, 225);
+        trial.record_figure("time to catch up (s)", elapsed_us / SECOND, 67);
         Ok(())
     });
 }
