@@ -160,3 +160,12 @@ distant substitutes, and an attempt with it blocked a better one until the timeo
 | 30003462 | Progress | With `global_merge` and one validator in each region, all regions borrowed the same merger, which got every share. A merge must be split, so each block needed a hedge, and the backlog never shrank. A global merge now borrows none: 645 to 148 ms for the slowest round |
 | 30007757 | Work | 321 failed checks beyond the allowance, while 450 heights were merged after an outage. The relayed shares of a suspected merger were verified, and nobody was charged. They are now dropped: 1,679 to 32 failed checks in 100 blocks. That this was the seed's cause is inferred from its tactics |
 | 30100302 and about 1 in 330 | Relaying | A new push of lost stripes came from all six repairers, where the cell's relay was itself one of them, or its cell was small. Each relay now has one such sender |
+| 30200813 and about 1 in 2,000 | Progress | A slow peer of the same host stayed the only source of a catch-up. Other hosts now join after two terms without a gain on the chain, and the four seeds that still failed pass. Seven scripted variants did not reproduce it |
+| 30404038 | Latency | A regular merger with a false report was asked first at every height, and the hedge followed 37 ms later. A safer attempt of regular mergers now starts at once |
+| 30402412 | Recovery | A fault of the check. A store vote on a peer's disk counted as evidence although a recorded floor explains it, which the check already allowed for answers. It now compares the block's view with the floor |
+| 30402202 | Memory | A fault of the check, which allowed catch-up 16 MiB where the documented buffer is 24 MiB. The campaign withholds 8 MiB more, so an unbounded buffer exceeds the bound by as much as before |
+
+**Two surviving mutants.** `catch-up-erases-evidence` survived because the certificates of the fetched blocks expose an old log anyway. A new
+episode leaves only a store vote as evidence, and puts it into every peer's saved certificate, since the validator resumes after t-1 answers.
+Seed 11 now finds it. `schedule-capture` needs three consecutive faulty turns and slots of 30 s or more. Running its check more often did not help.
+With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.

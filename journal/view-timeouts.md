@@ -26,3 +26,38 @@ Forged absences need no distrust state. They count only for 2 s after the root's
 **Limits.** The 10 s hold for randomly placed faulty validators. Each consecutive faulty turn can cost a timeout and a round of skip votes, up to 2.4 s
 while role holders withhold. A cold start of 188 validators on a host that is 10 times too slow took over 4 minutes to its first final block. With
 infinite view timeouts its second block took 124 s, so the queues, not the timeouts, set that limit.
+
+## A sudden delay with exactly t validators
+
+**Problem.** The quantile needs eight slow views before it moves. With exactly t validators, one early skip vote fails a view, so 800 ms of
+sudden delay stopped finality for all of those, and for the growth that followed.
+
+| Longest gap, median and worst | Before, 100 seeds | Now, 300 seeds |
+|---|---|---|
+| All links between regions | 18.8 s, 33.2 s | 4.6 s, 8.1 s |
+| The links of one region | 14.6 s, 27.3 s | 3.7 s, 7.4 s |
+| What one validator sends | 4.1 s, 11.0 s | 1.3 s, 3.5 s |
+
+The first idea was a measurement that faulty proposers cannot forge. Two were examined on paper, and neither was built:
+
+- **The time from an own vote to the proof.** A proposer forges it by sending its block to half of the validators. With one slow region it
+  alternates between zero and two delays, so neither its minimum nor its maximum serves.
+- **Probes.** Most validators have no connection to another region. A slow minority that the quorum needs looks like faulty peers that answer late.
+
+So the slack accepts forgeable samples at once, and a budget bounds what they add to one gap.
+
+| Tried | Result |
+|---|---|
+| The highest of the last 3 samples, with a budget of 2.25 s | First row: 4.7 s and 12.2 s. The rest was the merge, which discarded sums that came after its timeout |
+| Let an expired merge attempt complete | Kept: worst 8.1 s |
+| Count every view that is not final | Failed. Withholding proposers that forge absences cost a round of 8.9 s, against a limit of 6 s |
+| Ignore views whose skip round was quick | Failed: 10.1 s there, probably because validators without slack measure the wait for those with it |
+| Ignore skipped views without a proposal, and a validator's own | Failed: 7.4 s there, and a median of 6.2 s in the first row |
+| Ignore skipped views without a proposal, or that ended within 900 ms | Kept: 5.3 s there |
+| Budgets of 1.2, 1.65 and 2.25 s | Medians of 5.3, 4.5 and 4.5 s in the first row, and the same worst case. The budget is 1.5 s |
+
+The decay by a quarter and the growth by 300 ms are gone. The slack ends after two quick views, and grows blindly only by half of each measured view.
+
+**Cost.** Colluding proposers can spend the budget in each gap. Their longest gap among 31 validators and 40 seeds has a median of 2.5 s and a
+worst case of 6.7 s, against 2.3 s and 8.2 s before. With 100 validators and 20 seeds it is 3.6 s and 8.8 s, against 5.1 s and 6.9 s. Both
+comparisons include the changes to the overlay of the same period.
