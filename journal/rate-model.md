@@ -30,7 +30,7 @@ column is this design's own gain. It is an early version, on the old relays and 
 | Leave the initial limit after one slow sample | With slow relays a 5 KB block lowered the limit to 8 KB, and 86 transactions of a light load were refused. The floor now falls by a third for each late view |
 | The transfer may take 60% or 65% of a slot | With one slow region: 1,170 ms; 1,578 ms |
 
-A limit for each region, so that a slow one keeps up, was not built. Its proposers stop yielding samples once they are behind, and a region's own
+A limit for each region, so that a slow one keeps up, came later (`slow-links.md`). Its proposers stop yielding samples once they are behind, and a region's own
 report of its rate would let two faulty aggregators throttle the chain. With one region at 10 Mbit/s among others at 100, rounds stay under 1.2 s if
 every quorum needs it. Otherwise they reach 4.5 s, and transactions expire.
 
