@@ -12,6 +12,8 @@ use crate::{config::Config, time::Time, timeouts::Timeouts};
 const DRIFT_DIVISOR: i64 = 10_000;
 /// Clocks that differ by less agree.
 const TOLERANCE_US: i64 = 150_000;
+/// A ping may be a lie, so it adds at most this to the error that a survey has shown.
+const MAX_UNPROVEN_ERROR_US: i64 = 1_000_000;
 /// More than a vote can precede its slot.
 const SKEW_US: u64 = 50_000;
 
@@ -160,7 +162,10 @@ impl ClusterClock {
         if min_lead_us <= TOLERANCE_US && max_lead_us >= -TOLERANCE_US {
             return 0;
         }
-        -ping_lead_us.unwrap_or(0).clamp(min_lead_us, max_lead_us)
+        -ping_lead_us
+            .unwrap_or(0)
+            .max(max_lead_us.min(0) - MAX_UNPROVEN_ERROR_US)
+            .clamp(min_lead_us, max_lead_us)
     }
 }
 
@@ -190,6 +195,14 @@ mod tests {
         let (mut clock, timeouts) = build_clock();
         clock.record_ping(build_reading(1000, 0));
         assert_eq!(clock.get_expiry_us(1101 * SECOND, &timeouts, build_time(1000, 0)), 1_001_049_885);
+    }
+
+    /// Proposers wait for their slot on the corrected clock. Before the first block, no slot bounds the error.
+    #[test]
+    fn faulty_ping_adds_at_most_1_s_to_the_error() {
+        let (mut clock, _) = build_clock();
+        clock.record_ping(build_reading(0, 0));
+        assert_eq!(clock.get_error_us(build_time(0, 101)), 2_000_000);
     }
 
     #[test]
