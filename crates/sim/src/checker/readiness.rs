@@ -20,6 +20,9 @@ pub struct ReadyState {
     pub process: ProcessId,
     pub heights: [Height; 3],
     pub wall_us: u64,
+    /// Whether more than f peers are Byzantine or have a clock that is over 1 s behind, while its own is not. P5 does
+    /// not apply then, and only its own clock bounds the staleness.
+    pub relies_on_own_clock: bool,
 }
 
 impl Checker {
@@ -55,7 +58,10 @@ impl Checker {
         }
     }
 
-    pub fn check_ready_state(&mut self, ReadyState { process, heights, wall_us }: ReadyState) {
+    pub fn check_ready_state(
+        &mut self,
+        ReadyState { process, heights, wall_us, relies_on_own_clock }: ReadyState,
+    ) {
         let (genesis, grace_us) = (self.keys.genesis.clone(), self.get_grace_period_us());
         let latest = self.chain[..heights[Level::Preliminary as usize].0 as usize].last();
         let slot_time_us =
@@ -68,7 +74,8 @@ impl Checker {
             );
             self.report(Property::Clock, detail);
         }
-        let earliest_us = self.now_us.saturating_sub(grace_us);
+        let earliest_us =
+            self.now_us.saturating_sub(grace_us + u64::from(relies_on_own_clock) * MAX_CLOCK_LAG_US);
         if self.last_quorum_us < earliest_us {
             let detail =
                 format!("process {process} is ready, and the last quorum was at {} us", self.last_quorum_us);
