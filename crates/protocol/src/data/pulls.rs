@@ -22,11 +22,15 @@ impl SpreadHistory {
     const LENGTH: usize = 5;
     /// The spread of a small body is mostly jitter, so it is scaled by at most this factor.
     const MAX_GROWTH: u64 = 4;
+    /// 100 kB/s. A longer spread is due to the routes or the proposer, and not to the link.
+    const MAX_US_PER_BYTE: u64 = 10;
 
     pub fn record_spread(&mut self, body_bytes: u32, pulls: &Pulls) {
         if pulls.arrivals_us.len() > 1 {
             self.0.truncate(Self::LENGTH - 1);
-            self.0.push_front((body_bytes.max(1).into(), pulls.measure_spread_us()));
+            let body_bytes = u64::from(body_bytes.max(1));
+            self.0
+                .push_front((body_bytes, pulls.measure_spread_us().min(Self::MAX_US_PER_BYTE * body_bytes)));
         }
     }
 
@@ -259,4 +263,17 @@ fn send_request(
 ) {
     let (view, proposer) = (tree.proposal.header.get_view(), tree.proposal.header.get_proposer());
     outbox.send(peers, Message::StripeRequest { view, proposer, stripes, is_query });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn staggered_stripes_of_a_small_body_show_no_slow_link() {
+        let (mut history, mut pulls) = (SpreadHistory::default(), Pulls::new(0, 0));
+        (0..3).for_each(|index| pulls.record_arrival(StripeSet::from_iter([index]), index as u64 * 100_000));
+        history.record_spread(1500, &pulls);
+        assert_eq!(history.get_usual_spread_us(), 15_000);
+    }
 }
