@@ -169,3 +169,14 @@ distant substitutes, and an attempt with it blocked a better one until the timeo
 episode leaves only a store vote as evidence, and puts it into every peer's saved certificate, since the validator resumes after t-1 answers.
 Seed 11 now finds it. `schedule-capture` needs three consecutive faulty turns and slots of 30 s or more. Running its check more often did not help.
 With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.
+
+## Seeds from 40000000
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 40000743, probably 40007814 | Progress | A permanent halt. Proposers had begun to follow the corrected clock. Before the first block, and after the clocks were set forward, one faulty ping chose the correction. A ping now adds at most 1 s to the error that a survey shows |
+| 40001177 | P5 | `ready` for 3.1 s without a quorum, outside the promise's assumption: beside f Byzantine validators, one more clock was a minute behind. Only in that state, the check now allows the further second that the own clock bounds |
+| 40009240 | Progress | On an idle chain, only faulty proposers' bodies were measured for the link's rate. A validator awaited withheld stripes for 570 ms and lost its view. Letting proposers pull sooner changed nothing. A sample now counts as at least 100 kB/s |
+
+**Open:** seed 30604809 has a gap of 10.04 s, from four consecutive colluding proposers among 100 validators. The budget for
+[unconfirmed slack](view-timeouts.md) accounts for up to 1.5 s of it. With 0.75 s, a sudden delay misses its 10 s in 8 of 100 seeds, and with 1 s it reaches 9.7 s.
