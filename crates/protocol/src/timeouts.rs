@@ -146,8 +146,10 @@ impl Timeouts {
     }
 
     pub fn observe_sync(&mut self, elapsed_us: u64) {
-        // A stalled validator syncs rarely, so one quick sync must show that the disk has recovered.
-        let max_us = (MAX_SYNC_RATIO * elapsed_us).max(self.delay_us).try_into().unwrap_or(u32::MAX);
+        // A stalled validator syncs rarely, so two quick syncs must show that the disk has recovered. One may only have
+        // been the first in a shared queue.
+        let latest_us = elapsed_us.max(self.sync_samples.0[0].into());
+        let max_us = (MAX_SYNC_RATIO * latest_us).max(self.delay_us).try_into().unwrap_or(u32::MAX);
         if self.sync_samples.get_high_us() > u64::from(max_us).max(self.view_us) {
             // No certificate came in time with that disk, so the waits for those say nothing about the network.
             (self.sync_samples, self.certificate_samples) = Default::default();
