@@ -26,7 +26,11 @@ fn read_peak_memory_bytes(cluster: &TestCluster, index: u32) -> usize {
 #[test]
 fn a_validator_that_is_behind_drops_live_blocks_and_fetches_from_several_peers() {
     const HISTORY_BYTES: usize = 60_000_000;
-    let cluster = TestCluster::start_with(4, |spec| spec.block_interval_ms = 100);
+    let cluster = TestCluster::start_with(4, |spec| {
+        spec.block_interval_ms = 100;
+        // The two latest proposals take five times this, which must stay far below `HISTORY_BYTES`.
+        spec.parameters.max_block_bytes = 2 << 20;
+    });
     cluster.block_links(|sender, recipient| sender == BEHIND || recipient == BEHIND);
     cluster.wait_for_blocks(0, 30);
     // It receives the live blocks, and cannot request those that it has missed.
