@@ -108,9 +108,16 @@ Full p50 / p99 in ms, 1,000 validators on 24 machines, 30 to 42 rounds, each bes
 | Combiners hold the preliminary certificate for 4 ms, so that the mergers run on idle hosts | 358 / 404 | 360 / 408 | Within the noise. Not kept |
 | `individual` mode: each merge on three threads | 407 / 474 | 416 / 435 | A worse tail. Not kept |
 
-The p99 of so few rounds is the slowest one. Those above 400 ms were single rounds that were 50 ms late, as if they had missed the detour. They were not
-traced, and did not occur in 80 rounds after further changes to the datagram path. In the slowest rounds of that run, the last stripe reaches the far region's
+The p99 of so few rounds is the slowest one. Those above 400 ms were single rounds that were 50 ms late, because their block missed the detour.
+My first rule dropped a transit region with under half of the destination's part of the signers, and ordinary proofs come down to 171 of its 334. The ratio is now 16.
+In the slowest other rounds, the last stripe reaches the far region's
 cells up to 22 ms after the first, and the last of 24 mergers answers 9 to 15 ms after the first. Both wait for a core on a machine with 42 validators.
 
 The merge moved from the first aggregator to a standby one. In traced runs on different machines, an aggregator's mean CPU time for a block was 43 ms before,
 and 36 to 40 afterwards. It still makes about 20 checks, mostly of the regional sums that it answers for, and handles about 250 messages. A combiner takes 22 to 25 ms.
+
+## A shared disk that becomes slow
+
+One quick sync counted as the recovery of a slow disk. On a shared disk it may only be the first in the queue, and that validator then waits longest for the
+others. Its timeout jumped between 1.2 and 8.3 s. With two quick syncs required, a disk that becomes ten times slower raises the messages for a block 1.10 to 1.13 times,
+against 1.16 to 1.59 (simulated, four seeds).
