@@ -1,10 +1,12 @@
 //! Owns the parts of the validator, and passes inputs and results between them.
 
+mod messages;
+
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_consensus::{BlockId, Phase, Verified};
+use tiercert_consensus::{Phase, Verified};
 use tiercert_types::{
     Certificate, ClientId, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
     ValidatorIndex,
@@ -18,22 +20,20 @@ use crate::{
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
     handover::Handover,
-    ingress::Ingress,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
     log::Log,
-    message::{Condition, FullProof, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
+    message::{FullProof, Message},
     overlay::{
         Overlay,
         context::Context,
         failures::Failure,
-        goal::Goal,
         outbox::{Outbox, Report},
     },
     presigning::Presigning,
     readiness::Readiness,
-    recovery::{ClusterStatus, Surveys, send_evidence},
-    sync::{Fetcher, ViewStatus, serve_blocks},
+    recovery::{ClusterStatus, Surveys},
+    sync::{Fetcher, ViewStatus},
     threshold::Threshold,
     time::{Time, Timers},
     timeouts::SUSPICION_US,
@@ -306,226 +306,6 @@ impl Validator {
         self.readiness.fill_statistics(&mut statistics);
         let roles = self.overlay.get_role_assignment(&self.chain, &self.context);
         Diagnostics { statistics, roles, traces: self.traces.to_vec() }
-    }
-
-    /// Returns whether a pass is needed. About half of all messages need none: the second copy of each certificate,
-    /// and the stripes between the first and the last.
-    fn handle_bytes(&mut self, sender: ValidatorIndex, bytes: &[u8]) -> bool {
-        let Self { config, budget, verifier, chain, proposals, fetcher, surveys, context, outbox, .. } = self;
-        let (was_down, revision, results) =
-            (context.failures.is_down(sender), chain.get_revision(), &mut self.overlay.results);
-        context.observe_message(sender);
-        let (message, account) =
-            Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }
-                .admit(sender, bytes, context, outbox)
-                .unzip();
-        let needs_pass = was_down
-            || match &message {
-                // The fetcher notes the arrival of a stored block, even if it is rejected.
-                None => Message::has_final_tag(bytes),
-                Some(Message::Certificate(certificate)) => chain.needs_certificate(&certificate.statement),
-                Some(Message::Stripes { proposal, stripes, .. }) => {
-                    proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
-                }
-                Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
-                Some(Message::BlockLimit { .. } | Message::SpaceClaim) => false,
-                Some(_) => true,
-            };
-        if let Some(message) = message {
-            self.handle_message(sender, message);
-        }
-        if let Some(account) = account.flatten() {
-            let cost_us = self.outbox.iter_message_sizes(sender).map(get_message_cost_us).sum();
-            self.budget.charge_work(account, sender, cost_us, self.context.now.monotonic_us);
-        }
-        needs_pass || self.chain.get_revision() != revision
-    }
-
-    fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
-        if let Message::Vote { statement, .. } | Message::Votes(Certificate { statement, .. }) = message {
-            self.agreement.equivocation.observe_vote(
-                (sender, statement),
-                &self.proposals,
-                &self.chain,
-                &mut self.outbox,
-            );
-        }
-        let Self { chain, context, outbox, overlay, threshold, proposals, .. } = self;
-        if let Some(goal) = Goal::for_input(&message).filter(|_| sender != self.config.index) {
-            overlay.results.subscribe(sender, goal, chain, outbox);
-        }
-        match message {
-            Message::Final { block, proof } => {
-                self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, context)
-            }
-            Message::ProposalSignature(signature) => self.agreement.equivocation.handle_signature(
-                (sender, signature),
-                proposals,
-                chain,
-                context,
-                outbox,
-            ),
-            Message::Block(block) => _ = chain.insert_block(&block),
-            Message::Stripes { proposal, stripes, announced, is_repair } => {
-                proposal.proofs.iter().for_each(|proof| self.accept_certificate(proof, sender));
-                let train_part = stripes.first().map(|(index, bytes)| (*index, bytes.len() * stripes.len()));
-                self.proposals.handle_stripes(
-                    sender,
-                    proposal.clone(),
-                    (stripes, announced, is_repair),
-                    &self.chain,
-                    &self.context,
-                    &mut self.outbox,
-                );
-                if let Some(train_part) = train_part
-                    && self.proposals.get_assembly(&proposal.header).is_some()
-                {
-                    self.transactions.arrivals.record_stripe(&proposal, train_part, &self.context);
-                }
-            }
-            Message::FinalRequest { from_height, block_count } => {
-                let is_damaged = chain.damage.get_heights().contains(&from_height);
-                if from_height.0 > 0 && from_height <= chain.get_full_height() && !is_damaged {
-                    outbox.send([sender], Message::FinalAcknowledgement { from_height });
-                    outbox.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
-                }
-            }
-            Message::FinalAcknowledgement { from_height } => {
-                self.fetcher.handle_acknowledgement(sender, from_height)
-            }
-            Message::HeightQuery { height, reason } => self.fetcher.neighbours.handle_query(
-                (sender, height, reason),
-                chain,
-                &self.log,
-                context,
-                outbox,
-            ),
-            Message::StoredHeights { first, last } => {
-                self.fetcher.neighbours.handle_announcement(sender, first..=last, context)
-            }
-            Message::BlockRequest { block_hash, ancestor_count } => {
-                serve_blocks(sender, block_hash, ancestor_count, chain, outbox)
-            }
-            Message::StripeRequest { view, proposer, stripes, is_query } => {
-                proposals.handle_request(sender, (view, proposer), (stripes, is_query), context, outbox)
-            }
-            Message::Vote { statement, signature, attempt, is_direct } => {
-                overlay.handle_vote(sender, (statement, signature), (attempt, is_direct), chain, context)
-            }
-            Message::ResendRequest { statement, is_share: false } => {
-                overlay.handle_resend_request(sender, statement, outbox)
-            }
-            Message::ResendRequest { statement, is_share: true } => {
-                threshold.handle_resend_request(sender, statement, outbox)
-            }
-            Message::Votes(votes) => overlay.handle_votes(sender, votes, chain, context),
-            Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
-            Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
-            Message::Probe { sent_at_us } => outbox.send(
-                [sender],
-                Message::ProbeReply { sent_at_us, delays_us: context.delays.get_own_row_us() },
-            ),
-            Message::ProbeReply { sent_at_us, delays_us } => {
-                if let Some(round_trip_us) = overlay.handle_probe_reply(sender, sent_at_us, context) {
-                    context.delays.record_round_trip(
-                        self.config.topology.get_region(sender),
-                        round_trip_us,
-                        delays_us,
-                    );
-                    if context.is_isolated() || overlay.is_region_silent(sent_at_us, context) {
-                        context.offer_gateway(sender);
-                    }
-                }
-            }
-            Message::Share { block_id, .. }
-            | Message::CheckedShares { block_id, .. }
-            | Message::HeldShares { block_id, .. }
-            | Message::PartialSum { block_id, .. } => {
-                threshold.handle_message(sender, block_id, message, chain, context, outbox)
-            }
-            Message::MergeRequest { ref preliminary, .. } => {
-                self.accept_certificate(preliminary, sender);
-                if let Some(block_id) = BlockId::from_statement(&preliminary.statement) {
-                    self.threshold.handle_message(
-                        sender,
-                        block_id,
-                        message,
-                        &self.chain,
-                        &self.context,
-                        &mut self.outbox,
-                    );
-                }
-            }
-            Message::Full(proof) => self.accept_full(proof, sender),
-            Message::Transactions { transactions, hop } => {
-                self.transactions.handle_transactions((sender, hop), transactions, chain, context)
-            }
-            Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
-            Message::BlockLimit { body_bytes } => {
-                self.transactions.region_limits.record_report(sender, body_bytes, context)
-            }
-            Message::Progress(progress) => {
-                chain
-                    .collect_certificates(&progress)
-                    .into_iter()
-                    .for_each(|message| outbox.send([sender], message));
-                if (progress.view, progress.has_proposal) <= (chain.get_view(), false) {
-                    proposals.announce(sender, chain.get_view(), context, outbox);
-                }
-            }
-            Message::RecoveryRequest { nonce } => {
-                send_evidence((sender, nonce), overlay.iter_verified_votes(), chain, outbox)
-            }
-            Message::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
-            Message::Survey { step, certificates } => {
-                certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-                if !self.surveys.admit_step(sender, &step, &mut self.budget, &self.context) {
-                    return;
-                }
-                let condition = self.get_condition();
-                self.surveys.handle_step(
-                    (sender, step),
-                    condition,
-                    &self.chain,
-                    &self.context,
-                    &mut self.outbox,
-                )
-            }
-            Message::ClockRequest { nonce } => {
-                outbox.send([sender], Message::ClockResponse { nonce, wall_us: context.now.wall_us })
-            }
-            Message::ClockResponse { nonce, wall_us } => {
-                self.surveys.handle_clock_response(sender, &nonce, wall_us, context)
-            }
-        }
-    }
-
-    fn get_condition(&self) -> Condition {
-        let overdue_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.get_overdue_us());
-        match self.agreement.get_voter().get_recovery().allows_vote(self.chain.get_view()) {
-            false => Condition::Recovering,
-            true if self.context.now.monotonic_us < overdue_at_us => Condition::Running,
-            true => Condition::Stalled,
-        }
-    }
-
-    fn handle_recovery_response(
-        &mut self,
-        sender: ValidatorIndex,
-        response: RecoveryResponse<Verified<Certificate>>,
-    ) {
-        for votes in response.evidence {
-            if votes.aggregate.signers.contains(self.config.index)
-                && self.agreement.get_voter().lacks_vote(&votes.statement, self.chain.get_tree())
-            {
-                if !self.verifier.verify_evidence(&votes) {
-                    return self.outbox.blame_relay(sender);
-                }
-                self.agreement.handle_own_vote(votes.statement, &mut self.chain, &mut self.log);
-            }
-        }
-        response.certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-        self.surveys.record_evidence(sender);
     }
 
     /// Every certificate passes through here before the chain holds it, since any may show that the log is old.
