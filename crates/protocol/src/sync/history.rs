@@ -50,11 +50,13 @@ fn is_missing(height: Height, buffer: &BTreeMap<Height, StoredBlock>, chain: &Ch
 }
 
 impl HistoryFetcher {
-    /// Whether the missing blocks will arrive as history. None does while a height still lacks late votes.
-    pub fn is_expecting_blocks(&self, chain: &Chain) -> bool {
+    /// Whether the missing blocks will arrive as history. None does while a height still lacks late votes. Then no request
+    /// times out either, if this validator waits for a parent on its host.
+    pub fn is_expecting_blocks(&self, neighbours: &Neighbours, chain: &Chain) -> bool {
         chain.get_windows().is_far_behind()
             || (chain.get_highest_full() > chain.get_preliminary_height()
-                && self.transfers.get_timeout_count() <= 2)
+                && self.transfers.get_timeout_count() <= 2
+                && !neighbours.is_too_slow())
     }
 
     pub fn lacks(&self, height: Height, chain: &Chain) -> bool {

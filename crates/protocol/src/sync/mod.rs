@@ -96,7 +96,7 @@ impl Fetcher {
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
             self.repair.poll(&mut self.neighbours, chain, context, outbox);
         }
-        let awaits_history = self.history.is_expecting_blocks(chain)
+        let awaits_history = self.history.is_expecting_blocks(&self.neighbours, chain)
             || (status.is_link_slow && chain.get_highest_saved() > chain.get_preliminary_height());
         self.pending.pull_blocks(status, !(awaits_stripes || awaits_history), chain, context, outbox);
         self.pending.pull_certificates(status, chain, context, outbox)

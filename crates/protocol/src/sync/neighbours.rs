@@ -116,6 +116,10 @@ impl Neighbours {
         }
     }
 
+    pub fn is_too_slow(&self) -> bool {
+        self.tree.is_too_slow()
+    }
+
     pub fn end_catch_up(&mut self) {
         self.tree.end_catch_up();
     }

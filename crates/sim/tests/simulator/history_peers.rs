@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use rand::RngExt;
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic};
-use tiercert_types::Level;
+use tiercert_types::{Certificate, Level, Statement};
 
 use crate::{support::*, trials::*};
 
@@ -105,6 +105,31 @@ fn slow_peer_of_the_same_host_is_not_the_only_source() {
         let has_caught_up = |simulation: &Simulation| simulation.get_height(lagging, Level::Full) >= height;
         let elapsed_us = simulation.wait_until("the validator has caught up", 400 * SECOND, has_caught_up)?;
         trial.record_figure("time to catch up (s)", elapsed_us / SECOND, 67);
+        Ok(())
+    });
+}
+
+/// Nobody can store the first missed block before the restarted validator has fetched it and voted for it.
+#[test]
+fn block_that_no_validator_of_the_host_stores_is_pulled() {
+    run_trials(12, |trial| {
+        let mut simulation =
+            start_cluster(Config { regions: vec![0; 4], ..Config::new(4) }.with_hosts(1, 2))?;
+        simulation.crash(3);
+        let blocked = simulation.get_height(0, Level::Preliminary) + 1;
+        simulation.network.filter = Some(Box::new(move |message| match message {
+            Message::Vote { statement: Statement::Commit { height, .. }, .. }
+            | Message::Votes(Certificate { statement: Statement::Commit { height, .. }, .. }) => {
+                *height != blocked
+            }
+            _ => true,
+        }));
+        simulation.run_for(trial.rng.random_range(10 * SECOND..60 * SECOND))?;
+        simulation.crash(0);
+        simulation.network.filter = None;
+        simulation.start(3);
+        let elapsed_us = simulation.wait_for_new_block(&[1, 2, 3], Level::Saved, 300 * SECOND)?;
+        trial.record_figure("time to a saved block (s)", elapsed_us / SECOND, 20);
         Ok(())
     });
 }
