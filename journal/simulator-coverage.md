@@ -160,7 +160,7 @@ distant substitutes, and an attempt with it blocked a better one until the timeo
 | 30003462 | Progress | With `global_merge` and one validator in each region, all regions borrowed the same merger, which got every share. A merge must be split, so each block needed a hedge, and the backlog never shrank. A global merge now borrows none: 645 to 148 ms for the slowest round |
 | 30007757 | Work | 321 failed checks beyond the allowance, while 450 heights were merged after an outage. The relayed shares of a suspected merger were verified, and nobody was charged. They are now dropped: 1,679 to 32 failed checks in 100 blocks. That this was the seed's cause is inferred from its tactics |
 | 30100302 and about 1 in 330 | Relaying | A new push of lost stripes came from all six repairers, where the cell's relay was itself one of them, or its cell was small. Each relay now has one such sender |
-| 30200813 and about 1 in 2,000 | Progress | A slow peer of the same host stayed the only source of a catch-up. Other hosts now join after two terms without a gain on the chain, and the four seeds that still failed pass. Seven scripted variants did not reproduce it |
+| 30200813 and about 1 in 2,000 | Progress | A slow peer of the same host stayed the only source of a catch-up. Other hosts are now asked too |
 | 30404038 | Latency | A regular merger with a false report was asked first at every height, and the hedge followed 37 ms later. A safer attempt of regular mergers now starts at once |
 | 30402412 | Recovery | A fault of the check. A store vote on a peer's disk counted as evidence although a recorded floor explains it, which the check already allowed for answers. It now compares the block's view with the floor |
 | 30402202 | Memory | A fault of the check, which allowed catch-up 16 MiB where the documented buffer is 24 MiB. The campaign withholds 8 MiB more, so an unbounded buffer exceeds the bound by as much as before |
@@ -176,7 +176,9 @@ With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.
 |---|---|---|
 | 40000743, probably 40007814 | Progress | A permanent halt. Proposers had begun to follow the corrected clock. Before the first block, and after the clocks were set forward, one faulty ping chose the correction. A ping now adds at most 1 s to the error that a survey shows |
 | 40001177 | P5 | `ready` for 3.1 s without a quorum, outside the promise's assumption: beside f Byzantine validators, one more clock was a minute behind. Only in that state, the check now allows the further second that the own clock bounds |
-| 40009240 | Progress | On an idle chain, only faulty proposers' bodies were measured for the link's rate. A validator awaited withheld stripes for 570 ms and lost its view. Letting proposers pull sooner changed nothing. A sample now counts as at least 100 kB/s |
+| 41010051 | Progress | A halt. A restarted validator awaited a block from its parent on the host, who could not store it without that validator's late vote. No request timed out, so it never pulled the block. It now does after two terms without a gain: 69 to 5 s |
+| 40009240, probably 40019862 | Progress | On an idle chain, only faulty proposers' bodies were measured for the link's rate. A validator awaited withheld stripes for 570 ms and lost its view. Letting proposers pull sooner changed nothing. A sample now counts as at least 100 kB/s |
 
 **Open:** seed 30604809 has a gap of 10.04 s, from four consecutive colluding proposers among 100 validators. The budget for
 [unconfirmed slack](view-timeouts.md) accounts for up to 1.5 s of it. With 0.75 s, a sudden delay misses its 10 s in 8 of 100 seeds, and with 1 s it reaches 9.7 s.
+Seed 41018928 misses the limit on catch-up, with 604 of about 650 heights. At 100 ms slots and 100 kB/s, many heights are requested twice.

@@ -212,12 +212,6 @@ impl Neighbours {
             .filter(|&(peer, _)| !is_excluded(peer, excluded, context))
             .partition(|&(peer, _)| context.config.shares_host(peer));
         let has_parent = self.last_query.is_some_and(|(_, reason)| reason.get_parent().is_some());
-        if !has_parent && self.tree.is_too_slow() {
-            return Holders {
-                last_heights: on_host.into_iter().chain(in_region).collect(),
-                is_exclusive: false,
-            };
-        }
         let is_exclusive = !on_host.is_empty()
             || context.now.monotonic_us < self.answers_due_at_us
             || (height > chain.get_full_height()
