@@ -176,9 +176,12 @@ With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.
 |---|---|---|
 | 40000743, probably 40007814 | Progress | A permanent halt. Proposers had begun to follow the corrected clock. Before the first block, and after the clocks were set forward, one faulty ping chose the correction. A ping now adds at most 1 s to the error that a survey shows |
 | 40001177 | P5 | `ready` for 3.1 s without a quorum, outside the promise's assumption: beside f Byzantine validators, one more clock was a minute behind. Only in that state, the check now allows the further second that the own clock bounds |
+| 41031033 | Recovery | A fault of the check. The evidence was a saved certificate on a peer's disk, which a newer one had replaced in its memory and its answer |
 | 41010051 | Progress | A halt. A restarted validator awaited a block from its parent on the host, who could not store it without that validator's late vote. No request timed out, so it never pulled the block. It now does after two terms without a gain: 69 to 5 s |
 | 40009240, probably 40019862 | Progress | On an idle chain, only faulty proposers' bodies were measured for the link's rate. A validator awaited withheld stripes for 570 ms and lost its view. Letting proposers pull sooner changed nothing. A sample now counts as at least 100 kB/s |
 
 **Open:** seed 30604809 has a gap of 10.04 s, from four consecutive colluding proposers among 100 validators. The budget for
 [unconfirmed slack](view-timeouts.md) accounts for up to 1.5 s of it. With 0.75 s, a sudden delay misses its 10 s in 8 of 100 seeds, and with 1 s it reaches 9.7 s.
 Seed 41018928 misses the limit on catch-up, with 604 of about 650 heights. At 100 ms slots and 100 kB/s, many heights are requested twice.
+In seed 41034371, a resumed validator sends a commit vote 275 ms after it found its log old. The vote conflicts with none, and was probably cast
+before, and waited for its sync. In seed 41034680, a correct proposer loses its view after a block with selective parity, for an unknown reason.

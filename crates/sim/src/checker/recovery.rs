@@ -96,6 +96,11 @@ impl Checker {
             Statement::Commit { .. } => !sent.contains(&votes.statement),
             Statement::Store { .. } => sent.range(votes.statement..).next().is_none(),
         };
+        // A peer keeps only its latest saved certificate, whatever its disk still holds.
+        let is_retained = |(statement, _): &(Statement, &Bitmap)| {
+            !matches!(statement, Statement::Store { .. })
+                || response.certificates.iter().all(|latest| latest.statement <= *statement)
+        };
         if response
             .evidence
             .iter()
@@ -103,7 +108,7 @@ impl Checker {
             .any(|votes| shows_old_log((votes.statement, &votes.aggregate.signers)))
         {
             Evidence::Answer
-        } else if iter_certificates(peer_log).any(shows_old_log) {
+        } else if iter_certificates(peer_log).filter(is_retained).any(shows_old_log) {
             Evidence::PeerDisk
         } else {
             Evidence::None
