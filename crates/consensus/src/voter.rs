@@ -127,7 +127,7 @@ impl Voter {
             Event::Timeout(view) => self.skip(view, tree).into_iter().collect(),
             Event::Final(height) => self.commit_final(height, tree),
             Event::Stored(height) => self.store(height, tree).into_iter().collect(),
-            Event::Synced => self.release(),
+            Event::Synced => self.release(tree),
             Event::RootChanged => Vec::new(),
             Event::Recovery(event) => self.recover(event, tree).into_iter().collect(),
             Event::OwnVote(statement) => self.check_log(&statement, tree).into_iter().collect(),
@@ -245,8 +245,11 @@ impl Voter {
         Action::Persist(records)
     }
 
-    fn release(&mut self) -> Vec<Action> {
+    fn release(&mut self, tree: &BlockTree) -> Vec<Action> {
         match self.unsynced.pop_front() {
+            // The log that allowed it was found old during its sync.
+            Some(Unsynced::Vote(statement))
+                if self.recovery.is_log_lost() && can_conflict(&statement, tree) => {}
             Some(Unsynced::Vote(statement)) => {
                 if let Statement::Store { height } = statement {
                     self.stored_height = self.stored_height.max(height);
@@ -331,6 +334,17 @@ impl Voter {
 fn is_first_release(FinalBlock { block, preliminary, .. }: &FinalBlock) -> bool {
     MetadataVersion::detect(&block.metadata, preliminary.signers.as_bytes().len())
         == Some(MetadataVersion::V1)
+}
+
+/// Whether only one of rules 2 to 4 allows a vote for `statement`.
+fn can_conflict(statement: &Statement, tree: &BlockTree) -> bool {
+    match *statement {
+        Statement::Prepare { .. } | Statement::Skip { .. } => true,
+        Statement::Commit { height, block_hash } => {
+            height > tree.get_root_height() && tree.get_final_hash(height) != Some(block_hash)
+        }
+        Statement::Store { .. } => false,
+    }
 }
 
 /// Returns an upper bound on the height of a final block of at most `view`, given the final block `root`.

@@ -154,3 +154,15 @@ fn votes_above_a_recorded_floor_are_evidence_at_any_point_of_catching_up() {
         }
     }
 }
+
+#[test]
+fn vote_is_withheld_if_the_log_is_found_old_during_its_sync() {
+    for is_old in [false, true] {
+        let mut node = Node::start_voting();
+        node.voter.handle(Event::Timeout(View(1)), &mut node.tree);
+        if is_old {
+            node.voter.handle(Event::OwnVote(build_skip(2)), &mut node.tree);
+        }
+        assert_eq!(node.handle(Event::Synced), Vec::from_iter((!is_old).then(|| build_skip(1))));
+    }
+}
