@@ -232,8 +232,8 @@ impl Campaign {
                 match rng.random_range(0..4) {
                     0 => host.cpu_slowdown = pick(rng, &[1.0, 5.0, 30.0]),
                     1 => host.disk_slowdown = pick(rng, &[1.0, 50.0, 500.0]),
-                    2 => host.cpu_stalled_until_us = now_us + duration_us,
-                    _ => host.disk_stalled_until_us = now_us + duration_us,
+                    2 => host.cpu_stalled_until_us = host.cpu_stalled_until_us.max(now_us + duration_us),
+                    _ => host.disk_stalled_until_us = host.disk_stalled_until_us.max(now_us + duration_us),
                 }
             }
             Fault::SlowProcess => {
