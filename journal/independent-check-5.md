@@ -78,3 +78,41 @@ unbounded growth. The proposal's new fields are signed, and the new messages kee
   and staggered stripes of a small body could cost a view (45d7c03). The builds that had them passed the promise check too.
 - Since cd56724 a validator that is not `ready` refuses a submission with 429 if its backlog is full. At b39f925, `docs/http-api.md` promises 503.
 - The peer protocol version is 3 both at d2fdaca and now, although proposals and datagrams changed. Those two builds must not be mixed.
+
+## Repeat at dd687a7
+
+A model that wrote none of the code ran the same check once on build `4314a3019abf`, with seed 25, and read the changes from b39f925 to dd687a7.
+**All 10 clusters passed**, at a load average of 38 to 43, and the judge detected all 22 corruptions. The clusters recorded 354,810 requests,
+1,751 heights, 36,961 final transactions and 11 audits, which the totals above exclude.
+
+| Measure | Worst | Limit |
+|---|---|---|
+| Service after losing the quorum | 2.62 s | 3 s |
+| Staleness: preliminary, full, saved | 2.24, 2.06, 2.06 s | 3, 4.2, 4.2 s |
+| Gap in finality with a quorum | 3.31 s | 10.5 s |
+| Recovery | 7.16 s | 30 s |
+| Exit after SIGTERM | 10.08 s | 10 s, plus 0.5 s for measuring |
+
+### Protocol changes
+
+- **The withheld vote (1e7cc79) cannot break safety.** It only removes a permit. The vote stays in the log, and still excludes a conflicting one.
+- **It loses no vote of rule 5.** If the block is final when the sync ends, the vote is released. If it becomes final later, `commit_final` finds the
+  vote logged and synced, and permits it with its share. Store votes are never withheld. A validator with a lost log casts no new vote of
+  rules 2 to 4 anyway. This follows from reading: the new test covers only a skip vote.
+- **The withholding is incomplete.** `Voter::restore` permits the logged votes even if the log is marked lost, so a restart sends the vote.
+  It is also released if the floor is passed before the sync ends, or if it is a commit vote at or below the root, for whichever block.
+  The old code sent it in all these cases too, and a validator that resumed an old log counts among the f.
+- **Catch-up (28a7649, 3847d4a)** changes only when and from whom blocks are requested, not their verification. `is_host_slow` remains the rule
+  for a slow peer of the same host, and its test is unchanged. The new pull does not apply while `is_far_behind` holds.
+
+### Changed checks
+
+Both are looser, and both old ones were wrong. Each seed below fails on an earlier build and passes at dd687a7.
+
+| Check | Why the old one was wrong | What remains |
+|---|---|---|
+| A replaced saved certificate is no evidence (5f783b5) | In seed 41031033, five peers answer with the certificate of height 14, which lacks the requester's signature. An answer carries only the latest one, so they could not show that of height 13 | Only a newer saved certificate in the same answer excuses it. The mutants `no-evidence-from-heights` (seed 11) and `catch-up-erases-evidence` (1011) are still found, and the unchanged code passes both seeds |
+| A Byzantine proposer's view may be lost without a crafted proposal (dd687a7) | In seed 41034680, nobody proposed in view 78, which the schedule gives to a Byzantine validator. The check counted it as a correct proposer's | The proposer is computed from the last final block before the view. If the validators' roots lagged behind that block, they may have chosen a correct proposer, whose lost view would be excused. No such case was observed |
+
+`model conformance`, the `recovery` and `history_peers` tests, seeds 41034371, 41010051 and 30200813, and 300 seeds from 52000000 pass.
+**Seed 41018928 still fails** the progress check during a catch-up. It is [known and open](simulator-coverage.md#seeds-from-40000000).
