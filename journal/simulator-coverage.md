@@ -179,9 +179,12 @@ With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.
 | 41031033 | Recovery | A fault of the check. The evidence was a saved certificate on a peer's disk, which a newer one had replaced in its memory and its answer |
 | 41010051 | Progress | A halt. A restarted validator awaited a block from its parent on the host, who could not store it without that validator's late vote. No request timed out, so it never pulled the block. It now does after two terms without a gain: 69 to 5 s |
 | 40009240, probably 40019862 | Progress | On an idle chain, only faulty proposers' bodies were measured for the link's rate. A validator awaited withheld stripes for 570 ms and lost its view. Letting proposers pull sooner changed nothing. A sample now counts as at least 100 kB/s |
+| 41034371 | Recovery | A vote waited for its sync while the log was found old, and then left. It conflicted with none. The voter now withholds such a vote |
+| 41034680 | Progress | A fault of the check. It took the view of a Byzantine proposer that proposed nothing for a correct one's |
+| 41065621 | Progress | A fault of the campaign, inferred from its code. A short stall of a host replaced the end time of a long one, which then outlasted the faults |
 
 **Open:** seed 30604809 has a gap of 10.04 s, from four consecutive colluding proposers among 100 validators. The budget for
 [unconfirmed slack](view-timeouts.md) accounts for up to 1.5 s of it. With 0.75 s, a sudden delay misses its 10 s in 8 of 100 seeds, and with 1 s it reaches 9.7 s.
 Seed 41018928 misses the limit on catch-up, with 604 of about 650 heights. At 100 ms slots and 100 kB/s, many heights are requested twice.
-In seed 41034371, a resumed validator sends a commit vote 275 ms after it found its log old. The vote conflicts with none, and was probably cast
-before, and waited for its sync. In seed 41034680, a correct proposer loses its view after a block with selective parity, for an unknown reason.
+Seed 41054576 misses the bound on inclusion, which allows 2 s for a retry. With blocks every 2 s, an entry validator leaves a withholding forwarder after 4.5 s.
+Each slot then began with a faulty proposer, which got the offer.
