@@ -121,3 +121,13 @@ and 36 to 40 afterwards. It still makes about 20 checks, mostly of the regional 
 One quick sync counted as the recovery of a slow disk. On a shared disk it may only be the first in the queue, and that validator then waits longest for the
 others. Its timeout jumped between 1.2 and 8.3 s. With two quick syncs required, a disk that becomes ten times slower raises the messages for a block 1.10 to 1.13 times,
 against 1.16 to 1.59 (simulated, four seeds).
+
+## What still misses
+
+At 9a2bdb2, on machines that are about 10% slower than those of 5c00569:
+
+- f silent validators cost 1,503 and 1,692 ms in 2 of 10 new seeds, and the middle region 1,658 and 2,817 ms in 2 of 3. Those runs were not traced. The last
+  resembles the simulated case in which the region's last validator never gets the block, so that the others wait for their timeout of 1.5 s.
+- The median of an ordinary round is 3 to 5 ms above that of 0.2.0 on the same machines.
+- 2,000 validators have a p99 of 411 ms, against 397.
+- 10 validators have 190 / 271 ms, against 159 / 215. The preliminary certificate is late as well. The cause is unknown, and the new datagram path and TCP window are suspects.

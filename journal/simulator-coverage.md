@@ -188,3 +188,8 @@ With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.
 Seed 41018928 misses the limit on catch-up, with 604 of about 650 heights. At 100 ms slots and 100 kB/s, many heights are requested twice.
 Seed 41054576 misses the bound on inclusion, which allows 2 s for a retry. With blocks every 2 s, an entry validator leaves a withholding forwarder after 4.5 s.
 Each slot then began with a faulty proposer, which got the offer.
+Seed 41095432 is `ready` 3.5 s after the last quorum, in the case that P5 excludes. One survey had f+1 clocks behind, two of them Byzantine, no block
+arrived afterwards, and a Byzantine peer answered the ping.
+
+Of 100,000 seeds from 41000000 at bb9f54e, with 4.3 million blocks, nine failed. Eight are above. Seed 41072864 looks like 41031033 in its trace: the answers to a repeated
+request no longer had the evidence. It passes now, but with another trace.
