@@ -71,8 +71,12 @@ impl Config {
         let topology = &self.topology;
         peer != self.index
             && topology.get_host(peer) == topology.get_host(self.index)
-            && topology.get_region(peer) == self.region
+            && self.is_region_member(peer)
             && topology.is_host_cell(topology.get_cell(self.index))
+    }
+
+    pub fn is_region_member(&self, validator: ValidatorIndex) -> bool {
+        self.topology.get_region(validator) == self.region
     }
 
     pub fn is_shard_member(&self, validator: ValidatorIndex) -> bool {

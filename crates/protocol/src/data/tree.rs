@@ -25,9 +25,11 @@ const MAX_SIGNER_RATIO: usize = 16;
 /// Returns the regions that this validator reaches sooner through another one. That one is nearer, so it has failed
 /// if the latest certificate has a much smaller part of its validators.
 pub fn plan_transits(chain: &Chain, context: &Context) -> Vec<Transit> {
-    let (config, proofs) = (&context.config, chain.get_tree().iter_proofs().cloned());
-    let latest =
-        proofs.max_by_key(|proof| proof.statement.get_view()).or_else(|| chain.iter_preliminary().last());
+    let (config, proofs) = (&context.config, chain.get_tree().iter_proofs());
+    let latest = proofs
+        .max_by_key(|proof| proof.statement.get_view())
+        .cloned()
+        .or_else(|| chain.iter_preliminary().last());
     let find_transit = |destination| context.delays.find_transit(config.region, destination);
     let compute_percentage = |region: usize| {
         let members = &config.topology.regions[region];
@@ -67,7 +69,7 @@ impl<'a> Tree<'a> {
     }
 
     pub fn is_local(&self, peer: ValidatorIndex) -> bool {
-        self.context.config.topology.get_region(peer) == self.context.config.region
+        self.context.config.is_region_member(peer)
     }
 
     /// The next of `relays` replaces one that refuses connections, which is the only failure that all peers see alike.
@@ -120,7 +122,7 @@ impl<'a> Tree<'a> {
     /// send to one member's link at a time. Counting up would align relays that get their stripes one after another.
     pub fn list_members(&self) -> Vec<ValidatorIndex> {
         let config = &self.context.config;
-        let mut members = config.topology.cells[self.cell].members.clone();
+        let mut members = config.get_cell_members().to_vec();
         members.retain(|member| ![config.index, self.proposal.header.get_proposer()].contains(member));
         members.sort_unstable_by_key(|&member| (member > config.index, Reverse(member)));
         members

@@ -85,14 +85,14 @@ impl Context {
         }
         self.failures.set_reachable(sender, true);
         self.heard_at_us = self.now.monotonic_us;
-        if self.config.topology.get_region(sender) == self.config.region {
+        if self.config.is_region_member(sender) {
             (self.region_heard_at_us, self.gateway) = (self.heard_at_us, None);
         }
     }
 
     /// Takes a `peer` that has answered a probe while this region has not.
     pub fn offer_gateway(&mut self, peer: ValidatorIndex) {
-        let is_remote = self.config.topology.get_region(peer) != self.config.region;
+        let is_remote = !self.config.is_region_member(peer);
         if is_remote && self.gateway.is_none_or(|gateway| self.failures.is_avoided(gateway)) {
             // It has not been asked for the proposal yet.
             (self.gateway, self.heard_at_us) = (Some(peer), self.region_heard_at_us);
@@ -155,10 +155,8 @@ impl Context {
     pub fn select_signer(&self, signers: &Bitmap) -> Option<ValidatorIndex> {
         let is_usable =
             |peer: &ValidatorIndex| *peer != self.config.index && !self.failures.is_avoided(*peer);
-        let (local, remote): (Vec<_>, Vec<_>) = signers
-            .iter_validators()
-            .filter(is_usable)
-            .partition(|&peer| self.config.topology.get_region(peer) == self.config.region);
+        let (local, remote): (Vec<_>, Vec<_>) =
+            signers.iter_validators().filter(is_usable).partition(|&peer| self.config.is_region_member(peer));
         if local.is_empty() { remote } else { local }.choose(&mut self.create_rng(0)).copied()
     }
 

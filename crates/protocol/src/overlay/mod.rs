@@ -110,7 +110,7 @@ impl Overlay {
         chain: &Chain,
         context: &Context,
     ) {
-        let is_local = self.config.topology.get_region(sender) == self.config.region;
+        let is_local = self.config.is_region_member(sender);
         if is_local && context.get_current_roles().get_aggregator_rank(self.config.index).is_some() {
             self.activity.record_votes(sender, &votes, chain, context);
         }

@@ -37,9 +37,8 @@ impl Prober {
         self.probes.retain(|_, probe| probe.sent_at_us + 2 * context.timeouts.hedge_us > sent_at_us);
         peers.retain(|peer| *peer != context.config.index && !self.probes.contains_key(peer));
         for &peer in &peers {
-            let round_trip_us = self
-                .get_round_trip_us(context)
-                .filter(|_| context.config.topology.get_region(peer) == context.config.region);
+            let round_trip_us =
+                self.get_round_trip_us(context).filter(|_| context.config.is_region_member(peer));
             let deadline_us =
                 round_trip_us.map(|round_trip_us| sent_at_us + round_trip_us + context.timeouts.local_us);
             self.probes.insert(peer, Probe { sent_at_us, deadline_us });
@@ -54,7 +53,7 @@ impl Prober {
     /// Whether nothing has come from this region, although one of its validators had a probe by `probed_at_us`.
     pub fn is_region_silent(&self, probed_at_us: u64, context: &Context) -> bool {
         self.probes.iter().any(|(peer, probe)| {
-            context.config.topology.get_region(*peer) == context.config.region
+            context.config.is_region_member(*peer)
                 && (context.region_heard_at_us..=probed_at_us).contains(&probe.sent_at_us)
         })
     }

@@ -80,7 +80,7 @@ impl Results {
         let owed = (Goal { number: 0, ..goal }, ValidatorIndex(0))..=(goal, ValidatorIndex(u32::MAX));
         for ((_, peer), deadline_us) in self.expectations.range_mut(owed) {
             // Another region may have the certificate one delay later, and needs another to send it.
-            let timeout_count = if config.topology.get_region(*peer) == config.region { 1 } else { 2 };
+            let timeout_count = if config.is_region_member(*peer) { 1 } else { 2 };
             deadline_us.get_or_insert(context.get_deadline_us(timeout_count * context.timeouts.hedge_us));
         }
         let subscribers = (goal.kind, ValidatorIndex(0))..=(goal.kind, ValidatorIndex(u32::MAX));

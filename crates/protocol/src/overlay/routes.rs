@@ -59,7 +59,7 @@ impl Route {
         };
         let rank = candidates.len().min(STANDBY_COUNT + 1);
         if self != Self::Serial
-            && config.topology.get_region(candidates[0]) == config.region
+            && config.is_region_member(candidates[0])
             && !candidates[..rank].contains(&config.index)
         {
             candidates.retain(|&peer| peer != config.index);

@@ -84,7 +84,7 @@ impl Pings {
         let asked_at_us =
             self.key.get_issue_time_us(nonce).filter(|&time_us| time_us >= self.answered_at_us)?;
         let (config, now_us) = (&context.config, context.now.monotonic_us);
-        let is_remote = config.topology.get_region(sender) != config.region;
+        let is_remote = !config.is_region_member(sender);
         let distance_us = if is_remote { 2 * context.timeouts.delay_us } else { 0 };
         self.round_trips_us.truncate(SAMPLE_COUNT - 1);
         self.round_trips_us.push_front((now_us - asked_at_us).saturating_sub(distance_us));

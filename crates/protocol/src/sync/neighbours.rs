@@ -91,7 +91,7 @@ impl Neighbours {
         heights: RangeInclusive<Height>,
         context: &Context,
     ) {
-        if context.config.topology.get_region(sender) == context.config.region {
+        if context.config.is_region_member(sender) {
             self.stored_heights.insert(sender, heights);
         }
     }

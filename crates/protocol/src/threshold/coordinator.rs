@@ -145,7 +145,7 @@ impl Coordinator {
             let is_substitute = !(config.topology.is_merge_global && roles.get_merger_rank(merger).is_some()
                 || roles.regions[config.region].mergers.contains(&merger));
             if !is_reliable || (risk.failure_count, failure, is_substitute) == (0, None, false) {
-                let is_distant = is_substitute && config.topology.get_region(merger) != config.region;
+                let is_distant = is_substitute && !config.is_region_member(merger);
                 let tier = (risk, is_distant, failure, is_substitute);
                 tiers.entry(tier).or_default().push((merger, risk, owners.iter(), 0));
                 available.union_with(owners);
@@ -233,7 +233,7 @@ impl Coordinator {
             let request = MergeRequest { attempt: id, contributors, part, recheck: self.needs_recheck };
             outbox.send([merger], Message::MergeRequest { preliminary: preliminary.clone(), request });
         }
-        let is_local = parts.keys().all(|&merger| config.topology.get_region(merger) == config.region);
+        let is_local = parts.keys().all(|&merger| config.is_region_member(merger));
         let round_trip_us = if is_local { 0 } else { 2 * timeouts.delay_us };
         self.attempts.drain(..self.attempts.len().saturating_sub(MAX_ATTEMPT_COUNT - 1));
         self.attempts.push(Attempt {
