@@ -113,6 +113,9 @@ My first rule dropped a transit region with under half of the destination's part
 In the slowest other rounds, the last stripe reaches the far region's
 cells up to 22 ms after the first, and the last of 24 mergers answers 9 to 15 ms after the first. Both wait for a core on a machine with 42 validators.
 
+Checkers are now drawn from those that are no mergers, so that no merge waits behind a check. No gain is shown: `individual` mode had a median of 416 ms before and
+after, on different machines.
+
 The merge moved from the first aggregator to a standby one. In traced runs on different machines, an aggregator's mean CPU time for a block was 43 ms before,
 and 36 to 40 afterwards. It still makes about 20 checks, mostly of the regional sums that it answers for, and handles about 250 messages. A combiner takes 22 to 25 ms.
 
