@@ -2,8 +2,10 @@
 //!
 //! This applies outside the router, so that it also covers the refusals of the connection layer.
 
+use std::net::IpAddr;
+
 use axum::{
-    http::{HeaderValue, Method, Request, StatusCode, header},
+    http::{HeaderValue, Method, Request, StatusCode, header, uri::Authority},
     response::{IntoResponse, Response},
 };
 
@@ -20,13 +22,27 @@ pub(crate) enum RequestKind {
     Other,
 }
 
+/// Whether the request names its host by anything but an IP address or `localhost`.
+fn has_host_name<B>(request: &Request<B>) -> bool {
+    let is_literal = |authority: &Authority| {
+        let host = authority.host();
+        host.eq_ignore_ascii_case("localhost") || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    };
+    let is_literal_header = |value: &HeaderValue| {
+        Authority::try_from(value.as_bytes()).is_ok_and(|authority| is_literal(&authority))
+    };
+    !request.uri().authority().is_none_or(is_literal)
+        || !request.headers().get(header::HOST).is_none_or(is_literal_header)
+}
+
 impl RequestKind {
     pub fn from_request<B>(request: &Request<B>) -> Self {
         let (path, headers) = (request.uri().path(), request.headers());
         let has_any_header = |names: &[&str]| names.iter().any(|name| headers.contains_key(*name));
         if path.starts_with("/v1/development") {
-            // A page that has rebound its DNS name to this address needs no CORS, but still sends these.
-            let is_from_web_page = headers.contains_key(header::ORIGIN)
+            // A page that has rebound its DNS name to this address needs no CORS. Only that name reveals its GET.
+            let is_from_web_page = has_host_name(request)
+                || headers.contains_key(header::ORIGIN)
                 || headers.get("sec-fetch-site").is_some_and(|site| site != "none");
             Self::Development { is_from_web_page }
         } else if request.method() == Method::OPTIONS && has_any_header(&["access-control-request-method"]) {
@@ -47,7 +63,11 @@ impl RequestKind {
     pub fn build_unrouted_response(self) -> Option<Response> {
         match self {
             Self::Development { is_from_web_page: true } => Some(
-                ErrorCode::Forbidden.with_message("a web page must not use /v1/development").into_response(),
+                ErrorCode::Forbidden
+                    .with_message(
+                        "/v1/development refuses web pages, and any Host but an IP address or localhost",
+                    )
+                    .into_response(),
             ),
             Self::Preflight => {
                 let headers = [

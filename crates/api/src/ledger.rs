@@ -81,7 +81,8 @@ impl Chain {
             false => (reason.map_or(State::Ready, NotReadyReason::get_state), reason),
         };
         let Self { heights, next_slot_time_ms, chain_time, .. } = *self;
-        Progress { heights, state, not_ready_reason, next_slot_time_ms, chain_time }
+        let is_stalled_by_backlog = !self.is_shutting_down && self.health.is_stalled_by_backlog();
+        Progress { heights, state, not_ready_reason, is_stalled_by_backlog, next_slot_time_ms, chain_time }
     }
 
     fn get_height(&self, level: Level) -> Height {
@@ -214,7 +215,7 @@ impl Ledger {
     }
 
     /// From now on the state is `syncing`, whatever the protocol reports.
-    pub(crate) fn begin_shutdown(&self) {
+    pub fn begin_shutdown(&self) {
         self.chain.lock().is_shutting_down = true;
         self.notify_all_levels();
     }

@@ -15,6 +15,7 @@ pub(crate) struct Progress {
     pub state: State,
     /// `None` if `state` is ready, and during the shutdown.
     pub not_ready_reason: Option<NotReadyReason>,
+    pub is_stalled_by_backlog: bool,
     /// The time of the slot after the latest block's. No transaction that expires before it can be included.
     pub next_slot_time_ms: u64,
     /// `None` until this process has published a block.

@@ -91,10 +91,6 @@ impl Subscriber {
 
     async fn produce_chunk(&mut self) -> Result<Bytes> {
         loop {
-            if self.next_heartbeat <= Instant::now() {
-                self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
-                return Ok(HEARTBEAT);
-            }
             self.changes.mark_unchanged();
             let progress = self.api.ledger.get_progress();
             let latest_height = progress.get_height(self.level);
@@ -103,6 +99,11 @@ impl Subscriber {
             }
             match &self.ending {
                 Some((last_height, error)) if self.next_height > *last_height => return Err(error.clone()),
+                // A heartbeat tells the client that the validator is ready.
+                None if self.next_heartbeat <= Instant::now() => {
+                    self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
+                    return Ok(HEARTBEAT);
+                }
                 _ if self.next_height <= latest_height => return self.load_events(latest_height).await,
                 _ => tokio::select! {
                     _ = self.changes.changed() => {}

@@ -83,6 +83,7 @@ impl Driver {
                     tracing::info!(
                         "handing over roles and turns before the exit: SIGINT or a second SIGTERM ends that"
                     );
+                    self.ledger.begin_shutdown();
                     self.handle_input(Input::HandOver);
                     // Only a poll that is pending registers the waker again.
                     waker.wake_by_ref();

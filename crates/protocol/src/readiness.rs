@@ -154,6 +154,7 @@ impl Readiness {
             .min(get_prepared_expiry_us(clock, chain, context));
         (self.health.is_voting, self.health.clock_error_ms) =
             (is_voting, clock.get_error_us(context.now) / 1000);
+        self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
         self.update_up_validators(reason, surveys.get_responsive_peers(), chain, context);
         if reason.is_none() && self.health.quorum_margin == 0 && context.config.get_fault_bound() > 0 {

@@ -255,12 +255,7 @@ impl Validator {
             State::Ready if self.handover.is_some() => Err(Refusal::Syncing),
             State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.context),
             // Proposers hold back for the merges, so this validator has nothing to catch up with.
-            State::Syncing
-                if self.get_health().not_ready_reason == Some(NotReadyReason::FinalityStalled)
-                    && self.chain.get_windows().is_backlog_full() =>
-            {
-                Err(Refusal::Overloaded)
-            }
+            State::Syncing if self.get_health().is_stalled_by_backlog() => Err(Refusal::Overloaded),
             State::Syncing => Err(Refusal::Syncing),
             State::NoQuorum => Err(Refusal::NoQuorum),
         }

@@ -61,6 +61,15 @@ pub struct Health {
     pub quorum_margin: i64,
     /// Positive if the local clock is ahead, and 0 within the tolerance.
     pub clock_error_ms: i64,
+    /// Whether the backlog of full certificates is at its bound, so that proposers hold back.
+    pub is_backlog_full: bool,
+}
+
+impl Health {
+    /// Whether the validator is not ready only because the merges are behind. A submission is then overload.
+    pub fn is_stalled_by_backlog(&self) -> bool {
+        self.is_backlog_full && self.not_ready_reason == Some(NotReadyReason::FinalityStalled)
+    }
 }
 
 /// The response of `GET /v1/status`. It is the only response that a client cannot verify.

@@ -10,7 +10,9 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiercert_types::{ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
+use tiercert_types::{
+    ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Refusal, Transaction, TransactionProof,
+};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -136,6 +138,7 @@ impl<'a> Wait<'a> {
         match ledger.find_transaction(&progress, &id, self.expires_at_ms)? {
             Lookup::Found(_) => return Ok(Admission::Accepted),
             Lookup::Evicted => return Ok(Admission::Evicted),
+            Lookup::Absent if progress.is_stalled_by_backlog => return Err(Refusal::Overloaded.into()),
             Lookup::Absent => progress.ensure_includable(&id, self.expires_at_ms)?,
         }
         // The local clock may be ahead, so a transaction that has expired on it still goes to the pool.

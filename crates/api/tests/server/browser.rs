@@ -80,6 +80,8 @@ async fn a_web_page_cannot_reach_the_development_routes() {
         build_preflight("PUT", "/v1/development/faults"),
         add_headers(build_request("DELETE", "/v1/development/maxima", ""), &[ORIGIN]),
         add_headers(build_get("/v1/development/diagnostics"), &[("sec-fetch-site", "cross-site")]),
+        // Over plain HTTP, a same-origin GET has neither of those headers.
+        add_headers(build_get("/v1/development/diagnostics"), &[("host", "page.example:8600")]),
     ] {
         let reply = validator.send(request).await;
         reply.assert_error(403, "forbidden");
@@ -89,6 +91,10 @@ async fn a_web_page_cannot_reach_the_development_routes() {
     let reply = validator.get("/v1/development/diagnostics").await;
     assert!(reply.status == 200 && !reply.headers.contains_key(ALLOW_ORIGIN));
     assert_eq!(validator.protocol.lock().faults, None);
+    for host in ["localhost:8600", "127.0.0.1", "[::1]:8600"] {
+        let request = add_headers(build_get("/v1/development/diagnostics"), &[("host", host)]);
+        assert_eq!(validator.send(request).await.status, 200, "{host}");
+    }
     // `fetch` of Node.js sends this header.
     assert_eq!(validator.send(add_headers(build_faults(), &[("sec-fetch-mode", "cors")])).await.status, 200);
 }

@@ -157,6 +157,7 @@ async fn the_status_and_refusals_name_the_reason_and_the_validators_that_are_dow
             down_validators: vec![ValidatorIndex(0), ValidatorIndex(3)],
             quorum_margin: -1,
             clock_error_ms: -4000,
+            ..Health::default()
         });
         let status: Status = validator.get("/health/live").await.parse(200);
         let code = if reason == NotReadyReason::NoQuorum { "no_quorum" } else { "syncing" };

@@ -61,6 +61,7 @@ fn build_degraded_health() -> Health {
         down_validators: vec![ValidatorIndex(0), ValidatorIndex(3)],
         quorum_margin: -1,
         clock_error_ms: -4500,
+        ..Health::default()
     }
 }
 

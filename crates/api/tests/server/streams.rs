@@ -1,6 +1,6 @@
 //! Finality streams.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tiercert_types::{Height, Level, Record, State};
 
@@ -125,4 +125,24 @@ async fn shutdown_ends_streams_with_an_error_event() {
     let stream = validator.open_stream(build_stream_request("", None)).await;
     validator.stop();
     stream.expect_error("syncing").await;
+}
+
+/// A reader without flow-control credit suspends the stream, as a pause of the process does.
+#[tokio::test]
+async fn a_heartbeat_that_is_overdue_is_not_sent_after_the_loss_of_the_quorum() {
+    let mut validator = Validator::start();
+    validator.save_empty_blocks(10);
+    let mut sender = connect_http2(validator.address, 64).await;
+    let request = build_stream_request("from_height=1", None);
+    let mut stream = EventStream::new(sender.send_request(request).await.unwrap());
+    stream.expect_height(1).await;
+    tokio::time::sleep(Duration::from_millis(1200)).await;
+    validator.set_state(State::NoQuorum);
+    // These events may have been produced before the loss.
+    for height in 2..=3 {
+        stream.expect_height(height).await;
+    }
+    while let Some(record) = stream.read_record().await {
+        assert_ne!(record, ": heartbeat");
+    }
 }

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tiercert_api::Limits;
-use tiercert_types::{Level, MAX_PAYLOAD_BYTES, Refusal, State, Transaction, TransactionProof};
+use tiercert_types::{
+    Health, Level, MAX_PAYLOAD_BYTES, NotReadyReason, Refusal, State, Transaction, TransactionProof,
+};
 
 use crate::{
     client::{Reply, build_get, build_request, build_submission, connect_http2},
@@ -293,4 +295,17 @@ async fn a_submission_is_charged_to_the_address_that_a_local_proxy_appended() {
         .map(|(_, address)| tiercert_types::ClientId::from(address.parse::<std::net::IpAddr>().unwrap()));
     assert_eq!(validator.protocol.lock().clients, expected);
     assert_eq!(std::collections::BTreeSet::from(expected).len(), 4);
+}
+
+#[tokio::test]
+async fn a_submission_is_overload_while_a_full_backlog_stalls_finality() {
+    let validator = Validator::start();
+    for (reason, is_backlog_full, status, code) in [
+        (NotReadyReason::FinalityStalled, true, 429, "overloaded"),
+        (NotReadyReason::FinalityStalled, false, 503, "syncing"),
+        (NotReadyReason::NoQuorum, true, 503, "no_quorum"),
+    ] {
+        validator.set_health(&Health { is_backlog_full, ..build_health(Some(reason)) });
+        validator.send(build_submission("", &build_transactions(1, 8)[0])).await.assert_error(status, code);
+    }
 }

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rustix::process::Signal;
 use tiercert_devnet::{fetch_status, is_ready};
 use tiercert_types::{NotReadyReason, State, development::Faults};
 
@@ -134,4 +135,16 @@ fn a_saved_payment_that_is_resent_minutes_after_its_expiry_gets_its_proof() {
     assert_eq!(code, 200, "{later_proof}");
     assert_eq!(later_proof["finality"]["block_hash"], proof["finality"]["block_hash"]);
     assert_eq!(submit(&unsent).1["error"]["code"], "expired");
+}
+
+#[test]
+fn a_validator_that_hands_over_fails_its_health_check_whenever_it_refuses_submissions() {
+    let mut cluster = TestCluster::start(4);
+    let (process, api_url) = (cluster.restart_in_shell(0, "true"), cluster.get_api_url(0));
+    process.send_signal(Signal::TERM);
+    // Either request fails once the process has exited.
+    let submit =
+        || ureq::post(format!("{api_url}/v1/transactions")).send(create_unique_transaction(8).to_string());
+    wait_for("a refusal", || submit().err());
+    assert!(!is_ready(&api_url));
 }
