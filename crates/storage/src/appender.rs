@@ -71,19 +71,18 @@ impl Appender {
         self.buffer.get_bytes()[..FIRST_FRAME_OFFSET as usize].copy_from_slice(&self.header.encode());
     }
 
-    /// Cuts the torn tail off an existing segment, and makes the rest durable. Returns `None`, and changes
-    /// nothing, if the part to write again is corrupt.
-    pub fn resume(file: NamedFile, header: SegmentHeader, scan: &Scan) -> Result<Option<Self>> {
+    /// Cuts the torn tail off an existing segment, and makes the rest durable.
+    pub fn resume(file: NamedFile, header: SegmentHeader, scan: &Scan) -> Result<Self> {
         // After a failed sync, a cache can hold data that is marked clean but is not on the disk.
         // Writing the suffix again makes the sync below cover it.
         let offset = scan.synced_offset as usize / PAGE_BYTES * PAGE_BYTES;
-        let Some(suffix) = file.read_at(offset as u64, scan.end as usize - offset)? else { return Ok(None) };
+        let suffix = file.read_at(offset as u64, scan.end as usize - offset)?;
         file.set_length(scan.end.into())?;
         let mut appender = Self::new(file, header, offset, &suffix)?;
         appender.frame_count =
             scan.entries.iter().filter(|(_, extent)| extent.offset > header.checkpoint_end).count();
         appender.sync()?;
-        Ok(Some(appender))
+        Ok(appender)
     }
 
     /// The offset of the next frame.

@@ -79,6 +79,7 @@ impl Checkpoint {
         if !recent.is_empty() {
             reader.0.index.store_extents(directory, &recent)?;
         }
+        directory.clear_next_segment()?;
         let mut appender =
             self.write_segment(NamedFile::create(directory.path.join(NEXT_NAME))?, identity, number)?;
         appender.sync()?;

@@ -2,10 +2,15 @@
 
 use std::{
     fs::{self, File, TryLockError},
+    io::ErrorKind,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use crate::error::{Error, IoContext, Result, tolerate_corruption};
+use crate::{
+    error::{Error, IoContext, Result},
+    file::NamedFile,
+};
 
 /// The segment that receives appends. Its fixed name makes its absence detectable.
 pub const ACTIVE_NAME: &str = "active.log";
@@ -13,6 +18,13 @@ pub const ACTIVE_NAME: &str = "active.log";
 pub const NEXT_NAME: &str = "next.tmp";
 pub const INDEX_NAME: &str = "heights.index";
 pub const REBUILT_INDEX_NAME: &str = "heights.tmp";
+/// Network file systems pass the lock of a regular file to their server, but not that of a directory.
+const LOCK_NAME: &str = "lock";
+
+/// The name that the file `name` gets when it is set aside. No start reads such a file.
+pub fn get_quarantine_name(name: &str, number: u32) -> String {
+    format!("{name}.quarantine-{number}")
+}
 
 pub fn get_sealed_name(segment: u32) -> String {
     format!("{segment:010}.log")
@@ -22,6 +34,7 @@ pub fn get_sealed_name(segment: u32) -> String {
 pub struct Directory {
     pub path: PathBuf,
     handle: File,
+    lock_file: File,
 }
 
 /// Creates `path` and its missing ancestors durably.
@@ -32,47 +45,105 @@ fn create_directory(path: &Path) -> Result<()> {
     File::open(parent).and_then(|handle| handle.sync_all()).add_context("sync", parent)
 }
 
+fn lock_exclusively(file: &File, directory: &Path) -> Result<()> {
+    match file.try_lock() {
+        Ok(()) => Ok(()),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked { path: directory.to_owned() }),
+        Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", directory),
+    }
+}
+
 impl Directory {
     /// Locks the directory at `path`, creating it if it is missing.
     pub fn lock(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path).add_context("resolve", path)?;
         create_directory(&path)?;
         let handle = File::open(&path).add_context("open", &path)?;
-        match handle.try_lock() {
-            Ok(()) => Ok(Self { path, handle }),
-            Err(TryLockError::WouldBlock) => Err(Error::Locked { path }),
-            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
-        }
+        // The lock of the directory itself still holds after the lock file is deleted.
+        lock_exclusively(&handle, &path)?;
+        let lock_file = NamedFile::open(path.join(LOCK_NAME), File::options().write(true).create(true))?.file;
+        lock_exclusively(&lock_file, &path)?;
+        Ok(Self { path, handle, lock_file })
     }
 
-    /// A name whose inode is corrupt is present.
+    /// A symbolic link is present even if its target is not.
     pub fn contains(&self, name: &str) -> Result<bool> {
         let path = self.path.join(name);
-        Ok(tolerate_corruption(path.try_exists().add_context("inspect", &path))?.unwrap_or(true))
+        match path.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true).add_context("inspect", &path),
+        }
     }
 
     pub fn sync(&self) -> Result<()> {
         self.handle.sync_all().add_context("sync", &self.path)
     }
 
-    /// Renames a file durably, replacing any file named `new_name`.
+    /// Makes the entries that lead to the directory durable, since a restore may have created them.
+    pub fn sync_ancestors(&self) -> Result<()> {
+        let path = self.path.canonicalize().add_context("resolve", &self.path)?;
+        let device = self.handle.metadata().add_context("inspect", &path)?.dev();
+        let is_on_device =
+            |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device);
+        for ancestor in path.ancestors().skip(1).take_while(is_on_device) {
+            match File::open(ancestor) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => return self.sync_file_system(),
+                result => result.and_then(|handle| handle.sync_all()).add_context("sync", ancestor)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// It also waits for the writes of other programs.
+    pub fn sync_file_system(&self) -> Result<()> {
+        rustix::fs::syncfs(&self.handle)
+            .map_err(Into::into)
+            .add_context("sync the file system of", &self.path)
+    }
+
+    /// Renames a file durably, after it sets aside any file named `new_name`.
     pub fn rename(&self, old_name: &str, new_name: &str) -> Result<()> {
+        self.quarantine_file(new_name)?;
+        self.replace(old_name, new_name)
+    }
+
+    /// Renames a file durably, and deletes any file named `new_name`. It is only for derived data.
+    pub fn replace(&self, old_name: &str, new_name: &str) -> Result<()> {
         let old_path = self.path.join(old_name);
         fs::rename(&old_path, self.path.join(new_name)).add_context("rename", &old_path)?;
         self.sync()
     }
 
-    pub fn remove(&self, name: &str) -> Result<()> {
-        let path = self.path.join(name);
-        fs::remove_file(&path).add_context("remove", &path)
+    /// Gives the file `name`, if it exists, the first free name of [`get_quarantine_name`].
+    pub fn quarantine_file(&self, name: &str) -> Result<()> {
+        if !self.contains(name)? {
+            return Ok(());
+        }
+        let mut number = 1;
+        while self.contains(&get_quarantine_name(name, number))? {
+            number += 1;
+        }
+        let new_name = get_quarantine_name(name, number);
+        tracing::warn!("{} is not usable: it is kept as {new_name}", self.path.join(name).display());
+        self.replace(name, &new_name)
     }
 
-    /// Returns the numbers of the sealed segments, ascending. Its cost grows with history.
+    /// Frees the name [`NEXT_NAME`]. An empty file is deleted, or each start on a full disk would add one.
+    pub fn clear_next_segment(&self) -> Result<()> {
+        let path = self.path.join(NEXT_NAME);
+        if path.symlink_metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            return fs::remove_file(&path).add_context("remove", &path);
+        }
+        self.quarantine_file(NEXT_NAME)
+    }
+
+    /// Returns the numbers in the names that [`get_sealed_name`] can give, ascending. Its cost grows with history.
     pub fn list_sealed_segments(&self) -> Result<Vec<u32>> {
         let mut segments = Vec::new();
         for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
             let name = entry.add_context("list", &self.path)?.file_name();
-            segments.extend(name.to_str().and_then(|name| name.strip_suffix(".log")?.parse::<u32>().ok()));
+            let number = name.to_str().and_then(|name| name.strip_suffix(".log")?.parse::<u32>().ok());
+            segments.extend(number.filter(|&number| name == *get_sealed_name(number)));
         }
         segments.sort_unstable();
         Ok(segments)
@@ -82,6 +153,7 @@ impl Directory {
 impl Drop for Directory {
     /// Unlocks explicitly, because a forked child shares the lock until it calls `exec`.
     fn drop(&mut self) {
+        let _ = self.lock_file.unlock();
         let _ = self.handle.unlock();
     }
 }

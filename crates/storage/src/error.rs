@@ -16,6 +16,11 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot read {path}: {cause}. Start again once the disk works. Only if the error is permanent, move the file \
+         out of the data directory, on at most f validators at a time: peers then replace its content"
+    )]
+    UnreadableSegment { path: PathBuf, cause: io::Error },
     #[error("the data directory {path} is locked by another process")]
     Locked { path: PathBuf },
     #[error("the data directory {path} already holds a log")]
@@ -43,6 +48,22 @@ impl Error {
     pub(crate) fn is_corruption(&self) -> bool {
         let Self::Io { cause, .. } = self else { return false };
         matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    }
+
+    /// Whether the process lacks descriptors or memory, so that the same access can succeed a moment later.
+    pub(crate) fn is_resource_shortage(&self) -> bool {
+        let Self::Io { cause, .. } = self else { return false };
+        matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN))
+    }
+
+    /// Adds the operator's options to a read error that ends a start.
+    pub(crate) fn explain_read_error(self) -> Self {
+        match (self.is_corruption(), self) {
+            (true, Self::Io { operation: "read" | "open", path, cause }) => {
+                Self::UnreadableSegment { path, cause }
+            }
+            (_, error) => error,
+        }
     }
 }
 

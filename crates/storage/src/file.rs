@@ -13,7 +13,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::error::{Error, IoContext, Result, tolerate_corruption};
+use crate::error::{Error, IoContext, Result};
 
 pub struct NamedFile {
     pub file: File,
@@ -30,11 +30,11 @@ impl NamedFile {
         Self::open(path, File::options().read(true).write(true).create(true).truncate(true))
     }
 
-    /// Opens `path` for reading, or returns `None` if it does not exist or is corrupt.
+    /// Opens `path` for reading, or returns `None` if it does not exist.
     pub fn find(path: PathBuf) -> Result<Option<Self>> {
         match Self::open(path, File::options().read(true)) {
             Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => Ok(None),
-            result => tolerate_corruption(result),
+            result => result.map(Some),
         }
     }
 
@@ -44,21 +44,16 @@ impl NamedFile {
     }
 
     /// Reads `length` bytes. Bytes past the end of the file are zero, like those that were never written.
-    ///
-    /// Returns `None` if the disk reports any of them as corrupt.
-    pub fn read_at(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
+    pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
         let (mut bytes, mut filled) = (vec![0; length], 0);
         while filled < length {
             match self.file.read_at(&mut bytes[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                result => match tolerate_corruption(result.add_context("read", &self.path))? {
-                    Some(byte_count) => filled += byte_count,
-                    None => return Ok(None),
-                },
+                result => filled += result.add_context("read", &self.path)?,
             }
         }
-        Ok(Some(bytes))
+        Ok(bytes)
     }
 
     /// Returns the first part of `range` that is not a hole. If the file system cannot tell, that is all of `range`.

@@ -79,7 +79,7 @@ impl SegmentHeader {
 
     /// Returns `None` if both copies are damaged, and an error if the segment is not for `expected`.
     pub fn read(file: &NamedFile, expected: Identity) -> Result<Option<Self>> {
-        let Some(bytes) = file.read_at(0, FIRST_FRAME_OFFSET as usize)? else { return Ok(None) };
+        let bytes = file.read_at(0, FIRST_FRAME_OFFSET as usize)?;
         let copies: [_; 2] = bytes.split_at(SEGMENT_HEADER_BYTES).into();
         let path = file.path.clone();
         let decoded = copies.iter().find_map(|copy| decode_header::<([u8; 8], u32, Self)>(copy, 0));
@@ -208,6 +208,6 @@ impl Extent {
             return Ok(None);
         }
         let payload = file.read_at(self.offset.into(), self.length as usize)?;
-        Ok(payload.filter(|payload| crc32fast::hash(payload) == self.checksum))
+        Ok(Some(payload).filter(|payload| crc32fast::hash(payload) == self.checksum))
     }
 }

@@ -17,11 +17,12 @@ use rangemap::RangeSet;
 use tiercert_types::Height;
 
 use crate::{
-    directory::{Directory, INDEX_NAME, REBUILT_INDEX_NAME, get_sealed_name},
-    error::{Result, tolerate_corruption},
+    directory::{Directory, INDEX_NAME, REBUILT_INDEX_NAME},
+    error::{Error, Result, tolerate_corruption},
     file::NamedFile,
-    format::{Entry, Extent, Identity, SegmentHeader},
+    format::{Entry, Extent, Identity},
     scan::scan_segment,
+    sealed::find_sealed_segment,
 };
 
 const ENTRY_BYTES: u64 = 16;
@@ -56,14 +57,13 @@ fn replace_index_file(
     file.set_length(length)?;
     fill_file(&file)?;
     file.sync()?;
-    directory.rename(REBUILT_INDEX_NAME, INDEX_NAME)?;
+    directory.replace(REBUILT_INDEX_NAME, INDEX_NAME)?;
     open_index_file(directory)
 }
 
 fn index_sealed_segments(directory: &Directory, identity: Identity, index_file: &NamedFile) -> Result<()> {
     for number in directory.list_sealed_segments()? {
-        let Some(file) = NamedFile::find(directory.path.join(get_sealed_name(number)))? else { continue };
-        let Some(header) = SegmentHeader::read(&file, identity)? else { continue };
+        let Some((file, header)) = find_sealed_segment(&directory.path, number, identity)? else { continue };
         for (entry, extent) in scan_segment(&file, &header)?.entries {
             if let Entry::Final { height, .. } = entry {
                 write_extent(index_file, height, extent)?;
@@ -77,7 +77,9 @@ fn index_sealed_segments(directory: &Directory, identity: Identity, index_file: 
 fn copy_readable_pages(source: &NamedFile, target: &NamedFile) -> Result<()> {
     let length = source.get_length()?;
     for offset in (0..length).step_by(PAGE_BYTES) {
-        if let Some(page) = source.read_at(offset, PAGE_BYTES.min((length - offset) as usize))? {
+        if let Some(page) =
+            tolerate_corruption(source.read_at(offset, PAGE_BYTES.min((length - offset) as usize)))?
+        {
             target.write_at(offset, &page)?;
         }
     }
@@ -92,7 +94,10 @@ impl HeightIndex {
         let file = match tolerate_corruption(open_index_file(directory))? {
             Some(file)
                 if file.get_length()? >= length
-                    && file.read_at(length - checked_length, checked_length as usize)?.is_some() =>
+                    && tolerate_corruption(
+                        file.read_at(length - checked_length, checked_length as usize),
+                    )?
+                    .is_some() =>
             {
                 file
             }
@@ -110,12 +115,17 @@ impl HeightIndex {
         Ok(Self { file: Mutex::new(Arc::new(file)), has_read_error: AtomicBool::new(false) })
     }
 
-    /// Returns `None` if the entry is on a corrupt page.
-    pub fn read_extent(&self, height: Height) -> Result<Option<Extent>> {
+    pub fn read_extent(&self, height: Height) -> Result<Extent> {
         let file = self.file.lock().clone();
-        let bytes = file.read_at(get_entry_offset(height), ENTRY_BYTES as usize)?;
-        self.has_read_error.fetch_or(bytes.is_none(), Ordering::Relaxed);
-        Ok(bytes.map(|bytes| borsh::from_slice(&bytes).expect("any 16 bytes are an extent")))
+        let bytes = file.read_at(get_entry_offset(height), ENTRY_BYTES as usize);
+        self.has_read_error.fetch_or(bytes.as_ref().is_err_and(Error::is_corruption), Ordering::Relaxed);
+        Ok(borsh::from_slice(&bytes?).expect("any 16 bytes are an extent"))
+    }
+
+    /// Makes the file durable, whichever program wrote it.
+    pub fn sync(&self) -> Result<()> {
+        let file = self.file.lock().clone();
+        file.sync()
     }
 
     /// Returns the heights whose entries are not in a hole of the file.

@@ -16,6 +16,7 @@ mod index;
 mod reader;
 mod recovery;
 mod scan;
+mod sealed;
 mod writer;
 
 pub use error::{Error, Result};

@@ -8,11 +8,11 @@ use rangemap::RangeSet;
 use tiercert_types::{FinalBlock, Finality, Height};
 
 use crate::{
-    directory::get_sealed_name,
     error::{Error, Result},
     file::NamedFile,
-    format::{Extent, FinalPayload},
+    format::{Extent, FinalPayload, Identity},
     index::HeightIndex,
+    sealed::find_sealed_segment,
 };
 
 /// The least that a scrub counts for one height, so that `max_bytes` bounds its number of reads.
@@ -32,11 +32,12 @@ pub struct Catalog {
 
 pub struct Shared {
     pub directory: PathBuf,
+    pub identity: Identity,
     pub index: HeightIndex,
     pub catalog: Mutex<Catalog>,
 }
 
-/// Each read returns `None` for height 0 and above the tip, and [`Error::Damaged`] for damaged data.
+/// Each read returns `None` for height 0 and above the tip, and [`Error::Damaged`] for damaged or unreadable data.
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<Shared>);
 
@@ -69,23 +70,18 @@ impl Reader {
 
     /// Reads a block and checks its body against its header.
     pub fn read_final(&self, height: Height) -> Result<Option<FinalBlock>> {
-        let Some(bytes) = self.read_final_encoded(height)? else { return Ok(None) };
-        borsh::from_slice(&bytes).map(Some).map_err(|_| self.mark_damaged(height))
+        self.record_damage(height, self.decode_final(height))
     }
 
     /// Reads the borsh encoding of a `FinalBlock`, verifying its checksums without hashing it.
     pub fn read_final_encoded(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        let Some(payload) = self.read_final_payload(height)? else { return Ok(None) };
-        let header = borsh::to_vec(&payload.header).expect("a Vec accepts any write");
-        let bytes = self.read_payload(payload.block)?.filter(|bytes| bytes.starts_with(&header));
-        let mut bytes = bytes.ok_or_else(|| self.mark_damaged(height))?;
-        (payload.preliminary, payload.full).serialize(&mut bytes).expect("a Vec accepts any write");
-        Ok(Some(bytes))
+        self.record_damage(height, self.assemble_final(height))
     }
 
     /// Reads the header and both certificates, without the body.
     pub fn read_finality(&self, height: Height) -> Result<Option<Finality>> {
-        Ok(self.read_final_payload(height)?.map(|FinalPayload { header, preliminary, full, .. }| Finality {
+        let payload = self.record_damage(height, self.read_final_payload(height))?;
+        Ok(payload.map(|FinalPayload { header, preliminary, full, .. }| Finality {
             block_hash: header.compute_hash(),
             header,
             preliminary,
@@ -112,9 +108,30 @@ impl Reader {
         Ok(height)
     }
 
-    fn mark_damaged(&self, height: Height) -> Error {
-        self.0.catalog.lock().damaged.insert(height.0..height.0 + 1);
-        Error::Damaged { height }
+    /// Adds `height` to the damaged heights if its read failed, whatever is wrong with the file.
+    fn record_damage<T>(&self, height: Height, result: Result<T>) -> Result<T> {
+        result.map_err(|error| {
+            if error.is_resource_shortage() {
+                return error;
+            }
+            self.0.catalog.lock().damaged.insert(height.0..height.0 + 1);
+            Error::Damaged { height }
+        })
+    }
+
+    /// As [`Self::read_final`], but it records nothing, and returns an I/O error as such.
+    pub(crate) fn decode_final(&self, height: Height) -> Result<Option<FinalBlock>> {
+        let Some(bytes) = self.assemble_final(height)? else { return Ok(None) };
+        borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Damaged { height })
+    }
+
+    fn assemble_final(&self, height: Height) -> Result<Option<Vec<u8>>> {
+        let Some(payload) = self.read_final_payload(height)? else { return Ok(None) };
+        let header = borsh::to_vec(&payload.header).expect("a Vec accepts any write");
+        let bytes = self.read_payload(payload.block)?.filter(|bytes| bytes.starts_with(&header));
+        let mut bytes = bytes.ok_or(Error::Damaged { height })?;
+        (payload.preliminary, payload.full).serialize(&mut bytes).expect("a Vec accepts any write");
+        Ok(Some(bytes))
     }
 
     fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {
@@ -122,19 +139,19 @@ impl Reader {
             catalog if height == Height::ZERO || height > catalog.tip_height => return Ok(None),
             catalog => catalog.recent.get(&height).copied(),
         };
-        let extent = if recent.is_some() { recent } else { self.0.index.read_extent(height)? };
-        let extent = extent.ok_or_else(|| self.mark_damaged(height))?;
+        let extent = recent.map_or_else(|| self.0.index.read_extent(height), Ok)?;
         let payload =
             self.read_value::<FinalPayload>(extent)?.filter(|payload| payload.header.get_height() == height);
-        payload.map(Some).ok_or_else(|| self.mark_damaged(height))
+        payload.map(Some).ok_or(Error::Damaged { height })
     }
 
-    /// Returns `None` if the payload is damaged or its segment is missing.
+    /// Returns `None` if the payload is damaged, or its segment is missing or has no valid header.
     fn read_payload(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
         let active = self.0.catalog.lock().active.clone();
         let file = match active {
             Some((number, file)) if number == extent.segment => Some(file),
-            _ => NamedFile::find(self.0.directory.join(get_sealed_name(extent.segment)))?.map(Arc::new),
+            _ => find_sealed_segment(&self.0.directory, extent.segment, self.0.identity)?
+                .map(|(file, _)| Arc::new(file)),
         };
         file.map_or(Ok(None), |file| extent.read(&file))
     }

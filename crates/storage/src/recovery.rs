@@ -8,13 +8,14 @@ use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, Vali
 use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
-    directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
+    directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_quarantine_name, get_sealed_name},
     error::{Error, IoContext, Result},
     file::NamedFile,
     format::{Entry, Extent, Identity, SegmentHeader},
     index::HeightIndex,
     reader::{Reader, Shared},
     scan::{Scan, scan_segment},
+    sealed::{Segment, find_newest_segment, find_segment, sync_sealed_segments},
     writer::{Limits, Writer},
 };
 
@@ -24,11 +25,13 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: Valida
     let index_path = directory.path.join(INDEX_NAME);
     let has_index = directory.contains(INDEX_NAME)?
         && NamedFile::open(index_path, File::options().read(true))?.get_length()? > 0;
-    if has_index || directory.contains(ACTIVE_NAME)? || !directory.list_sealed_segments()?.is_empty() {
+    let has_active =
+        directory.contains(ACTIVE_NAME)? || directory.contains(&get_quarantine_name(ACTIVE_NAME, 1))?;
+    if has_index || has_active || !directory.list_sealed_segments()?.is_empty() {
         return Err(Error::AlreadyInitialized { path: directory.path.clone() });
     }
     let identity = Identity { chain_id, validator_index };
-    let reader = create_reader(&directory, HeightIndex::open(&directory, identity, Height::ZERO)?);
+    let reader = create_reader(&directory, identity, Height::ZERO)?;
     Checkpoint::default().start_segment(&directory, &reader, identity, 1).map(drop)
 }
 
@@ -48,6 +51,9 @@ pub fn initialize_without_sync(
 /// Locks `data_directory` and recovers its log. All that the returned state holds is durable.
 ///
 /// If a vote that was sent may be missing, the state has `is_lost` set, until a [`Record::Floor`].
+///
+/// A read error in a segment that the recovery needs fails it. The error may be transient, whereas a loss that more
+/// than f validators record halts the chain.
 pub fn open(
     data_directory: &Path,
     chain_id: Hash,
@@ -64,41 +70,43 @@ pub fn open_with_limits(
     limits: Limits,
 ) -> Result<(Writer, Reader, DurableState)> {
     let (directory, identity) = (Directory::lock(data_directory)?, Identity { chain_id, validator_index });
-    let (appender, checkpoint, reader) = match find_active_segment(&directory, identity)? {
-        Some((file, header)) => recover_active(&directory, file, header)?,
-        None => recover_sealed(&directory, identity)?,
-    };
+    let (appender, checkpoint, reader) =
+        recover_log(&directory, identity).map_err(Error::explain_read_error)?;
     let state = checkpoint.state.clone();
     Ok((Writer::new(directory, appender, checkpoint, reader.clone(), limits), reader, state))
 }
 
-fn create_reader(directory: &Directory, index: HeightIndex) -> Reader {
-    Reader(Arc::new(Shared { directory: directory.path.clone(), index, catalog: Mutex::default() }))
+fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
+    sync_sealed_segments(directory, identity)?;
+    directory.sync_ancestors()?;
+    match find_active_segment(directory, identity)? {
+        Some((file, header)) => recover_active(directory, file, header),
+        None => recover_sealed(directory, identity),
+    }
 }
 
-fn find_segment(
-    directory: &Directory,
-    name: &str,
-    identity: Identity,
-) -> Result<Option<(NamedFile, SegmentHeader)>> {
-    let Some(file) = NamedFile::find(directory.path.join(name))? else { return Ok(None) };
-    Ok(SegmentHeader::read(&file, identity)?.map(|header| (file, header)))
+fn create_reader(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Reader> {
+    let index = HeightIndex::open(directory, identity, indexed_height)?;
+    if indexed_height > Height::ZERO {
+        index.sync()?;
+    }
+    Ok(Reader(Arc::new(Shared {
+        directory: directory.path.clone(),
+        identity,
+        index,
+        catalog: Mutex::default(),
+    })))
 }
 
 /// Completes or undoes an interrupted change of segment. Returns the active segment, if it is usable.
-fn find_active_segment(
-    directory: &Directory,
-    identity: Identity,
-) -> Result<Option<(NamedFile, SegmentHeader)>> {
-    if !directory.contains(ACTIVE_NAME)? && find_segment(directory, NEXT_NAME, identity)?.is_some() {
+fn find_active_segment(directory: &Directory, identity: Identity) -> Result<Option<Segment>> {
+    if !directory.contains(ACTIVE_NAME)? && find_segment(&directory.path, NEXT_NAME, identity)?.is_some() {
         directory.rename(NEXT_NAME, ACTIVE_NAME)?;
     }
-    let Some((file, header)) = find_segment(directory, ACTIVE_NAME, identity)? else { return Ok(None) };
-    if directory.contains(NEXT_NAME)? {
-        directory.remove(NEXT_NAME)?;
-    }
+    let Some((file, header)) = find_segment(&directory.path, ACTIVE_NAME, identity)? else { return Ok(None) };
+    directory.clear_next_segment()?;
     // A sealed segment with the same number or a higher one shows that the active one is an old copy.
-    let is_newest = directory.list_sealed_segments()?.last().is_none_or(|&number| number < header.number);
+    let is_newest = find_newest_segment(directory, identity, header.number)?.is_none();
     Ok(is_newest.then_some((file, header)))
 }
 
@@ -107,7 +115,7 @@ fn recover_active(
     file: NamedFile,
     header: SegmentHeader,
 ) -> Result<(Appender, Checkpoint, Reader)> {
-    let reader = create_reader(directory, HeightIndex::open(directory, header.identity, header.tip_height)?);
+    let reader = create_reader(directory, header.identity, header.tip_height)?;
     file.disable_readahead();
     let scan = scan_segment(&file, &header)?;
     let path = file.path.clone();
@@ -117,9 +125,7 @@ fn recover_active(
     if is_intact && !scan.has_lost_frames {
         // The previous process may have ended between a rename and its sync.
         directory.sync()?;
-        if let Some(appender) = Appender::resume(open_segment()?, header, &scan)? {
-            return Ok((appender, checkpoint, reader));
-        }
+        return Ok((Appender::resume(open_segment()?, header, &scan)?, checkpoint, reader));
     }
     tracing::warn!(votes_may_be_lost = scan.has_lost_frames, "{} is damaged", path.display());
     checkpoint.state.is_lost |= scan.has_lost_frames;
@@ -132,19 +138,19 @@ fn recover_active(
 
 /// Recovers the final blocks, as far as sealed segments hold them, when the active segment is unusable.
 fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
-    let numbers = directory.list_sealed_segments()?;
-    let mut segments =
-        numbers.iter().rev().map(|number| find_segment(directory, &get_sealed_name(*number), identity));
-    let newest = segments.find_map(Result::transpose).transpose()?;
+    let newest = find_newest_segment(directory, identity, 0)?;
+    let mut number = newest.as_ref().map_or(1, |(_, header)| header.number.saturating_add(1));
     tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
     let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
-    let reader = create_reader(directory, HeightIndex::open(directory, identity, indexed_height)?);
+    let reader = create_reader(directory, identity, indexed_height)?;
     let mut checkpoint = match newest {
         Some((file, header)) => replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0,
         None => Checkpoint::default(),
     };
     checkpoint.state.is_lost = true;
-    let number = numbers.last().map_or(1, |number| number.saturating_add(1));
+    while number < u32::MAX && directory.contains(&get_sealed_name(number))? {
+        number += 1;
+    }
     let appender = checkpoint.start_segment(directory, &reader, identity, number)?;
     Ok((appender, checkpoint, reader))
 }
@@ -191,9 +197,7 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
         // The votes up to `tip_view` were discarded with the damaged tip, so those views stay closed.
         state.floor = state.floor.max(tip_view);
         state.saved.take_if(|saved| saved.get_height() > readable_height);
-        let mut catalog = reader.0.catalog.lock();
-        catalog.tip_height = readable_height;
-        catalog.damaged.clear();
+        reader.0.catalog.lock().tip_height = readable_height;
         is_intact = false;
     }
     Ok((checkpoint, is_intact))
@@ -226,6 +230,6 @@ fn find_readable_tip(reader: &Reader) -> Result<Option<FinalBlock>> {
     let (mut heights, end) = (reader.0.index.list_written_heights()?, reader.get_tip_height().0 + 1);
     heights.extend(reader.0.catalog.lock().recent.keys().map(|height| height.0..height.0 + 1));
     let heights = heights.iter().flat_map(|range| range.start..range.end.min(end));
-    let mut results = heights.rev().map(|height| reader.read_final(Height(height)));
+    let mut results = heights.rev().map(|height| reader.decode_final(Height(height)));
     results.find(|result| !matches!(result, Err(Error::Damaged { .. }))).unwrap_or(Ok(None))
 }

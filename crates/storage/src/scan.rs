@@ -3,7 +3,7 @@
 //! After a crash, any part of the unsynced suffix may be missing, and what is missing reads as zeros. The
 //! log is cut at a frame only if it is not known to be synced and shows zeros that no bit flip can cause.
 //! Its sync then never returned, so no vote at or after it was sent. Every other defect is damage.
-//! A read error says nothing about the bytes, so it never counts as zeros.
+//! A read error says nothing about the bytes, so it fails the scan.
 
 use crate::{
     error::Result,
@@ -25,8 +25,7 @@ pub struct Scan {
     pub end: u32,
     /// The segment is known to be durable up to this offset.
     pub synced_offset: u32,
-    /// Whether a frame header before `end` is damaged, or a page that may hold one gave a read error. It may
-    /// have held a vote.
+    /// Whether a frame header before `end` is damaged. It may have held a vote.
     pub has_lost_frames: bool,
 }
 
@@ -44,12 +43,11 @@ struct Headers {
     frames: Vec<Frame>,
     /// The last gap is the end of the data.
     gaps: Vec<Gap>,
-    has_read_error: bool,
 }
 
 fn read_headers(file: &NamedFile, segment: &SegmentHeader) -> Result<Headers> {
     let file_length = file.get_length()?.min(MAX_SCAN_BYTES) as u32;
-    let (mut frames, mut gaps, mut has_read_error) = (Vec::new(), Vec::new(), false);
+    let (mut frames, mut gaps) = (Vec::new(), Vec::new());
     let (mut page_offset, mut page) = (0, file.read_at(0, READ_BYTES as usize)?);
     let (mut offset, mut is_in_gap) = (FIRST_FRAME_OFFSET, false);
     while offset < file_length || !is_in_gap {
@@ -57,22 +55,21 @@ fn read_headers(file: &NamedFile, segment: &SegmentHeader) -> Result<Headers> {
             page_offset = offset - offset % READ_BYTES;
             page = file.read_at(page_offset.into(), READ_BYTES as usize)?;
         }
-        has_read_error |= page.is_none();
-        let bytes = page.as_ref().map(|page| &page[(offset - page_offset) as usize..][..FRAME_HEADER_BYTES]);
-        let header = bytes.and_then(|bytes| FrameHeader::decode(bytes, segment, offset));
+        let bytes = &page[(offset - page_offset) as usize..][..FRAME_HEADER_BYTES];
+        let header = FrameHeader::decode(bytes, segment, offset);
         match header {
             Some(header) => frames.push((offset, header)),
-            None if !is_in_gap => gaps.push(Gap { offset, is_unwritten: bytes.is_some_and(is_unwritten) }),
+            None if !is_in_gap => gaps.push(Gap { offset, is_unwritten: is_unwritten(bytes) }),
             None => {}
         }
         is_in_gap = header.is_none();
         offset += header.map_or(FRAME_HEADER_BYTES as u32, |header| header.get_frame_length());
     }
-    Ok(Headers { frames, gaps, has_read_error })
+    Ok(Headers { frames, gaps })
 }
 
 pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {
-    let Headers { frames, gaps, has_read_error } = read_headers(file, segment)?;
+    let Headers { frames, gaps } = read_headers(file, segment)?;
     let synced_offset =
         frames.iter().map(|(_, header)| header.synced_offset).fold(segment.checkpoint_end, u32::max);
     let data_end = gaps.last().map_or(FIRST_FRAME_OFFSET, |gap| gap.offset);
@@ -81,7 +78,7 @@ pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {
     let mut end = torn_gap_offset.unwrap_or(data_end);
     for (offset, header) in frames.iter().filter(|(offset, _)| (synced_offset..end).contains(offset)) {
         let extent = header.get_payload_extent(segment, *offset);
-        let Some(payload) = file.read_at(extent.offset.into(), extent.length as usize)? else { continue };
+        let payload = file.read_at(extent.offset.into(), extent.length as usize)?;
         // A bit flip zeroes at most one word. Cutting the last frame drops no vote, whatever its defect.
         let is_last = Some(offset + header.get_frame_length()) == torn_gap_offset;
         let has_unwritten_words = count_zero_words(&payload).saturating_sub(header.zero_word_count) > 1;
@@ -90,7 +87,7 @@ pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {
             break;
         }
     }
-    let has_lost_frames = has_read_error || gaps.iter().any(|gap| gap.offset <= end && !is_torn_gap(gap));
+    let has_lost_frames = gaps.iter().any(|gap| gap.offset <= end && !is_torn_gap(gap));
     let entries = frames
         .iter()
         .take_while(|(offset, _)| *offset < end)

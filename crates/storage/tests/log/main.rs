@@ -3,8 +3,10 @@
 mod crashes;
 mod damage;
 mod fixtures;
+mod foreign_files;
 mod impossible_values;
 mod operation;
 mod read_errors;
 mod space;
+mod syncs;
 mod test_log;

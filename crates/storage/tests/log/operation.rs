@@ -121,6 +121,18 @@ fn directory_is_locked_until_the_writer_is_dropped() {
     log.assert_intact();
 }
 
+/// Another host of a network file system sees only the lock of the regular file.
+#[test]
+fn lock_file_excludes_a_second_writer_in_both_directions() {
+    let log = TestLog::create(usize::MAX);
+    let (writer, ..) = log.open();
+    let lock_file = fs::File::options().write(true).open(log.get_path(LOCK)).unwrap();
+    assert!(matches!(lock_file.try_lock(), Err(fs::TryLockError::WouldBlock)));
+    drop(writer);
+    lock_file.try_lock().unwrap();
+    assert!(matches!(log.try_open(), Err(Error::Locked { .. })));
+}
+
 #[test]
 fn another_chain_or_validator_is_refused_and_changes_nothing() {
     let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 3);

@@ -1,16 +1,17 @@
-//! A read that fails with EIO is damage, as Btrfs and ZFS report a wrong checksum that way.
+//! A read that fails with EIO is damage, as Btrfs and ZFS report a wrong checksum that way. It can also be
+//! transient, so a start that needs the page fails, and changes nothing.
 //!
 //! The errors come from mocks of the C library's `pread64` and `pwrite64`. As on those file systems, a write
 //! into an unreadable page fails too, and the page stays unreadable until its file is replaced.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     ffi::{c_int, c_long, c_void},
     fs::{self, File},
     os::unix::fs::MetadataExt,
 };
 
-use tiercert_storage::Reader;
+use tiercert_storage::{Error, Reader};
 use tiercert_types::{Height, Record};
 
 use crate::{damage::assert_safe, test_log::*};
@@ -20,6 +21,8 @@ const PAGE_BYTES: u64 = 4096;
 thread_local! {
     /// A file, held open so that its inode number is not reused, and the offset of its unreadable page.
     static UNREADABLE_PAGE: RefCell<Option<(File, u64)>> = const { RefCell::new(None) };
+    /// The number of reads that succeed before one fails.
+    static READS_BEFORE_ERROR: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 fn set_unreadable_page(log: &TestLog, name: &str, offset: u64) {
@@ -45,9 +48,12 @@ unsafe fn transfer_bytes(
                 && offset as u64 + length as u64 > *start
         })
     });
+    let is_failing_once = number == libc::SYS_pread64
+        && READS_BEFORE_ERROR.replace(READS_BEFORE_ERROR.get().and_then(|count| count.checked_sub(1)))
+            == Some(0);
     // SAFETY: the caller guarantees the arguments, and `errno` belongs to this thread.
     unsafe {
-        if is_unreadable {
+        if is_unreadable || is_failing_once {
             *libc::__errno_location() = libc::EIO;
             return -1;
         }
@@ -85,6 +91,13 @@ fn unreadable_page_in_any_file_drops_no_vote_silently_and_is_repaired() {
         for offset in (0..bytes.len() as u64).step_by(PAGE_BYTES as usize) {
             log.restore_snapshot(&snapshot);
             set_unreadable_page(&log, name, offset);
+            if let Err(error) = log.try_open() {
+                assert!(matches!(error, Error::UnreadableSegment { path, .. } if path == log.get_path(name)));
+                let unreadable_page = UNREADABLE_PAGE.take();
+                assert!(log.take_snapshot() == snapshot, "{name} at {offset}");
+                UNREADABLE_PAGE.set(unreadable_page);
+                log.remove_file(name);
+            }
             let (mut writer, reader, state) = log.open();
             assert_safe(&log, &reader, &state);
             assert!(name == ACTIVE || !state.is_lost, "{name} at {offset}");
@@ -107,9 +120,31 @@ fn unreadable_block_before_the_last_vote_keeps_that_vote() {
     let mut log = TestLog::create(usize::MAX);
     log.commit(&chain.build_batches(1)[0]);
     set_unreadable_page(&log, ACTIVE, 2 * PAGE_BYTES);
-    for _ in 0..2 {
-        let (.., state) = log.open();
-        assert_eq!((state.is_lost, &state.votes, state.blocks.len()), (false, &log.model.votes, 0));
+    assert!(matches!(log.try_open(), Err(Error::UnreadableSegment { .. })));
+    UNREADABLE_PAGE.set(None);
+    assert_eq!(log.open().2, log.model);
+}
+
+#[test]
+fn transient_error_in_any_read_of_a_start_loses_nothing() {
+    // The tip is in the active segment, and then in a sealed one.
+    for (height_count, has_index) in [(5, true), (4, true), (4, false)] {
+        let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, height_count);
+        let mut snapshot = log.take_snapshot();
+        snapshot.retain(|(name, _)| has_index || name != INDEX);
+        for read_count in 0.. {
+            log.restore_snapshot(&snapshot);
+            READS_BEFORE_ERROR.set(Some(read_count));
+            match log.try_open() {
+                Ok((.., state)) => assert_eq!(state, log.model, "read {read_count}"),
+                Err(error) => assert!(matches!(error, Error::UnreadableSegment { .. }), "{error}"),
+            }
+            if READS_BEFORE_ERROR.take().is_some() {
+                assert!(read_count > 5);
+                break;
+            }
+            log.assert_intact();
+        }
     }
 }
 

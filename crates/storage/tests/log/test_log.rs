@@ -10,6 +10,7 @@ use crate::fixtures::{CHAIN_ID, Chain, VALIDATOR_INDEX};
 
 pub const CHAIN: Chain = Chain { validator_count: 4, transaction_count: 2, payload_bytes: 200 };
 pub const ACTIVE: &str = "active.log";
+pub const LOCK: &str = "lock";
 pub const INDEX: &str = "heights.index";
 /// Segments of this many frames hold two heights each.
 pub const SMALL_SEGMENT_FRAMES: usize = 12;
@@ -72,11 +73,12 @@ impl TestLog {
         fs::remove_file(self.get_path(name)).unwrap();
     }
 
-    /// Returns the name and the content of each file, ordered by name.
+    /// Returns the name and the content of each file but the empty lock file, ordered by name.
     pub fn take_snapshot(&self) -> Vec<(String, Vec<u8>)> {
         let entries = fs::read_dir(self.directory.path()).unwrap();
         let mut names: Vec<_> =
             entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+        names.retain(|name| name != LOCK);
         names.sort();
         names.into_iter().map(|name| (name.clone(), self.read_file(&name))).collect()
     }

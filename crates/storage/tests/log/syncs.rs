@@ -1,0 +1,53 @@
+//! A start makes a copied directory durable. Mocks of the C library's `fsync` and `fdatasync` record their files.
+
+use std::{
+    cell::RefCell,
+    ffi::{c_int, c_long},
+    fs,
+    path::PathBuf,
+};
+
+use crate::test_log::*;
+
+thread_local! {
+    static SYNCED_PATHS: RefCell<Option<Vec<PathBuf>>> = const { RefCell::new(None) };
+}
+
+fn sync_descriptor(system_call: c_long, descriptor: c_int) -> c_int {
+    SYNCED_PATHS.with_borrow_mut(|paths| {
+        if let Some(paths) = paths {
+            paths.extend(fs::read_link(format!("/proc/self/fd/{descriptor}")));
+        }
+    });
+    // SAFETY: both system calls take only a descriptor.
+    unsafe { libc::syscall(system_call, descriptor) as c_int }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    sync_descriptor(libc::SYS_fsync, descriptor)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    sync_descriptor(libc::SYS_fdatasync, descriptor)
+}
+
+#[test]
+fn start_syncs_every_file_of_a_copy_and_its_parent_directory() {
+    for has_active_segment in [true, false] {
+        let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 7);
+        if !has_active_segment {
+            log.remove_file(ACTIVE);
+        }
+        let (snapshot, directory) = (log.take_snapshot(), log.directory.path().canonicalize().unwrap());
+        log.restore_snapshot(&snapshot);
+        SYNCED_PATHS.set(Some(Vec::new()));
+        drop(log.open());
+        let synced_paths = SYNCED_PATHS.take().unwrap();
+        let files = snapshot.iter().map(|(name, _)| directory.join(name));
+        for path in files.chain(directory.ancestors().take(2).map(PathBuf::from)) {
+            assert!(synced_paths.contains(&path), "{path:?} is not among {synced_paths:?}");
+        }
+    }
+}
