@@ -19,7 +19,7 @@ const SWEEP_INTERVAL: u64 = 256;
 /// Audits the data that a run with its histories in `directory` left on this machine, reading every byte, and
 /// adds the findings to `directory` as another history. Returns the number of audited disks.
 pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
-    let paths = find_histories(directory).with_context(|| format!("cannot read {}", directory.display()))?;
+    let paths = find_histories(directory)?;
     let path = paths.first().ok_or_else(|| InputError(format!("{} has no history", directory.display())))?;
     let header = read_header(path)
         .map_err(|error| InputError(format!("cannot read {}: {error:#}", path.display())))?;

@@ -4,7 +4,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io::{self, BufRead, BufReader, Read, Write},
     path::{Path, PathBuf},
     sync::{
@@ -380,20 +380,11 @@ pub(crate) fn is_history_name(name: &str) -> bool {
 }
 
 /// Returns `path` if it is a file, or else the histories in and below it, sorted.
-pub(crate) fn find_histories(path: &Path) -> io::Result<Vec<PathBuf>> {
-    if !fs::metadata(path)?.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if entry.file_type()?.is_dir() || is_history_name(&name) {
-            paths.extend(find_histories(&entry.path())?);
-        }
-    }
-    paths.sort();
-    Ok(paths)
+pub(crate) fn find_histories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let is_history = |file: &PathBuf| {
+        file == path || file.file_name().is_some_and(|name| is_history_name(&name.to_string_lossy()))
+    };
+    Ok(tiercert_report::find_files(path)?.into_iter().filter(is_history).collect())
 }
 
 /// Returns the path of the history that the process number `part` of `host` writes.
@@ -406,22 +397,26 @@ pub(crate) fn get_history_path(directory: &Path, host: usize, part: usize) -> Pa
 pub(crate) struct Recorder(SyncSender<Event>);
 
 impl Recorder {
-    /// Starts a new history of `header.host`. The thread ends on an error, or once every recorder is dropped.
+    /// Starts a new history of `header.host`. The thread ends on an error, or once every recorder is dropped,
+    /// and returns the path.
     pub fn start(
         directory: &Path,
         header: &Header,
-    ) -> anyhow::Result<(Self, JoinHandle<anyhow::Result<()>>)> {
+    ) -> anyhow::Result<(Self, JoinHandle<anyhow::Result<PathBuf>>)> {
         let path =
             (0..).map(|part| get_history_path(directory, header.host, part)).find(|path| !path.exists());
         let path = path.expect("the range is endless");
         let context = format!("cannot write {}", path.display());
         let mut encoder =
-            GzEncoder::new(File::create_new(path).context(context.clone())?, Compression::default());
+            GzEncoder::new(File::create_new(&path).context(context.clone())?, Compression::default());
         writeln!(encoder, "{}", serde_json::to_string(header)?)
             .and(encoder.flush())
             .context(context.clone())?;
         let (sender, events) = mpsc::sync_channel(MAX_QUEUED_EVENTS);
-        Ok((Self(sender), thread::spawn(move || write_events(encoder, &events).context(context))))
+        Ok((
+            Self(sender),
+            thread::spawn(move || write_events(encoder, &events).context(context).map(|()| path)),
+        ))
     }
 
     pub fn record(&self, event: Event) {

@@ -1,6 +1,6 @@
 //! The benchmark harness: it runs a scenario on real validator processes and records what clients see.
 //!
-//! [`run_scenario`] only records a [`history`]. [`summarize`] and [`check_promises`] are pure functions of the
+//! [`run_scenario`] records a [`history`]. [`summarize`] and [`check_promises`] are pure functions of the
 //! histories of all hosts, so one host and many are judged alike, during the run or later.
 //!
 //! Every `_us` time in this crate counts microseconds from the end of the warm-up, on host 0's clock.
@@ -17,6 +17,7 @@ pub mod history;
 mod hosts;
 mod outages;
 mod output;
+mod output_directory;
 mod parallel;
 mod plan;
 mod recording;
@@ -26,12 +27,13 @@ mod schedule;
 pub mod sweep;
 mod time;
 
-pub use analysis::summarize;
+pub use analysis::{summarize, write_summary};
 pub use audit::audit_run;
 pub use check::{check_promises, list_unverified_promises};
 pub use coordination::Distribution;
 pub use error::InputError;
 pub use hosts::Host;
 pub use output::format_summary;
+pub use output_directory::OutputDirectory;
 pub use recording::Recording;
-pub use run::{RunOptions, Session, SessionOptions, run_scenario};
+pub use run::{RunOptions, RunOutcome, Session, SessionOptions, run_scenario};

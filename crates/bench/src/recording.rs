@@ -44,9 +44,9 @@ impl Recording {
     pub fn read(paths: &[PathBuf], max_mib: u64) -> anyhow::Result<Self> {
         let mut files = Vec::new();
         for path in paths {
-            let found =
-                find_histories(path).and_then(|found| found.iter().map(|file| file.canonicalize()).collect());
-            files.extend::<Vec<_>>(found.with_context(|| format!("cannot read {}", path.display()))?);
+            for file in find_histories(path)? {
+                files.push(file.canonicalize().with_context(|| format!("cannot read {}", file.display()))?);
+            }
         }
         files.sort();
         files.dedup();

@@ -5,9 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tiercert_bench::{
-    InputError, Recording, RunOptions, Session, audit_run, check_promises, format_summary,
-    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, run_scenario, scenario::Scenario, summarize,
+    InputError, Recording, RunOptions, RunOutcome, Session, audit_run, check_promises, format_summary,
+    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, run_scenario, scenario::Scenario,
+    write_summary,
 };
+use tiercert_report::results::Summary;
 use tracing::info;
 
 use crate::{
@@ -29,7 +31,7 @@ pub enum BenchCommand {
     Merge {
         #[command(flatten)]
         histories: Histories,
-        /// The directory for the results.
+        /// The directory for the results. Earlier ones move to replaced-run-N in it.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         /// Accept that a host has no history. Its clients' rounds and transactions then count as timeouts.
@@ -68,7 +70,7 @@ impl Histories {
 pub struct RunArguments {
     /// The scenario, a TOML file.
     scenario: PathBuf,
-    /// The directory for the history and the results. Those of an earlier run are replaced.
+    /// The directory for the history and the results. Those of an earlier run move to replaced-run-N in it.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Override a key of the scenario, as in validators=500, combine.mode=serial or faults.0.at_s=10.
@@ -125,15 +127,15 @@ fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
         data_directory: arguments.data_dir.as_ref().unwrap_or(&arguments.out),
         keeps_data: arguments.keep_data,
     };
-    let history_paths = run_scenario(&mut session, &scenario, &options)?;
-    if session.collects_histories() {
-        return report_results(&Recording::read(&history_paths, u64::MAX)?, &arguments.out, arguments.json);
-    }
+    let history_path = match run_scenario(&mut session, &scenario, &options)? {
+        RunOutcome::Summary(summary) => return report_results(&summary, arguments.json),
+        RunOutcome::History(path) => path,
+    };
     match arguments.start_at {
         Some(_) => info!("collect the history files of all hosts, and pass them to `tiercert bench merge`"),
         None => info!("host 0 has this history, and writes the results"),
     }
-    print_line(history_paths[0].display())
+    print_line(history_path.display())
 }
 
 fn merge_histories(
@@ -149,13 +151,11 @@ fn merge_histories(
              their clients' rounds and transactions as timeouts"
         )));
     }
-    report_results(&recording, output_directory, histories.json)
+    report_results(&write_summary(&recording, output_directory)?, histories.json)
 }
 
-fn report_results(recording: &Recording, output_directory: &Path, json: bool) -> anyhow::Result<()> {
-    let summary = summarize(recording);
-    tiercert_report::write_run(output_directory, &summary)?;
-    let printed = if json { print_json(&summary) } else { print_line(format_summary(&summary)) };
+fn report_results(summary: &Summary, json: bool) -> anyhow::Result<()> {
+    let printed = if json { print_json(summary) } else { print_line(format_summary(summary)) };
     ensure!(summary.violations.is_empty(), "a promise is broken");
     ensure!(summary.expectations.iter().all(|expectation| expectation.is_met), "an [expect] limit is missed");
     printed

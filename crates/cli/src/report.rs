@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::{Args, value_parser};
 use serde::{Deserialize, de::value::StrDeserializer};
-use tiercert_bench::sweep::{self, SweepOptions, SweepRequest};
+use tiercert_bench::{
+    OutputDirectory,
+    sweep::{self, SweepOptions, SweepRequest},
+};
 use tiercert_report::{Criteria, RunSet, write_report};
 use tiercert_types::development::CombineMode;
 
@@ -90,7 +93,7 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
         output_directory: &arguments.verdict.out,
         data_directory: arguments.data_dir.as_deref(),
     };
-    let run_set = sweep::run_sweep(&request, arguments.session.build_options(None)?, &options)?;
+    let (run_set, _lock) = sweep::run_sweep(&request, arguments.session.build_options(None)?, &options)?;
     let published = match arguments.session.is_first_host() {
         true => publish_report(&run_set, &arguments.verdict),
         false => Ok(()),
@@ -98,7 +101,7 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
     if let Some(failure) = run_set.failures.first() {
         let failure_count = run_set.failures.len();
         anyhow::bail!(
-            "{failure_count} runs failed, and the same command retries them. The first: {}",
+            "{failure_count} runs failed, and a sweep that lists them retries them. The first: {}",
             failure.message
         );
     }
@@ -106,7 +109,9 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
 }
 
 pub fn run_report(arguments: ReportArguments) -> anyhow::Result<()> {
-    publish_report(&RunSet::read(&arguments.directories).map_err(BadInput::wrap)?, &arguments.verdict)
+    let run_set = RunSet::read(&arguments.directories).map_err(BadInput::wrap)?;
+    let _lock = OutputDirectory::lock(&arguments.verdict.out)?;
+    publish_report(&run_set, &arguments.verdict)
 }
 
 fn publish_report(run_set: &RunSet, arguments: &VerdictArguments) -> anyhow::Result<()> {

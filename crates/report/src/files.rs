@@ -4,14 +4,15 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs::{self, File},
+    io::Write,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use tiercert_types::Level;
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use crate::{
     page,
@@ -22,8 +23,10 @@ const SUMMARY_FILE: &str = "summary.json";
 const ROUNDS_FILE: &str = "rounds.csv";
 const PAGE_FILE: &str = "report.html";
 const FAILURE_FILE: &str = "failure.json";
-/// The files that [`write_run`] writes.
-pub const RUN_FILES: [&str; 3] = [ROUNDS_FILE, PAGE_FILE, SUMMARY_FILE];
+/// The files that [`write_run`] and [`Failure::write`] write.
+pub const RUN_FILES: [&str; 4] = [ROUNDS_FILE, PAGE_FILE, SUMMARY_FILE, FAILURE_FILE];
+/// With a number, it names a subdirectory for the files that a later command has replaced.
+pub const REPLACED_RUN_PREFIX: &str = "replaced-run-";
 const MAX_JSON_BYTES: u64 = 8 << 20;
 /// About 800,000 rounds, or four days.
 const MAX_ROUNDS_BYTES: u64 = 32 << 20;
@@ -33,6 +36,38 @@ impl Failure {
     pub fn write(&self, directory: &Path) -> anyhow::Result<()> {
         write_file(directory, FAILURE_FILE, serde_json::to_string_pretty(self)? + "\n")
     }
+
+    /// Deletes the record that [`Self::write`] has made.
+    pub fn delete(directory: &Path) -> anyhow::Result<()> {
+        let path = directory.join(FAILURE_FILE);
+        fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))
+    }
+}
+
+/// Whether `directory` has the results of a run, and no record of its failure.
+pub fn has_results(directory: &Path) -> anyhow::Result<bool> {
+    let has_file = |name: &str| {
+        directory.join(name).try_exists().with_context(|| format!("cannot read {}", directory.display()))
+    };
+    Ok(has_file(SUMMARY_FILE)? && !has_file(FAILURE_FILE)?)
+}
+
+/// Returns the files in and below `root`, sorted. It follows symbolic links, and skips replaced runs below `root`.
+pub fn find_files(root: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let is_replaced_run = |entry: &DirEntry| {
+        let number = entry.file_name().to_str().and_then(|name| name.strip_prefix(REPLACED_RUN_PREFIX));
+        entry.depth() > 0 && number.is_some_and(|number| number.parse::<u32>().is_ok())
+    };
+    let entries = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
+    let mut paths = Vec::new();
+    for entry in entries.filter_entry(|entry| !is_replaced_run(entry)) {
+        // A link to an ancestor leads to no further file.
+        if !entry.as_ref().is_err_and(|error| error.loop_ancestor().is_some()) {
+            let entry = entry.with_context(|| format!("cannot search {}", root.display()))?;
+            paths.extend((!entry.file_type().is_dir()).then(|| entry.into_path()));
+        }
+    }
+    Ok(paths)
 }
 
 #[derive(Default)]
@@ -47,10 +82,9 @@ impl RunSet {
         let (mut run_set, mut run_indices) = (Self::default(), BTreeMap::<_, Vec<usize>>::new());
         for root in directories {
             let mut has_run = false;
-            for entry in WalkDir::new(root).sort_by_file_name() {
-                let entry = entry.with_context(|| format!("cannot search {}", root.display()))?;
-                let Some(directory) = entry.path().parent() else { continue };
-                if entry.file_name() == SUMMARY_FILE {
+            for path in find_files(root)? {
+                let Some(directory) = path.parent() else { continue };
+                if path.ends_with(SUMMARY_FILE) {
                     let run = read_run(directory)?;
                     let indices = run_indices
                         .entry((run.validators, run.mode, run.scenario["seed"].as_u64()))
@@ -59,8 +93,8 @@ impl RunSet {
                         indices.push(run_set.runs.len());
                         run_set.runs.push(run);
                     }
-                } else if entry.file_name() == FAILURE_FILE {
-                    let failure = read_json(entry.path())?;
+                } else if path.ends_with(FAILURE_FILE) {
+                    let failure = read_json(&path)?;
                     if !run_set.failures.contains(&failure) {
                         run_set.failures.push(failure);
                     }
@@ -94,9 +128,17 @@ pub fn read_run(directory: &Path) -> anyhow::Result<Summary> {
     Ok(summary)
 }
 
-pub(crate) fn write_file(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    let path = directory.join(name);
-    let result = fs::create_dir_all(directory).and_then(|()| fs::write(&path, content));
+/// Replaces the file `name` atomically, so that a crash or a full disk leaves no part of it.
+pub fn write_file(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let (path, partial_path) =
+        (directory.join(name), directory.join(format!(".{name}.{}.partial", std::process::id())));
+    let replace_file = || {
+        fs::create_dir_all(directory)?;
+        let mut file = File::create(&partial_path)?;
+        file.write_all(content.as_ref()).and_then(|()| file.sync_data())?;
+        fs::rename(&partial_path, &path)
+    };
+    let result = replace_file().inspect_err(|_| drop(fs::remove_file(&partial_path)));
     result.with_context(|| format!("cannot write {}", path.display()))
 }
 

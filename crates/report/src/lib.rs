@@ -20,7 +20,9 @@ mod verdict;
 use std::path::Path;
 
 pub use confidence::MIN_ROUND_COUNT;
-pub use files::{RUN_FILES, RunSet, read_run, write_run};
+pub use files::{
+    REPLACED_RUN_PREFIX, RUN_FILES, RunSet, find_files, has_results, read_run, write_file, write_run,
+};
 pub use format::get_mode_name;
 pub use network::describe_network;
 pub use results::Failure;

@@ -9,12 +9,15 @@ mod ranking;
 mod resources;
 mod transactions;
 
+use std::path::Path;
+
 use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Startup, Subscribers, Summary};
 
 use self::ranking::compute_p99_without_timeouts;
 use crate::{
     check::{SavedDisks, check_promises, list_unverified_promises},
     history::Event,
+    output_directory::OutputDirectory,
     recording::Recording,
     scenario::Scenario,
 };
@@ -85,6 +88,14 @@ pub fn summarize(recording: &Recording) -> Summary {
     }
     summary.expectations = expectations::evaluate_expectations(recording, &transactions, &summary);
     summary
+}
+
+/// Writes the results of `recording` to `directory`, whose earlier results are set aside, and returns them.
+pub fn write_summary(recording: &Recording, directory: &Path) -> anyhow::Result<Summary> {
+    let (summary, chain_id) = (summarize(recording), recording.get_header().genesis.chain_id);
+    let _lock = OutputDirectory::lock_for_run(directory, rand::random(), chain_id)?;
+    tiercert_report::write_run(directory, &summary)?;
+    Ok(summary)
 }
 
 fn summarize_startup(recording: &Recording) -> Option<Startup> {

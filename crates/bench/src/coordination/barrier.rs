@@ -204,6 +204,8 @@ impl Coordinator {
         let mut file =
             self.partial_histories.remove(&host).map_or_else(|| File::create(&partial_path), Ok)?;
         if bytes.is_empty() {
+            // In a shared directory, this replaces the synced original.
+            file.sync_data()?;
             return Ok(fs::rename(partial_path, path)?);
         }
         file.write_all(bytes)?;

@@ -23,7 +23,6 @@ mod validators;
 mod warnings;
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -32,7 +31,11 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use tiercert_devnet::Cluster;
-use tiercert_report::{RUN_FILES, results::Startup};
+use tiercert_report::{
+    Failure,
+    results::{Startup, Summary},
+    write_run,
+};
 use tiercert_types::{Genesis, Hash};
 
 use self::{
@@ -44,11 +47,14 @@ use self::{
     validators::Validators,
 };
 use crate::{
+    analysis::summarize,
     audit::audit_disks,
     connectivity::Reachability,
     coordination::Clock,
-    history::{Header, Recorder, get_history_path, is_history_name, read_header},
+    history::{Header, Recorder, get_history_path},
+    output_directory::OutputDirectory,
     plan::Plan,
+    recording::Recording,
     scenario::Scenario,
     time::{convert_to_seconds, convert_to_us},
 };
@@ -68,25 +74,63 @@ pub struct RunOptions<'a> {
     pub keeps_data: bool,
 }
 
-/// Runs this host's part of `scenario`. Returns the paths of all hosts' histories if the session
-/// [collects](Session::collects_histories) them, or else that of its own. No process outlives the call.
+pub enum RunOutcome {
+    /// The results, on a host that [collects](Session::collects_histories) all histories.
+    Summary(Box<Summary>),
+    /// The path of this host's history, on any other.
+    History(PathBuf),
+}
+
+/// Runs this host's part of `scenario`. No process outlives the call.
+///
+/// On a host that collects the histories, the output directory has a failure record from the launch until it has
+/// the results, so that a report also learns of a run whose harness was killed.
 pub fn run_scenario(
     session: &mut Session,
     scenario: &Scenario,
     options: &RunOptions,
-) -> anyhow::Result<Vec<PathBuf>> {
-    session.coordinator.begin_run(options.output_directory);
+) -> anyhow::Result<RunOutcome> {
+    let (directory, is_collector) = (options.output_directory, session.collects_histories());
+    session.coordinator.begin_run(directory);
+    let mut lock = None;
     let mut run_and_deliver = || {
-        let path = PreparedRun::create(session, scenario, options)?.record_history(session, options)?;
+        let run = PreparedRun::create(session, scenario, options)?;
+        let chain_id = run.validators.cluster.get_layout().genesis.chain_id;
+        lock = Some(OutputDirectory::lock_for_run(directory, run.directory_id, chain_id)?);
+        if is_collector {
+            describe_failure(scenario, "it has not finished").write(directory)?;
+        }
+        let path = run.record_history(session, options)?;
         session.coordinator.send_history(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        session.wait_for_hosts().map(|_| path)
+        session.wait_for_hosts().map(|_| (path, chain_id))
     };
-    let path = run_and_deliver().inspect_err(|error| session.coordinator.report_failure(error))?;
-    let other_hosts = (1..session.list_hosts().len()).filter(|_| session.collects_histories());
-    Ok([path]
-        .into_iter()
-        .chain(other_hosts.map(|host| get_history_path(options.output_directory, host, 0)))
-        .collect())
+    let result = run_and_deliver().inspect_err(|error| session.coordinator.report_failure(error));
+    if !is_collector {
+        return Ok(RunOutcome::History(result?.0));
+    }
+    let write_results = |(path, chain_id): (PathBuf, Hash)| {
+        let other_paths = (1..session.list_hosts().len()).map(|host| get_history_path(directory, host, 0));
+        let recording = Recording::read(&Vec::from_iter(other_paths.chain([path])), u64::MAX)?;
+        ensure!(
+            recording.get_header().genesis.chain_id == chain_id,
+            "another run has replaced the history in {}",
+            directory.display()
+        );
+        let summary = summarize(&recording);
+        write_run(directory, &summary).and_then(|()| Failure::delete(directory))?;
+        Ok(RunOutcome::Summary(Box::new(summary)))
+    };
+    result.and_then(write_results).inspect_err(|error| {
+        if lock.is_some() {
+            // If this fails, the first record remains.
+            let _ = describe_failure(scenario, &format!("{error:#}")).write(directory);
+        }
+    })
+}
+
+pub(crate) fn describe_failure(scenario: &Scenario, message: &str) -> Failure {
+    let (validators, mode) = (scenario.validators, scenario.combine.mode);
+    Failure { name: scenario.name.clone(), validators, mode, message: message.into() }
 }
 
 /// A cluster whose files are written. The fields are dropped in order: the processes before their files and ports.
@@ -96,6 +140,8 @@ struct PreparedRun {
     endpoints: Endpoints,
     plan: Arc<Plan>,
     clock: Arc<Clock>,
+    /// It is equal on the hosts of this run, and differs between runs.
+    directory_id: u64,
     /// `None` unless this host joins a run in progress.
     join_time_us: Option<i64>,
 }
@@ -151,7 +197,7 @@ impl PreparedRun {
             plan.faults.iter().enumerate().filter(|(_, planned)| planned.is_active_at(join_time_us));
         validators.active_faults =
             active_faults.map(|(fault, planned)| (fault, planned.targets.clone())).collect();
-        Ok(Self { validators, _directory: directory, endpoints, plan, clock, join_time_us })
+        Ok(Self { validators, _directory: directory, endpoints, plan, clock, directory_id, join_time_us })
     }
 
     /// Launches the validators, measures them and audits their disks. Returns the path of the history.
@@ -159,7 +205,6 @@ impl PreparedRun {
         let (plan, host, layout) =
             (self.plan.clone(), session.get_host(), self.validators.cluster.get_layout());
         let genesis = strip_genesis(layout.genesis.clone());
-        let history_path = clear_output(options.output_directory, host, &genesis)?;
         let data_directories =
             layout.validators.iter().map(|(&index, local)| (index, local.data_dir.clone())).collect();
         let (start_time_us, startup) = self.launch_validators(session)?;
@@ -201,7 +246,7 @@ impl PreparedRun {
         };
         let result = measure_and_audit();
         drop(context);
-        let tip_height = writer.join().expect("the writer does not panic").and(result)?;
+        let (history_path, tip_height) = (writer.join().expect("the writer does not panic")?, result?);
         ensure!(
             tip_height > 0 || !requires_stored_block,
             "no validator of this host has stored a block: the cluster did not start, or this host cannot reach it \
@@ -273,25 +318,6 @@ fn strip_genesis(mut genesis: Genesis) -> Genesis {
             (None, None, Vec::new());
     }
     genesis
-}
-
-/// Creates `directory`, deletes the results of an earlier run from it, and returns the next history's path.
-fn clear_output(directory: &Path, host: usize, genesis: &Genesis) -> anyhow::Result<PathBuf> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let is_stale = |path: &PathBuf| match path.file_name().and_then(|name| name.to_str()) {
-        Some(name) if is_history_name(name) => match read_header(path) {
-            Ok(header) => header.genesis != *genesis,
-            // Another host that shares the directory may be writing its header.
-            Err(_) => name.starts_with(&format!("history-{host}-")),
-        },
-        name => name.is_some_and(|name| RUN_FILES.contains(&name)),
-    };
-    for path in fs::read_dir(directory)?.flatten().map(|entry| entry.path()).filter(is_stale) {
-        let result = fs::remove_file(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) });
-        result.with_context(|| format!("cannot delete {}", path.display()))?;
-    }
-    let mut paths = (0..).map(|part| get_history_path(directory, host, part));
-    Ok(paths.find(|path| !path.exists()).expect("the range is endless"))
 }
 
 fn wait_until(session: &mut Session, clock: &Clock, unix_time_us: i64) -> anyhow::Result<()> {

@@ -6,7 +6,6 @@
 mod plan;
 
 use std::{
-    fs::{self, File},
     path::{Path, PathBuf},
     time::Instant,
 };
@@ -14,20 +13,23 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tiercert_report::{Failure, RunSet, get_mode_name, read_run, results::Summary, write_run};
+use tiercert_report::{RunSet, get_mode_name, has_results, read_run, write_file};
 use tiercert_types::Hash;
 use tracing::{info, warn};
 
 use crate::{
-    analysis::summarize,
     error::InputError,
-    recording::Recording,
-    run::{RunOptions, Session, SessionOptions, run_scenario, system::read_hardware},
+    output_directory::OutputDirectory,
+    run::{
+        RunOptions, RunOutcome, Session, SessionOptions, describe_failure, run_scenario,
+        system::read_hardware,
+    },
     scenario::Scenario,
 };
 pub use plan::SweepRequest;
 
 const MAX_STATE_BYTES: u64 = 4 << 20;
+const RUNS_DIRECTORY: &str = "runs";
 const STATE_FILE: &str = "sweep.json";
 
 pub struct SweepOptions<'a> {
@@ -47,31 +49,28 @@ struct State {
     scenario: Value,
 }
 
-/// Runs whatever `request` lists and the output directory of host 0 lacks. Returns the results of all listed runs
-/// on host 0, and only the failures on the other hosts.
+/// Runs whatever `request` lists and the output directory of host 0 lacks. On host 0 it returns all runs in that
+/// directory, listed or not, and on the other hosts only the failures. The lock is for writing the report.
 pub fn run_sweep(
     request: &SweepRequest,
     session_options: SessionOptions,
     options: &SweepOptions,
-) -> anyhow::Result<RunSet> {
+) -> anyhow::Result<(RunSet, OutputDirectory)> {
     let host_count = session_options.distribution.as_ref().map_or(1, |distribution| distribution.hosts.len());
     // All hosts must list the same runs, whatever their hardware.
     let mut scenarios = request.list_scenarios((host_count == 1).then(read_hardware).as_ref())?;
     let session = &mut Session::open(session_options, &scenarios)?;
-    let is_collector = session.collects_histories();
     let mut prepare_sweep = || {
-        let lock = is_collector.then(|| lock_directory(options.output_directory)).transpose()?;
+        let sweep_id = session.agree_on_maximum(rand::random::<u64>() as usize)? as u64;
+        let lock = OutputDirectory::lock_shared(options.output_directory, sweep_id, || Ok(()))?;
         let share_width = agree_on_share_width(session, options, &scenarios[0])?;
         scenarios.iter_mut().for_each(|scenario| scenario.combine.share_width = Some(share_width));
-        let read_results =
-            |scenario| is_collector.then(|| read_run(&get_run_directory(options, scenario)).ok())?;
-        let results = Vec::from_iter(scenarios.iter().map(read_results));
-        let finished_flags = session.agree_on_flags(&Vec::from_iter(results.iter().map(Option::is_some)))?;
-        anyhow::Ok((lock, share_width, results, finished_flags))
+        let finished_flags = agree_on_finished_runs(session, options, &scenarios)?;
+        anyhow::Ok((lock, share_width, finished_flags))
     };
-    let (_lock, share_width, results, finished_flags) =
+    let (lock, share_width, finished_flags) =
         prepare_sweep().inspect_err(|error| session.coordinator.report_failure(error))?;
-    let mut run_set = RunSet { runs: results.into_iter().flatten().collect(), failures: Vec::new() };
+    let mut run_set = RunSet::default();
     let pending = scenarios.iter().zip(finished_flags).filter(|(_, is_finished)| !is_finished);
     let pending = Vec::from_iter(pending.map(|(scenario, _)| scenario));
     let (run_count, finished_count, start_time) =
@@ -90,23 +89,27 @@ pub fn run_sweep(
             scenario.seed,
             (run_s * (pending.len() - index) as f64 / 60.0).ceil()
         );
-        match run_point(session, scenario, options) {
-            Ok(None) => {}
-            Ok(Some(summary)) => {
+        let directory = get_run_directory(options, scenario);
+        let run_options = RunOptions {
+            output_directory: &directory,
+            data_directory: options.data_directory.unwrap_or(&directory),
+            keeps_data: false,
+        };
+        match run_scenario(session, scenario, &run_options) {
+            Ok(RunOutcome::History(_)) => {}
+            Ok(RunOutcome::Summary(summary)) => {
                 let p99 =
                     summary.latency_ms.full.p99.map_or("timeout".into(), |p99_ms| format!("{p99_ms:.0} ms"));
                 info!(
                     "full p99 {p99}; {} of {} rounds timed out",
                     summary.rounds.timed_out, summary.rounds.scheduled
                 );
-                run_set.runs.push(summary);
             }
             Err(_) if session.is_interrupted() => {}
             Err(error) => {
                 warn!("the run failed: {error:#}");
-                let failure =
-                    Failure { name: scenario.name.clone(), validators, mode, message: format!("{error:#}") };
-                failure.write(&get_run_directory(options, scenario))?;
+                let failure = describe_failure(scenario, &format!("{error:#}"));
+                failure.write(&directory)?;
                 run_set.failures.push(failure);
             }
         }
@@ -115,44 +118,44 @@ pub fn run_sweep(
             break;
         }
     }
-    Ok(run_set)
+    if session.collects_histories() {
+        run_set = RunSet::read(&[options.output_directory.join(RUNS_DIRECTORY)])?;
+    }
+    Ok((run_set, lock))
 }
 
 fn get_run_directory(options: &SweepOptions, scenario: &Scenario) -> PathBuf {
     let name =
         format!("{}-{:04}-seed{}", get_mode_name(scenario.combine.mode), scenario.validators, scenario.seed);
-    options.output_directory.join("runs").join(name)
+    options.output_directory.join(RUNS_DIRECTORY).join(name)
 }
 
-/// Returns the results on host 0, and `None` on the other hosts.
-fn run_point(
+/// Returns for each of `scenarios` whether host 0 has its results. It fails if those cannot be read, or if another
+/// host has results in the directory of a pending run.
+fn agree_on_finished_runs(
     session: &mut Session,
-    scenario: &Scenario,
     options: &SweepOptions,
-) -> anyhow::Result<Option<Summary>> {
-    let directory = get_run_directory(options, scenario);
-    // The run itself reports a directory that cannot be written, and tells the other hosts.
-    let _ = fs::remove_dir_all(&directory);
-    let run_options = RunOptions {
-        output_directory: &directory,
-        data_directory: options.data_directory.unwrap_or(&directory),
-        keeps_data: false,
-    };
-    let history_paths = run_scenario(session, scenario, &run_options)?;
-    if !session.collects_histories() {
-        return Ok(None);
+    scenarios: &[Scenario],
+) -> anyhow::Result<Vec<bool>> {
+    let (mut own_flags, is_collector) = (Vec::new(), session.collects_histories());
+    for directory in scenarios.iter().map(|scenario| get_run_directory(options, scenario)) {
+        let is_finished = has_results(&directory)?;
+        if is_finished && is_collector {
+            read_run(&directory).map_err(|error| InputError(format!("{error:#}")))?;
+        }
+        own_flags.push(is_finished);
     }
-    write_run(&directory, &summarize(&Recording::read(&history_paths, u64::MAX)?))?;
-    // The files round the latencies. Reading them back makes a resumed sweep report the same figures.
-    read_run(&directory).map(Some)
-}
-
-fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let file = fs::create_dir_all(directory).and_then(|()| File::open(directory));
-    let file = file.with_context(|| format!("cannot create {}", directory.display()))?;
-    file.try_lock()
-        .with_context(|| format!("cannot lock {}: is another sweep using it?", directory.display()))?;
-    Ok(file)
+    let flags =
+        session.agree_on_flags(&Vec::from_iter(own_flags.iter().map(|&flag| flag && is_collector)))?;
+    ensure!(
+        own_flags.iter().zip(&flags).all(|(&is_own, &is_finished)| is_finished || !is_own),
+        InputError(format!(
+            "{} holds a sweep with results that host 0 lacks: choose another --out",
+            options.output_directory.display()
+        ))
+    );
+    session.wait_for_hosts()?;
+    Ok(flags)
 }
 
 /// Returns the share width of the sweep in the output directory of host 0. A new sweep is calibrated first.
@@ -166,8 +169,10 @@ fn agree_on_share_width(
     for key in ["/validators", "/seed", "/combine/mode", "/parameters/combine_mode"] {
         common.pointer_mut(key).map(Value::take);
     }
-    let has_state = session.collects_histories() && path.exists();
+    let has_state = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
     let state = has_state.then(|| read_state(options, &common, executable_hash)).transpose()?;
+    // Every host refuses the directory of another sweep, but only the calibration of host 0 counts.
+    let state = state.filter(|_| session.collects_histories());
     session.point_cost_ms = state.as_ref().and_then(|state| state.point_cost_ms);
     if let stored_width @ 1.. = session.agree_on_maximum(state.map_or(0, |state| state.share_width))? {
         return Ok(stored_width);
@@ -177,8 +182,7 @@ fn agree_on_share_width(
     if session.collects_histories() {
         let state =
             State { share_width, point_cost_ms: session.point_cost_ms, executable_hash, scenario: common };
-        let content = serde_json::to_string_pretty(&state)? + "\n";
-        fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
+        write_file(options.output_directory, STATE_FILE, serde_json::to_string_pretty(&state)? + "\n")?;
     }
     Ok(share_width)
 }

@@ -11,7 +11,7 @@ use std::{
 use rustix::process::Signal;
 use tiercert_bench::history::{Event, History, Request};
 use tiercert_devnet::{Manifest, PortRange};
-use tiercert_report::results::Summary;
+use tiercert_report::{RunSet, results::Summary};
 use tiercert_types::Level;
 
 use crate::support::{ClusterSlot, EXECUTABLE, Process, Workspace, send_signal, wait_for};
@@ -84,7 +84,8 @@ impl Bench {
 
     fn find_cluster_directory(&self) -> Option<PathBuf> {
         let entries = self.workspace.get_path("out").read_dir().unwrap();
-        entries.map(|entry| entry.unwrap().path()).find(|path| path.is_dir())
+        let mut entries = entries.map(Result::unwrap);
+        Some(entries.find(|entry| entry.file_name().to_string_lossy().starts_with("cluster-"))?.path())
     }
 }
 
@@ -336,4 +337,37 @@ fn keys_of_a_run_over_hosts_follow_only_from_its_secret() {
     assert_eq!(group_key, read_group_key(Some(&first)));
     assert_ne!(group_key, read_group_key(Some(&second)));
     start_host(Some("short")).assert_exit(2, "at least 32 bytes");
+}
+
+#[test]
+fn output_directory_has_one_writer_and_keeps_earlier_results() {
+    let bench = Bench::new("");
+    let read_file = |name: &str| fs::read(bench.workspace.get_path("out").join(name)).unwrap();
+    let mut first = bench.start("--set duration_s=1000");
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    for arguments in ["run scenario.toml", "sweep scenario.toml --sizes 4", "merge out", "report out"] {
+        bench.workspace.spawn(&format!("bench {arguments} --out out")).assert_exit(2, "is writing to out");
+    }
+    first.send_signal(Signal::INT);
+    first.assert_exit(1, "interrupted");
+    bench.workspace.run("bench merge out --out out");
+    let names = ["history-0-0.jsonl.gz", "summary.json", "rounds.csv", "report.html"];
+    let expected_contents = names.map(read_file);
+    assert_eq!(bench.run("--set duration_s=0.5").rounds.scheduled, 2);
+    assert!(names.map(|name| read_file(&format!("replaced-run-2/{name}"))) == expected_contents);
+    assert!(bench.workspace.run("bench check out").contains("no violation"));
+}
+
+#[test]
+fn run_that_fails_or_is_killed_before_its_history_begins_is_in_the_report() {
+    let bench = Bench::new("");
+    let read_failures = || RunSet::read(&[bench.workspace.get_path("out")]).map(|run_set| run_set.failures);
+    // The first block needs 30 s.
+    let slow_start = r#"--set faults=[{kind="slow",target.fraction=1.0,delay_ms=10000}]"#;
+    bench.start(&format!("{slow_start} --startup-timeout-s 1")).assert_exit(1, "did not start");
+    assert!(read_failures().unwrap()[0].message.contains("did not start"));
+    let process = bench.start(slow_start);
+    wait_for("the launch", || process.read_stderr().contains("starting 4 validators").then_some(()));
+    drop(process);
+    assert_eq!(read_failures().unwrap()[0].message, "it has not finished");
 }

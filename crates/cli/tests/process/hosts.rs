@@ -143,3 +143,19 @@ fn hosts_that_all_begin_after_the_start_time_fail() {
         process.assert_exit(2, "no other host runs its cluster");
     }
 }
+
+#[test]
+fn joining_host_refuses_a_directory_with_the_results_of_another_sweep() {
+    let (hosts, _slot) = (Hosts::new(2), ClusterSlot::acquire());
+    let sweep = "sweep scenario.toml --modes batch --repeats 1 --sizes 4";
+    hosts.workspace.run(&format!("bench {sweep} --out out1"));
+    let read_results = || tiercert_report::read_run(&hosts.workspace.get_path("out1/runs/batch-0004-seed1"));
+    let expected = read_results().unwrap();
+    for (option, expected_message) in [(" --set name=other", "differs in `name`"), ("", "that host 0 lacks")]
+    {
+        let mut processes = hosts.start_all(&format!("{sweep}{option}"));
+        processes[1].assert_exit(2, expected_message);
+        processes[0].assert_exit(1, expected_message);
+        assert_eq!(read_results().unwrap(), expected);
+    }
+}

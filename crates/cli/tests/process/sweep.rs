@@ -3,7 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{ClusterSlot, Workspace, wait_for};
 
@@ -68,4 +68,25 @@ fn bad_input_is_refused_before_any_run() {
         workspace.spawn(&format!("bench {arguments}")).assert_exit(2, expected_message);
     }
     assert!(!workspace.get_path("out").exists());
+}
+
+#[test]
+fn resumed_sweep_reports_the_runs_that_it_does_not_list_and_deletes_no_file() {
+    let (workspace, _slot) = (create_workspace(), ClusterSlot::acquire());
+    let get_run_path =
+        |seed: u64, name: &str| workspace.get_path(&format!("out/runs/batch-0004-seed{seed}/{name}"));
+    workspace.spawn(&format!("{SWEEP} --data-dir scenario.toml")).assert_exit(1, "2 runs failed");
+    fs::write(get_run_path(1, "notes.txt"), "").unwrap();
+    let shorter_sweep = SWEEP.replace("--repeats 2", "--repeats 1");
+    workspace.spawn(&shorter_sweep).assert_exit(1, "1 runs failed");
+    assert!(get_run_path(1, "notes.txt").exists() && get_run_path(1, "replaced-run-1/failure.json").exists());
+
+    workspace.run(SWEEP);
+    let mut summary: Value =
+        serde_json::from_slice(&fs::read(get_run_path(2, "summary.json")).unwrap()).unwrap();
+    summary["violations"] = json!([{ "promise": "P1", "message": "two blocks" }]);
+    fs::write(get_run_path(2, "summary.json"), summary.to_string()).unwrap();
+    workspace.spawn(&shorter_sweep).assert_exit(1, "a promise is broken");
+    fs::write(get_run_path(2, "rounds.csv"), "damaged").unwrap();
+    workspace.spawn(SWEEP).assert_exit(2, "rounds.csv");
 }

@@ -3,7 +3,7 @@
 mod sections;
 mod support;
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::symlink, path::Path};
 
 use serde_json::{Value, json};
 use support::{create_run, create_sweep};
@@ -183,6 +183,21 @@ fn a_crash_or_a_failed_run_prevents_a_yes() {
     report.verdict = build_report(report.directory.path());
     report.assert_verdict(Answer::Inconclusive, "failed");
     report.assert_page_contains("the run failed: no quorum");
+}
+
+#[test]
+fn run_behind_a_symbolic_link_counts_and_a_dangling_link_is_refused() {
+    let (mut report, archive) = (build_pair(500.0, |_| {}), tempdir().unwrap());
+    let mut run = create_run(10, Batch, 1, 9, |_| 400.0);
+    run.violations.push(Violation { promise: "P1".into(), message: "two blocks".into() });
+    write_run(archive.path(), &run).unwrap();
+    let directory = report.directory.path().to_owned();
+    symlink(archive.path(), directory.join("linked")).unwrap();
+    symlink(&directory, directory.join("loop")).unwrap();
+    report.verdict = build_report(&directory);
+    report.assert_verdict(Answer::No, "broke promise P1");
+    drop(archive);
+    assert!(format!("{:#}", RunSet::read(&[directory]).err().unwrap()).contains("linked"));
 }
 
 #[test]
