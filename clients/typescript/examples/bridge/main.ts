@@ -5,6 +5,7 @@ import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { normalizeHash } from "../../src/encoding.js";
 import { Client, type Genesis } from "../../src/index.js";
 import { BridgeState } from "./state.js";
 import { parseTransfer, signTransfer } from "./transfer.js";
@@ -28,7 +29,10 @@ async function readText(path: string, maxBytes: number): Promise<string> {
 async function runBridge(client: Client, chainId: string, custodianKey: string, directory: string) {
   const publicKey = hexToBytes(custodianKey);
   if (!ed25519.utils.isValidPublicKey(publicKey)) throw new Error("PUBLIC_KEY is not an Ed25519 public key");
-  const state = await BridgeState.open(directory);
+  const state = await BridgeState.open(directory, {
+    chainId: normalizeHash("chain_id", chainId),
+    custodianKey: bytesToHex(publicKey),
+  });
   // Level saved, because a payout must not depend on a block that a crash could make unavailable.
   for await (const { value: block, endpoint } of client.followHeaders({
     level: "saved",

@@ -4,10 +4,10 @@
 // nonce are one write, and that is what makes it happen exactly once. The checkpoint only saves work: it is
 // written after a block's payouts, so a crash repeats a block and never skips one.
 
-import { once } from "node:events";
 import * as fs from "node:fs";
-import { createServer } from "node:net";
-import { join } from "node:path";
+import { dirname, join, resolve } from "node:path";
+import { lockDirectory } from "./lock.js";
+import { NonceSet } from "./nonces.js";
 import type { Transfer } from "./transfer.js";
 
 export interface Checkpoint {
@@ -15,56 +15,162 @@ export interface Checkpoint {
   parentHash?: string;
 }
 
+/** What selects the transfers of a block, in lowercase hex. A checkpoint holds for no other values. */
+export interface Identity {
+  chainId: string;
+  custodianKey: string;
+}
+
+/** `releasesBytes` is the synced length of releases.jsonl. Release 0.3.0 stored only the fields of `Checkpoint`. */
+type StoredCheckpoint = Checkpoint & Partial<Identity> & { releasesBytes?: number };
+
+const CHUNK_BYTES = 1 << 20;
+const REPLAY_ADVICE =
+  "delete checkpoint.json to read the chain again, and to pay every transfer that releases.jsonl lacks";
+
+/** Yields each line that has its newline, with it. */
+function* readLines(descriptor: number): Generator<Buffer> {
+  for (let position = 0, rest = Buffer.alloc(0); ;) {
+    const chunk = Buffer.allocUnsafe(CHUNK_BYTES);
+    const byteCount = fs.readSync(descriptor, chunk, 0, CHUNK_BYTES, position);
+    if (byteCount === 0) return;
+    position += byteCount;
+    const bytes = Buffer.concat([rest, chunk.subarray(0, byteCount)]);
+    let start = 0;
+    for (let end = bytes.indexOf(10); end >= 0; start = end + 1, end = bytes.indexOf(10, start))
+      yield bytes.subarray(start, end + 1);
+    rest = bytes.subarray(start);
+  }
+}
+
+function parseNonce(line: Buffer): number | undefined {
+  try {
+    const { nonce } = JSON.parse(line.toString());
+    return Number.isSafeInteger(nonce) ? nonce : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+function syncDirectory(path: string): void {
+  const descriptor = fs.openSync(path, "r");
+  fs.fsyncSync(descriptor);
+  fs.closeSync(descriptor);
+}
+
+function createDirectory(path: string): void {
+  if (fs.existsSync(path)) return;
+  createDirectory(dirname(path));
+  fs.mkdirSync(path, { recursive: true });
+  syncDirectory(dirname(path));
+}
+
 export class BridgeState {
   readonly #checkpointPath: string;
+  readonly #identity: Identity;
   readonly #releases: number;
-  readonly #nonces: Set<number>;
+  readonly #nonces = new NonceSet();
+  #releasesBytes = 0;
 
-  /** On Linux, refuses a directory that another process uses. The kernel frees the lock when its holder dies. */
-  static async open(directory: string): Promise<BridgeState> {
-    fs.mkdirSync(directory, { recursive: true });
-    if (process.platform === "linux") {
-      const { dev, ino } = fs.statSync(directory);
-      await once(createServer().listen(`\0tiercert-bridge-${dev}-${ino}`).unref(), "listening").catch(
-        (cause) => {
-          throw new Error(`cannot lock ${directory}; is another bridge using it?`, { cause });
-        },
+  /** Refuses a directory that another process uses, that belongs to another identity, or that has lost payouts. */
+  static async open(directory: string, identity: Identity): Promise<BridgeState> {
+    createDirectory(resolve(directory));
+    // Without O_APPEND, which would ignore the position of a write.
+    const releases = fs.openSync(
+      join(directory, "releases.jsonl"),
+      fs.constants.O_RDWR | fs.constants.O_CREAT,
+    );
+    try {
+      await lockDirectory(directory, releases);
+      return new BridgeState(directory, identity, releases);
+    } catch (error) {
+      fs.closeSync(releases);
+      throw error;
+    }
+  }
+
+  private constructor(directory: string, identity: Identity, releases: number) {
+    this.#checkpointPath = join(directory, "checkpoint.json");
+    [this.#identity, this.#releases] = [identity, releases];
+    const stored = this.#readStoredCheckpoint();
+    for (const field of ["chainId", "custodianKey"] as const) {
+      if ((stored[field] ?? identity[field]) === identity[field]) continue;
+      throw new Error(
+        `${directory} belongs to ${field} ${stored[field]}, not ${identity[field]}. If the new value is right, ${REPLAY_ADVICE}`,
       );
     }
-    return new BridgeState(directory);
+    this.#recoverReleases(directory, stored.releasesBytes);
+    syncDirectory(directory);
   }
 
-  private constructor(directory: string) {
-    this.#checkpointPath = join(directory, "checkpoint.json");
-    this.#releases = fs.openSync(join(directory, "releases.jsonl"), "a+");
+  /** Each line is synced before the next one is written, so only the last one can be incomplete on the disk. */
+  #recoverReleases(directory: string, syncedBytes: number | undefined): void {
+    const [path, { size }] = [join(directory, "releases.jsonl"), fs.fstatSync(this.#releases)];
+    let [lastLine, lineNumber]: [Buffer, number] = [Buffer.alloc(0), 1];
     // A line without its newline is a torn write: that payout did not happen.
-    const content = fs.readFileSync(this.#releases);
-    fs.ftruncateSync(this.#releases, content.lastIndexOf("\n") + 1);
-    const lines = content.toString().split("\n").slice(0, -1);
-    this.#nonces = new Set(lines.map((line) => JSON.parse(line).nonce));
-    // The previous process may have died between a write and its sync.
-    fs.fdatasyncSync(this.#releases);
-    const directoryDescriptor = fs.openSync(directory, "r");
-    fs.fsyncSync(directoryDescriptor);
-    fs.closeSync(directoryDescriptor);
+    for (const line of readLines(this.#releases)) {
+      const nonce = parseNonce(line);
+      if (nonce === undefined) {
+        // So is a last line with zeros, which stand for a block that never reached the disk.
+        const isUnsynced = this.#releasesBytes >= (syncedBytes ?? Infinity);
+        if (isUnsynced && this.#releasesBytes + line.length === size && line.includes(0)) break;
+        throw new Error(
+          `line ${lineNumber} of ${path} is damaged. Restore it, or remove it and ${REPLAY_ADVICE}`,
+        );
+      }
+      this.#nonces.add(nonce);
+      this.#releasesBytes += line.length;
+      lastLine = line;
+      lineNumber++;
+    }
+    if (this.#releasesBytes < (syncedBytes ?? 0)) {
+      throw new Error(
+        `${path} has ${this.#releasesBytes} bytes of payouts, but had ${syncedBytes}. Restore it, or ${REPLAY_ADVICE}`,
+      );
+    }
+    fs.ftruncateSync(this.#releases, this.#releasesBytes);
+    // The previous process may have died before its sync, or after a failed one. Linux then keeps the line in the
+    // page cache as clean, and no sync stores it unless it is written again.
+    this.#writeAndSync(lastLine, this.#releasesBytes - lastLine.length);
   }
 
-  /** Returns false if the transfer's nonce has been released before. */
+  #writeAndSync(bytes: Buffer, position: number): void {
+    for (let offset = 0; offset < bytes.length;)
+      offset += fs.writeSync(this.#releases, bytes, offset, bytes.length - offset, position + offset);
+    fs.fdatasyncSync(this.#releases);
+  }
+
+  /** Returns false if the transfer's nonce has been released before. After an error, the process must exit. */
   releaseTransfer(transfer: Transfer, height: number): boolean {
     if (this.#nonces.has(transfer.nonce)) return false;
-    fs.appendFileSync(this.#releases, `${JSON.stringify({ ...transfer, height })}\n`);
-    fs.fdatasyncSync(this.#releases);
+    const line = Buffer.from(`${JSON.stringify({ ...transfer, height })}\n`);
+    try {
+      this.#writeAndSync(line, this.#releasesBytes);
+    } catch (error) {
+      fs.ftruncateSync(this.#releases, this.#releasesBytes);
+      throw error;
+    }
+    this.#releasesBytes += line.length;
     this.#nonces.add(transfer.nonce);
     return true;
   }
 
-  readCheckpoint(): Checkpoint {
+  #readStoredCheckpoint(): StoredCheckpoint {
     const path = this.#checkpointPath;
     return fs.existsSync(path) ? JSON.parse(fs.readFileSync(path, "utf8")) : { fromHeight: 1 };
   }
 
+  readCheckpoint(): Checkpoint {
+    const { fromHeight, parentHash } = this.#readStoredCheckpoint();
+    // Without a height, the stream would start at the latest block.
+    if (fromHeight === undefined)
+      throw new Error(`${this.#checkpointPath} has no fromHeight: ${REPLAY_ADVICE}`);
+    return { fromHeight, parentHash };
+  }
+
   writeCheckpoint(checkpoint: Checkpoint): void {
-    fs.writeFileSync(`${this.#checkpointPath}.new`, JSON.stringify(checkpoint), { flush: true });
+    const stored: StoredCheckpoint = { ...checkpoint, ...this.#identity, releasesBytes: this.#releasesBytes };
+    fs.writeFileSync(`${this.#checkpointPath}.new`, JSON.stringify(stored), { flush: true });
     fs.renameSync(`${this.#checkpointPath}.new`, this.#checkpointPath);
   }
 }

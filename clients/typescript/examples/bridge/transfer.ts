@@ -2,6 +2,7 @@
 // signs each transfer. The payload is `signature:64 | JSON`.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { normalizeHash } from "../../src/encoding.js";
 
 export interface Transfer {
   /** Unique for each deposit. One transfer may appear on the chain many times, with different expiries. */
@@ -27,7 +28,8 @@ export function signTransfer(transfer: Transfer, chainId: string, secretKey: Uin
   if (!isValidTransfer(transfer))
     throw new RangeError("nonce must be an integer, and amount a positive integer");
   const json = Buffer.from(JSON.stringify(transfer));
-  return Buffer.concat([ed25519.sign(encodeMessage(chainId, json), secretKey), json]).toString("hex");
+  const message = encodeMessage(normalizeHash("chain_id", chainId), json);
+  return Buffer.concat([ed25519.sign(message, secretKey), json]).toString("hex");
 }
 
 /** Returns undefined for any payload that is not a transfer signed by `custodianKey`. */
@@ -38,8 +40,12 @@ export function parseTransfer(
 ): Transfer | undefined {
   const bytes = Buffer.from(payload, "hex");
   const [signature, json] = [bytes.subarray(0, SIGNATURE_BYTES), bytes.subarray(SIGNATURE_BYTES)];
+  // The chain may hold transfers of release 0.3.0, which signed the chain id as its genesis file spelled it.
+  const messages = [...new Set([normalizeHash("chain_id", chainId), chainId])].map((text) =>
+    encodeMessage(text, json),
+  );
   try {
-    if (!ed25519.verify(signature, encodeMessage(chainId, json), custodianKey, { zip215: false }))
+    if (!messages.some((message) => ed25519.verify(signature, message, custodianKey, { zip215: false })))
       return undefined;
     const { nonce, recipient, amount } = JSON.parse(json.toString());
     return isValidTransfer({ nonce, recipient, amount }) ? { nonce, recipient, amount } : undefined;

@@ -1,0 +1,12 @@
+# The bridge skipped every transfer if its genesis spelled `chain_id` with `0x`
+
+Found by an independent test of the clients, by a model. The bridge paid nothing, logged nothing, and moved its checkpoint.
+
+**Cause.** The signed message held the text of `chain_id`, not its value.
+
+**Fix.** It holds lowercase hex without a prefix. The bridge also accepts its own genesis's spelling, because the chain may hold unpaid
+transfers that 0.3.0 signed that way.
+
+**Test.** "a transfer's signature covers the value of the chain id, not its spelling" in `clients/typescript/test/bridge.test.ts`.
+
+**Cost.** With an unusual spelling, a foreign payload takes two signature checks.
