@@ -2,28 +2,26 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::SIGHUP;
 use tiercert_bench::scenario::Scenario;
 use tiercert_client::Height;
 use tiercert_devnet::{
     Cluster, ClusterSpec, DevnetDirectory, Error, Layout, PortRange, check_resources, fetch_diagnostics,
-    fetch_status,
+    fetch_status, is_hangup_ignored,
 };
 use tiercert_types::{State, Status};
 use tracing::{info, warn};
 
 use crate::{
     exit::BadInput,
+    interrupt::register_interrupt_flag,
     output::{print_json, print_line},
 };
 
@@ -56,9 +54,9 @@ pub struct DevnetArguments {
 }
 
 pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    let is_interrupted = register_interrupt_flag()?;
+    if !is_hangup_ignored() {
+        signal_hook::flag::register(SIGHUP, is_interrupted.clone())?;
     }
     let scenario = read_scenario(&arguments).map_err(BadInput::wrap)?;
     let directory = DevnetDirectory::open(&arguments.dir)?;

@@ -1,7 +1,7 @@
 //! The directory of the `devnet` command: one process at a time, resumable, and never left unusable.
 //!
-//! A setup writes its spec to `devnet.partial.json` first, and renames that to `devnet.json` last. No
-//! validator runs before the rename, so the files of an interrupted setup hold no vote and can be deleted.
+//! A setup writes its spec to `devnet.partial.json` first, and renames that to `devnet.json` last. The
+//! files of an interrupted setup are set aside and not deleted, since a user may have run or replaced them.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -26,7 +26,7 @@ pub struct DevnetDirectory {
 }
 
 impl DevnetDirectory {
-    /// Creates and locks `path`, and deletes a stale `cluster.json` and the files of an interrupted setup.
+    /// Creates and locks `path`, deletes a stale `cluster.json`, and sets aside the files of an interrupted setup.
     pub fn open(path: &Path) -> Result<Self> {
         fs::create_dir_all(path).map_err(Error::describe_io("create the directory", path))?;
         let lock = File::open(path).map_err(Error::describe_io("open", path))?;
@@ -41,8 +41,7 @@ impl DevnetDirectory {
         if path.join(SPEC_FILE).exists() {
             remove_entry(&path.join(MANIFEST_FILE))?;
         } else if path.join(PARTIAL_SPEC_FILE).exists() {
-            tracing::warn!("deleting the files of an interrupted setup in {}", path.display());
-            generated_names.iter().try_for_each(|name| remove_entry(&path.join(name)))?;
+            quarantine_entries(path, &generated_names)?;
         } else if let Some(name) = generated_names.iter().find(|name| path.join(name).exists()) {
             return Err(Error::BadInput(format!(
                 "{} contains {name} but no {SPEC_FILE}, so it is not a devnet directory: pass another --dir",
@@ -79,8 +78,22 @@ impl Drop for DevnetDirectory {
     }
 }
 
+/// Moves those of `names` that exist in `directory` to a new subdirectory.
+fn quarantine_entries(directory: &Path, names: &[&str]) -> Result<()> {
+    let mut targets = (1_u32..).map(|number| directory.join(format!("quarantine-{number}")));
+    let target = targets.find(|target| target.symlink_metadata().is_err()).expect("a number is free");
+    for name in names.iter().filter(|name| directory.join(name).symlink_metadata().is_ok()) {
+        let path = directory.join(name);
+        tracing::warn!("moving {} of an interrupted setup to {}", path.display(), target.display());
+        fs::create_dir_all(&target)
+            .and_then(|()| fs::rename(&path, target.join(name)))
+            .map_err(Error::describe_io("move", path))?;
+    }
+    Ok(())
+}
+
 fn remove_entry(path: &Path) -> Result<()> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+    match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.map_err(Error::describe_io("delete", path)),
     }

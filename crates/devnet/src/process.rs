@@ -36,6 +36,16 @@ static SPAWNERS: LazyLock<mpsc::SyncSender<Request>> = LazyLock::new(|| {
     sender
 });
 
+/// Whether this process ignores SIGHUP, as it does under `nohup`.
+pub fn is_hangup_ignored() -> bool {
+    // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only fills it.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 /// Spawns `command` so that it gets SIGKILL when this process ends in any way.
 ///
 /// The child has its own process group, so Ctrl-C reaches only the parent, which decides how to stop it.

@@ -103,7 +103,9 @@ fn an_interrupted_setup_is_redone_and_a_complete_one_is_kept() {
     assert!(path.join("validators/3/vote.key").exists());
     drop(directory);
 
+    let vote_key = fs::read(path.join("validators/3/vote.key")).unwrap();
     DevnetDirectory::open(path).unwrap().create_chain(&spec).unwrap();
+    assert_eq!(fs::read(path.join("quarantine-1/validators/3/vote.key")).unwrap(), vote_key);
     fs::write(path.join("cluster.json"), "stale").unwrap();
     let directory = DevnetDirectory::open(path).unwrap();
     assert_eq!(directory.read_spec().unwrap(), Some(spec));

@@ -20,8 +20,15 @@ struct Devnet {
 impl Devnet {
     /// Returns once the command has announced the cluster. `light.toml` is a scenario with share width 1.
     fn start(workspace: &Workspace, arguments: &str) -> Self {
+        Self::start_with_signals(workspace, "--default-signal=HUP", arguments)
+    }
+
+    /// As [`Self::start`], with a `signal_option` of `env`.
+    fn start_with_signals(workspace: &Workspace, signal_option: &str, arguments: &str) -> Self {
         fs::write(workspace.get_path("light.toml"), "validators = 4\ncombine.share_width = 1\n").unwrap();
-        let mut process = workspace.spawn(&format!("devnet {arguments}"));
+        let mut command = Command::new("env");
+        command.args([signal_option, EXECUTABLE, "devnet"]).args(arguments.split_whitespace());
+        let mut process = workspace.spawn_command(command);
         wait_for("the announcement", || {
             assert_eq!(process.poll_exit(), None);
             process.read_stdout().ends_with('\n').then_some(())
@@ -106,6 +113,19 @@ fn the_same_directory_resumes_the_chain_after_sigkill_and_refuses_conflicting_fl
         resumed.stop(Signal::INT);
         assert!(!workspace.get_path("devnet/cluster.json").exists());
     }
+}
+
+#[test]
+fn sighup_stops_the_devnet_and_removes_its_manifest_except_under_nohup() {
+    let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+    Devnet::start(&workspace, "--scenario light.toml").stop(Signal::HUP);
+    assert!(!workspace.get_path("devnet/cluster.json").exists());
+
+    let mut devnet = Devnet::start_with_signals(&workspace, "--ignore-signal=HUP", "");
+    devnet.process.send_signal(Signal::HUP);
+    finalize_transaction(&devnet.genesis, devnet.get_api_url(0), "payload", Level::Saved);
+    assert_eq!(devnet.count_live_validators(), 4);
+    devnet.stop(Signal::TERM);
 }
 
 #[test]
