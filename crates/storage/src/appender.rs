@@ -4,6 +4,8 @@
 //! bytes and the new ones. Disk space is reserved ahead of the end, so that the sync of a vote allocates no disk
 //! block. `journal/storage-layout.md` has the measurements.
 
+use std::io::ErrorKind;
+
 use borsh::BorshSerialize;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 
@@ -142,11 +144,24 @@ impl Appender {
             .add_context(ALLOCATION, &self.file.path)?;
         self.file_length = self.file_length.max(self.buffer_offset + self.buffer.get_length());
         self.reserve_space();
-        self.file.write_at(self.buffer_offset as u64, self.buffer.get_bytes())?;
+        self.write_buffer()?;
         let partial_length = length % PAGE_BYTES;
         self.buffer.retain_range(length - partial_length..length).add_context(ALLOCATION, &self.file.path)?;
         (self.buffer_offset, self.written_offset) = (end as usize - partial_length, end);
         Ok(())
+    }
+
+    /// A device whose sectors exceed [`PAGE_BYTES`] refuses the direct write, and gets buffered ones from then on.
+    fn write_buffer(&mut self) -> Result<()> {
+        let (offset, bytes) = (self.buffer_offset as u64, self.buffer.get_bytes());
+        match self.file.write_at(offset, bytes) {
+            Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::InvalidInput => {
+                let result = fcntl_setfl(&self.file.file, OFlags::empty());
+                result.map_err(Into::into).add_context("end direct I/O on", &self.file.path)?;
+                self.file.write_at(offset, bytes)
+            }
+            result => result,
+        }
     }
 
     pub fn sync(&mut self) -> Result<()> {

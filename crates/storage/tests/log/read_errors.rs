@@ -23,6 +23,8 @@ thread_local! {
     static UNREADABLE_PAGE: RefCell<Option<(File, u64)>> = const { RefCell::new(None) };
     /// The number of reads that succeed before one fails.
     static READS_BEFORE_ERROR: Cell<Option<usize>> = const { Cell::new(None) };
+    /// A direct transfer must be a multiple of it.
+    static SECTOR_BYTES: Cell<usize> = const { Cell::new(1) };
 }
 
 fn set_unreadable_page(log: &TestLog, name: &str, offset: u64) {
@@ -55,6 +57,12 @@ unsafe fn transfer_bytes(
     unsafe {
         if is_unreadable || is_failing_once {
             *libc::__errno_location() = libc::EIO;
+            return -1;
+        }
+        if !(offset as usize | length).is_multiple_of(SECTOR_BYTES.get())
+            && libc::fcntl(descriptor, libc::F_GETFL) & libc::O_DIRECT != 0
+        {
+            *libc::__errno_location() = libc::EINVAL;
             return -1;
         }
         libc::syscall(number, descriptor, buffer, length, offset) as isize
@@ -146,6 +154,19 @@ fn transient_error_in_any_read_of_a_start_loses_nothing() {
             log.assert_intact();
         }
     }
+}
+
+#[test]
+fn device_with_sectors_larger_than_a_page_holds_a_log() {
+    SECTOR_BYTES.set(16 << 10);
+    // A real file system, which supports direct I/O.
+    let mut log = TestLog::create(SMALL_SEGMENT_FRAMES);
+    let snapshot = log.take_snapshot();
+    log.directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    log.restore_snapshot(&snapshot);
+    log.model = log.open().2;
+    (1..=3).for_each(|height| log.commit(&CHAIN.build_batches(height).concat()));
+    log.assert_intact();
 }
 
 #[test]
