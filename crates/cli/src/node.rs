@@ -17,5 +17,5 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     // A closed terminal and log rotation send SIGHUP. There is nothing to reload, so nobody reads the flag.
     signal_hook::flag::register(SIGHUP, Arc::default()).context("cannot handle SIGHUP")?;
     tiercert_devnet::raise_descriptor_limit();
-    tiercert_node::run(&arguments.config)
+    crate::output::run_with_log_queue(|| tiercert_node::run(&arguments.config))
 }

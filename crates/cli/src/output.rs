@@ -2,6 +2,8 @@
 //!
 //! `println!` panics on a closed pipe. These functions return [`OutputClosed`], which ends the command quietly.
 
+mod log_queue;
+
 use std::{
     fmt::Display,
     io::{self, Write},
@@ -10,6 +12,8 @@ use std::{
 use anyhow::Context;
 use serde::Serialize;
 use tracing::level_filters::LevelFilter;
+
+pub use log_queue::run_with_log_queue;
 
 /// The reader of standard output has exited, as `head` does.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +35,7 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
 
 pub fn initialize_logging(level: LevelFilter) {
     tracing_subscriber::fmt()
-        .with_writer(io::stderr)
+        .with_writer(|| log_queue::LogSink)
         .with_max_level(level)
         .with_target(false)
         .log_internal_errors(false)

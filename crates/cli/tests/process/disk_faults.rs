@@ -1,15 +1,21 @@
 //! Damaged logs and failed writes. `docs/storage.md` describes the frames that these tests edit.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::PathBuf,
+    process::Command,
+};
 
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tiercert_devnet::is_ready;
 use tiercert_types::{Height, ValidatorIndex, VoteKind, development::Faults};
 
 use crate::{
     probes::{fetch_metric, get_time_ms},
     support::{
-        TestCluster, assert_retained, create_transaction, fetch_json, send_request, wait_for, wait_for_status,
+        Process, TestCluster, assert_retained, create_transaction, fetch_json, send_request, wait_for,
+        wait_for_status,
     },
 };
 
@@ -176,6 +182,30 @@ fn a_final_transaction_in_a_damaged_block_is_never_expired_missing_or_pooled_aga
     assert!(cluster.read_log(0).contains("recent blocks are damaged"));
     cluster.processes.kill(&[3]);
     cluster.save_transaction(0, "after");
+}
+
+/// Restarts validator 0 with a full pipe as its standard error. The pipe lasts as long as the returned file.
+fn restart_with_blocked_stderr(cluster: &mut TestCluster) -> (Process, File) {
+    let path = cluster.workspace.get_path("stderr.fifo");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let mut pipe = File::options().read(true).write(true).open(&path).unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(b"\n").is_ok() {}
+    let process = cluster.restart_in_shell(0, "trap '' XFSZ && exec 2>stderr.fifo");
+    // A failed test reads the files of the workspace.
+    fs::remove_file(path).unwrap();
+    (process, pipe)
+}
+
+#[test]
+fn a_blocked_standard_error_stops_neither_votes_nor_the_exit() {
+    let mut cluster = TestCluster::start(4);
+    let (mut process, _pipe) = restart_with_blocked_stderr(&mut cluster);
+    cluster.processes.kill(&[3]);
+    cluster.wait_for_blocks(0, 5);
+    assert!(cluster.save_transaction(0, "after").finality.preliminary.signers.contains(0));
+    process.send_signal(Signal::TERM);
+    process.assert_exit(0, "");
 }
 
 /// A file size limit makes writes fail as a full disk does, and needs no privileges.
