@@ -1,22 +1,24 @@
 //! The record of one harness process: gzip-compressed JSON lines, a [`Header`] and then [`Event`]s.
 //!
-//! It is synced every second, and a file that ends in the middle of a line is valid up to that line.
+//! It is synced every second, after an [`Event::Checksum`]. A file that ends early lacks the gzip checksum, and is
+//! valid up to the last such event or, if its header has no id, up to its last complete line.
 
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{self, BufRead, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, ErrorKind, Read, Take, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         atomic::{AtomicU64, Ordering},
         mpsc::{self, Receiver, SyncSender, TryRecvError},
     },
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, ensure};
-use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
+use anyhow::{Context, anyhow, bail, ensure};
+use flate2::{Compression, Crc, read::MultiGzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
 use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, Subscribers, UnexpectedExit};
@@ -32,12 +34,20 @@ pub const DEFAULT_MAX_HISTORY_MIB: u64 = 256;
 const MAX_LINE_BYTES: u64 = 16 << 20;
 /// A shorter line counts as this long, which is about the memory of its event.
 pub(crate) const MIN_EVENT_BYTES: u64 = 64;
+/// The shortest [`Event::HarnessPause`].
+pub(crate) const MIN_PAUSE_US: i64 = 1_000_000;
+/// A gzip file ends with fewer zeros than this. More are sectors that a power loss left unwritten.
+const MIN_UNWRITTEN_BYTES: u64 = 16;
+const MAX_UNWRITTEN_BYTES: u64 = 16 << 20;
 const MAX_QUEUED_EVENTS: usize = 1 << 17;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
+    /// Identifies the history, and orders those of one host: the Unix time of its creation in microseconds, or more if
+    /// an earlier one in its directory has that. `None` in a history of version 0.3.0 or earlier.
+    pub id: Option<u64>,
     pub scenario: Scenario,
     /// Empty for a run on one machine.
     pub hosts: Vec<Host>,
@@ -57,7 +67,7 @@ pub struct Header {
     pub startup: Option<Startup>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
     Observation(Box<Observation>),
@@ -123,12 +133,19 @@ pub enum Event {
     StoredBlock(Height, Hash),
     /// One disk holds this transaction at both heights.
     RepeatedTransaction(Hash, [Height; 2]),
+    /// The harness did not run in this time, and so neither did its emulator.
+    HarnessPause {
+        start_us: i64,
+        end_us: i64,
+    },
+    /// The CRC-32 of all earlier lines. It is not among the events of a [`History`].
+    Checksum(u32),
     /// The run reached its end on this host.
     Finished,
 }
 
 /// A finality object that an observer has verified.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Observation {
     pub observer: usize,
     pub level: Level,
@@ -150,7 +167,7 @@ pub enum Outcome {
 pub const UNREACHABLE_REASON: &str = "unreachable";
 pub(crate) const TIMEOUT_REASON: &str = "timeout";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Refusal {
     pub ordinal: u64,
     /// Whether it was the resubmission through another validator.
@@ -171,7 +188,7 @@ impl Refusal {
 }
 
 /// One request to one validator, and its answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Probe {
     pub validator: u32,
     pub sent_us: i64,
@@ -239,7 +256,7 @@ pub enum Answer {
 }
 
 /// What one validator used in the measured window, summed over its processes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ValidatorUsage {
     pub validator: u32,
     /// The time for which it had a process.
@@ -250,7 +267,7 @@ pub struct ValidatorUsage {
     pub statistics: Statistics,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HostUsage {
     /// The time between the first and the last reading. A pause of the harness can extend it.
     pub span_s: f64,
@@ -260,7 +277,7 @@ pub struct HostUsage {
 }
 
 /// What one host measured of the network between the validators.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NetworkUsage {
     /// The least MTU of the routes to the other hosts, or to the peers on a single host.
     pub mtu: Option<u32>,
@@ -271,7 +288,7 @@ pub struct NetworkUsage {
 }
 
 /// Counters over the measured window, for all sockets in the network namespace.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KernelCounters {
     pub tcp_segment_count: u64,
     pub tcp_retransmission_count: u64,
@@ -291,6 +308,16 @@ impl History {
         self.events.iter().rev().any(|event| matches!(event, Event::Finished))
     }
 
+    /// Returns the last time at which the process that recorded it is known to have run.
+    pub(crate) fn find_last_time_us(&self) -> Option<i64> {
+        let times = self.events.iter().filter_map(|event| match event {
+            Event::Observation(observation) => Some(observation.time_us),
+            Event::Probe(probe) => Some(probe.ended_us),
+            _ => None,
+        });
+        times.max()
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         Self::read_within(path, &SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
     }
@@ -299,13 +326,32 @@ impl History {
         let read_history = || {
             let (mut lines, mut events) = (Lines::open(path)?, Vec::new());
             let header = lines.read_header(budget)?;
-            while let Some(line) = lines.read_line(budget)? {
-                let event = serde_json::from_slice(line);
-                let event = event.with_context(|| format!("line {} is not an event", events.len() + 2))?;
-                if let Event::Refusal(refusal) = &event {
-                    budget.consume_entries(refusal.reasons.len())?;
+            // The events before the last checksum, and the first line whose checksum is wrong.
+            let (mut verified_count, mut mismatch_line) = (0, None);
+            for line_number in 2_u64.. {
+                let expected_checksum = lines.checksum.sum();
+                let Some(line) = lines.read_line(budget)? else { break };
+                match serde_json::from_slice(line)
+                    .with_context(|| format!("line {line_number} is not an event"))?
+                {
+                    Event::Checksum(checksum) if checksum == expected_checksum => {
+                        verified_count = events.len()
+                    }
+                    Event::Checksum(_) => mismatch_line = mismatch_line.or(Some(line_number)),
+                    Event::Refusal(refusal) => {
+                        budget.consume_entries(refusal.reasons.len())?;
+                        events.push(Event::Refusal(refusal));
+                    }
+                    event => events.push(event),
                 }
-                events.push(event);
+            }
+            if lines.is_truncated {
+                if let Some(line_number) = mismatch_line {
+                    bail!("it is damaged: the checksum in line {line_number} does not match");
+                }
+                events.truncate(if header.id.is_some() { verified_count } else { events.len() });
+                // The audit of the disks follows that event.
+                events.retain(|event| *event != Event::Finished);
             }
             anyhow::Ok(Self { header, events })
         };
@@ -345,33 +391,60 @@ impl SizeBudget {
 }
 
 struct Lines {
-    reader: BufReader<MultiGzDecoder<File>>,
+    reader: BufReader<MultiGzDecoder<Take<File>>>,
     line: Vec<u8>,
+    /// Of the lines that were read.
+    checksum: Crc,
+    /// Whether the file has ended before its gzip checksum.
+    is_truncated: bool,
 }
 
 impl Lines {
     fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self { reader: BufReader::new(MultiGzDecoder::new(File::open(path)?)), line: Vec::new() })
+        let file = File::open(path)?;
+        let length = find_written_length(&file)?;
+        let reader = BufReader::new(MultiGzDecoder::new(file.take(length)));
+        Ok(Self { reader, line: Vec::new(), checksum: Crc::new(), is_truncated: false })
     }
 
     /// Returns `None` after the last complete line.
     fn read_line(&mut self, budget: &SizeBudget) -> anyhow::Result<Option<&[u8]>> {
         self.line.clear();
-        let result = self.reader.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut self.line);
+        match self.reader.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut self.line) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => self.is_truncated = true,
+            result => drop(result.context("it is damaged")?),
+        }
         let byte_count = self.line.len() as u64;
         ensure!(byte_count <= MAX_LINE_BYTES, "a line exceeds the limit of {} MiB", MAX_LINE_BYTES >> 20);
         budget.consume_bytes(byte_count.max(MIN_EVENT_BYTES))?;
-        Ok((result.is_ok() && self.line.ends_with(b"\n")).then_some(&self.line[..]))
+        self.checksum.update(&self.line);
+        Ok(self.line.ends_with(b"\n").then_some(&self.line[..]))
     }
 
     fn read_header(&mut self, budget: &SizeBudget) -> anyhow::Result<Header> {
-        let header: Header = serde_json::from_slice(self.read_line(budget)?.context("it has no header")?)?;
+        let line =
+            self.read_line(budget).transpose().unwrap_or_else(|| Err(anyhow!("it ends in its first line")));
+        let header: Header = serde_json::from_slice(line.context("it has no header")?)?;
         budget.consume_entries(
             header.hosts.len() + header.data_directories.len() + header.genesis.validators.len(),
         )?;
         header.scenario.validate()?;
         ensure!(header.host < header.hosts.len().max(1), "it names the unknown host {}", header.host);
         Ok(header)
+    }
+}
+
+/// Returns the length of `file` without a tail of unwritten sectors, or `u64::MAX` if it has none.
+fn find_written_length(file: &File) -> io::Result<u64> {
+    let length = file.metadata()?.len();
+    let count_final_zeros = |max_count: u64| {
+        let mut tail = vec![0; max_count.min(length) as usize];
+        file.read_exact_at(&mut tail, length - max_count.min(length))?;
+        io::Result::Ok(tail.iter().rev().take_while(|&&byte| byte == 0).count() as u64)
+    };
+    match count_final_zeros(MIN_UNWRITTEN_BYTES)? {
+        MIN_UNWRITTEN_BYTES => Ok(length - count_final_zeros(MAX_UNWRITTEN_BYTES)?),
+        _ => Ok(u64::MAX),
     }
 }
 
@@ -392,30 +465,42 @@ pub(crate) fn get_history_path(directory: &Path, host: usize, part: usize) -> Pa
     directory.join(format!("history-{host}-{part}.jsonl.gz"))
 }
 
+/// Returns the `part` with which [`get_history_path`] yields the file name of `path`.
+pub(crate) fn parse_history_part(path: &Path) -> Option<usize> {
+    path.file_name()?.to_str()?.strip_suffix(".jsonl.gz")?.rsplit_once('-')?.1.parse().ok()
+}
+
 /// Queues events for the writer thread.
 #[derive(Clone)]
 pub(crate) struct Recorder(SyncSender<Event>);
 
 impl Recorder {
-    /// Starts a new history of `header.host`. The thread ends on an error, or once every recorder is dropped,
+    /// Starts a history of `header.host` with a new id. The thread ends on an error, or once every recorder is dropped,
     /// and returns the path.
     pub fn start(
         directory: &Path,
         header: &Header,
     ) -> anyhow::Result<(Self, JoinHandle<anyhow::Result<PathBuf>>)> {
-        let path =
-            (0..).map(|part| get_history_path(directory, header.host, part)).find(|path| !path.exists());
-        let path = path.expect("the range is endless");
+        let paths = (0..).map(|part| get_history_path(directory, header.host, part));
+        let earlier_paths = Vec::from_iter(paths.take_while(|path| path.exists()));
+        // The clock may be behind after a power loss.
+        let earlier_ids = earlier_paths.iter().filter_map(|path| read_header(path).ok()?.id);
+        let time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let id = earlier_ids.map(|id| id.saturating_add(1)).fold(time_us, u64::max);
+        let path = get_history_path(directory, header.host, earlier_paths.len());
         let context = format!("cannot write {}", path.display());
-        let mut encoder =
-            GzEncoder::new(File::create_new(&path).context(context.clone())?, Compression::default());
-        writeln!(encoder, "{}", serde_json::to_string(header)?)
-            .and(encoder.flush())
-            .context(context.clone())?;
+        let file = File::create_new(&path).context(context.clone())?;
+        let mut writer = LineWriter {
+            encoder: GzEncoder::new(file, Compression::default()),
+            line: Vec::new(),
+            checksum: Crc::new(),
+        };
+        let header = Header { id: Some(id), ..header.clone() };
+        writer.write_line(&header).and_then(|()| writer.sync()).context(context.clone())?;
         let (sender, events) = mpsc::sync_channel(MAX_QUEUED_EVENTS);
         Ok((
             Self(sender),
-            thread::spawn(move || write_events(encoder, &events).context(context).map(|()| path)),
+            thread::spawn(move || write_events(writer, &events).context(context).map(|()| path)),
         ))
     }
 
@@ -425,23 +510,40 @@ impl Recorder {
     }
 }
 
+struct LineWriter {
+    encoder: GzEncoder<File>,
+    line: Vec<u8>,
+    /// Of the lines that were written.
+    checksum: Crc,
+}
+
+impl LineWriter {
+    fn write_line(&mut self, value: &impl Serialize) -> io::Result<()> {
+        self.line.clear();
+        serde_json::to_writer(&mut self.line, value)?;
+        self.line.push(b'\n');
+        self.checksum.update(&self.line);
+        self.encoder.write_all(&self.line)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.write_line(&Event::Checksum(self.checksum.sum()))?;
+        self.encoder.flush()?;
+        self.encoder.get_ref().sync_data()
+    }
+}
+
 /// Polls instead of blocking on `events`, so that recording an event costs its thread no system call.
-fn write_events(mut encoder: GzEncoder<File>, events: &Receiver<Event>) -> io::Result<()> {
-    let (mut sync_time, mut line) = (Instant::now(), Vec::new());
+fn write_events(mut writer: LineWriter, events: &Receiver<Event>) -> io::Result<()> {
+    let mut sync_time = Instant::now();
     loop {
         match events.try_recv() {
-            Ok(event) => {
-                line.clear();
-                serde_json::to_writer(&mut line, &event)?;
-                line.push(b'\n');
-                encoder.write_all(&line)?;
-            }
+            Ok(event) => writer.write_line(&event)?,
             Err(TryRecvError::Empty) => thread::sleep(DRAIN_INTERVAL),
-            Err(TryRecvError::Disconnected) => return encoder.finish()?.sync_data(),
+            Err(TryRecvError::Disconnected) => return writer.encoder.finish()?.sync_data(),
         }
         if sync_time.elapsed() >= SYNC_INTERVAL {
-            encoder.flush()?;
-            encoder.get_ref().sync_data()?;
+            writer.sync()?;
             sync_time = Instant::now();
         }
     }

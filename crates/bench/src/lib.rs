@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod analysis;
+mod applied_faults;
 mod audit;
 mod check;
 mod connectivity;
@@ -22,6 +23,7 @@ mod parallel;
 mod plan;
 mod recording;
 mod run;
+mod run_set;
 pub mod scenario;
 mod schedule;
 pub mod sweep;
@@ -37,3 +39,4 @@ pub use output::format_summary;
 pub use output_directory::OutputDirectory;
 pub use recording::Recording;
 pub use run::{RunOptions, RunOutcome, Session, SessionOptions, run_scenario};
+pub use run_set::read_run_set;

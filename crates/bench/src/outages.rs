@@ -2,14 +2,18 @@
 
 use crate::{
     connectivity::{Connectivity, Effect, Reachability},
-    history::Event,
+    history::{Event, History},
+    plan::PlannedFault,
     recording::Recording,
-    scenario::FaultKind,
+    scenario::{Direction, FaultKind},
     time::convert_to_us,
 };
 
 /// A block whose slot is this far into an outage cannot have had a vote before it, even on an early clock.
 const IN_FLIGHT_MARGIN_US: i64 = 250_000;
+/// Above either limit, the few hops of a block and their repetitions can take as long as a halt.
+const MAX_USABLE_LOSS_PERCENT: f64 = 10.0;
+const MAX_USABLE_EXTRA_DELAY_MS: f64 = 1000.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Span {
@@ -43,23 +47,43 @@ impl Phases {
         Self::new(recording, &list_certain_disruptions(recording))
     }
 
-    /// Also counts as halted each validator that may have been unable to vote correctly.
+    /// Also counts as halted each validator that may have been unable to vote correctly, and as cut each link that
+    /// may have been.
     pub fn from_possible_faults(recording: &Recording) -> Self {
-        let mut disruptions = list_certain_disruptions(recording);
-        for (index, fault) in recording.get_faults() {
+        let (plan, mut disruptions) = (&recording.plan, list_certain_disruptions(recording));
+        let mut add_halt =
+            |span, targets| disruptions.push(Disruption { effect: Effect::Halt, span, targets });
+        for (index, fault) in recording.get_fault_parts() {
             let end_us = match &fault.spec {
                 spec if spec.kind.loses_data() => recording.find_catch_up_us(*index, &fault.targets),
                 spec if spec.may_prevent_votes() => fault.end_us,
                 _ => continue,
             };
-            let span = Span { start_us: fault.start_us.unwrap_or(recording.get_start_us()), end_us };
-            disruptions.push(Disruption { effect: Effect::Halt, span, targets: fault.targets.clone() });
+            add_halt(
+                Span { start_us: fault.start_us.unwrap_or(recording.get_start_us()), end_us },
+                fault.targets.clone(),
+            );
         }
-        for host in (0..recording.plan.get_host_count()).filter(|&host| !recording.is_complete(host)) {
-            let span = Span { start_us: recording.get_start_us(), end_us: None };
-            let targets = recording.plan.list_host_validators(host);
-            disruptions.push(Disruption { effect: Effect::Halt, span, targets });
+        // The validators of an incomplete host are known to have run only for as long as its first process.
+        for host in (0..plan.get_host_count()).filter(|&host| !recording.is_complete(host)) {
+            let histories = recording.histories.iter();
+            let first =
+                histories.filter(|history| history.header.host == host && !history.header.has_joined_late);
+            let start_us =
+                first.filter_map(History::find_last_time_us).min().unwrap_or(recording.get_start_us());
+            add_halt(Span { start_us, end_us: None }, plan.list_host_validators(host));
         }
+        for pause in recording.iter_pauses().filter(|_| plan.scenario.network.is_emulated()) {
+            add_halt(
+                Span { start_us: pause.start, end_us: Some(pause.end) },
+                plan.iter_validators().collect(),
+            );
+        }
+        let unfinished = recording.histories.iter().filter(|history| !history.is_finished());
+        disruptions.extend(unfinished.flat_map(|history| iter_exits(recording, history)));
+        let partitions = recording.get_partial_partitions().iter();
+        disruptions.extend(partitions.filter_map(|fault| describe_fault(recording, fault)));
+        disruptions.extend(list_unusable_links(recording));
         Self::new(recording, &disruptions)
     }
 
@@ -103,25 +127,58 @@ impl Phases {
     }
 }
 
-fn list_certain_disruptions(recording: &Recording) -> Vec<Disruption> {
-    let mut disruptions = Vec::new();
-    // The targets of a `stop` take part until they have exited.
-    for (_, fault) in recording.get_faults().iter().filter(|(_, fault)| fault.spec.kind != FaultKind::Stop) {
-        let span =
-            Span { start_us: fault.start_us.unwrap_or(recording.get_start_us()), end_us: fault.end_us };
-        let effect = Effect::from_fault(&fault.spec);
-        disruptions.extend(effect.map(|effect| Disruption { effect, span, targets: fault.targets.clone() }));
-    }
-    // A later harness process may have restarted the validators of an unfinished history.
-    let finished = recording.histories.iter().filter(|history| history.is_finished());
-    for event in finished.flat_map(|history| &history.events) {
+fn describe_fault(recording: &Recording, fault: &PlannedFault) -> Option<Disruption> {
+    let span = Span { start_us: fault.start_us.unwrap_or(recording.get_start_us()), end_us: fault.end_us };
+    Some(Disruption { effect: Effect::from_fault(&fault.spec)?, span, targets: fault.targets.clone() })
+}
+
+fn iter_exits(recording: &Recording, history: &History) -> impl Iterator<Item = Disruption> {
+    history.events.iter().filter_map(|event| {
         let (validator, start_us) = match *event {
             Event::Exit(ref exit) => (exit.validator, convert_to_us(exit.time_s)),
             Event::Shutdown { validator, time_us } => (validator, time_us),
-            _ => continue,
+            _ => return None,
         };
         let span = Span { start_us, end_us: recording.find_restart_us(validator, start_us) };
-        disruptions.push(Disruption { effect: Effect::Halt, span, targets: vec![validator] });
+        Some(Disruption { effect: Effect::Halt, span, targets: vec![validator] })
+    })
+}
+
+fn list_certain_disruptions(recording: &Recording) -> Vec<Disruption> {
+    // The targets of a `stop` take part until they have exited.
+    let faults = recording.get_fault_parts().iter().filter(|(_, fault)| fault.spec.kind != FaultKind::Stop);
+    // A later harness process may have restarted the validators of an unfinished history.
+    let finished = recording.histories.iter().filter(|history| history.is_finished());
+    let exits = finished.flat_map(|history| iter_exits(recording, history));
+    faults.filter_map(|(_, fault)| describe_fault(recording, fault)).chain(exits).collect()
+}
+
+/// Returns a partition around each region and those that it reaches, while an emulated link is too lossy or slow.
+fn list_unusable_links(recording: &Recording) -> Vec<Disruption> {
+    let (plan, scenario, mut disruptions) = (&recording.plan, &recording.plan.scenario, Vec::new());
+    if !scenario.network.is_emulated() {
+        return disruptions;
+    }
+    let times_s = Vec::from_iter(scenario.network.list_change_times_s().into_iter().map(Some));
+    for (&start_s, &end_s) in [None].iter().chain(&times_s).zip(times_s.iter().chain(&[None])) {
+        let is_usable = |regions: [usize; 2]| {
+            let mut changes = scenario.iter_network_changes(regions, start_s);
+            let loss_percent = changes.clone().find_map(|change| change.loss_percent);
+            regions[0] == regions[1]
+                || (loss_percent.or(scenario.network.loss_percent) <= Some(MAX_USABLE_LOSS_PERCENT)
+                    && changes.find_map(|change| change.extra_delay_ms) <= Some(MAX_USABLE_EXTRA_DELAY_MS))
+        };
+        let span = Span {
+            start_us: start_s.map_or(recording.get_start_us(), convert_to_us),
+            end_us: end_s.map(convert_to_us),
+        };
+        for region in 0..plan.regions.len() {
+            let reached = (0..plan.regions.len()).filter(|&other| is_usable([region, other]));
+            let targets = Vec::from_iter(reached.flat_map(|other| plan.regions[other].clone()));
+            if targets.len() < scenario.validators {
+                disruptions.push(Disruption { effect: Effect::Partition(Direction::Both), span, targets });
+            }
+        }
     }
     disruptions
 }

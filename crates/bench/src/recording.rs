@@ -1,14 +1,16 @@
 //! The histories of all hosts of one run, and the facts that both the summary and the check derive from them.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::OnceLock};
+use std::{collections::BTreeSet, ops::Range, path::PathBuf, sync::OnceLock};
 
 use anyhow::{Context, ensure};
 
 use tiercert_types::Slot;
 
 use crate::{
+    applied_faults::AppliedFaults,
     history::{
         Event, Header, History, MIN_EVENT_BYTES, Observation, Outcome, Probe, SizeBudget, find_histories,
+        parse_history_part,
     },
     parallel::map_in_parallel,
     plan::{Plan, PlannedFault},
@@ -18,8 +20,9 @@ use crate::{
 
 pub struct Recording {
     pub(crate) plan: Plan,
+    /// Ordered by host, and then by age.
     pub(crate) histories: Vec<History>,
-    faults: Vec<(usize, PlannedFault)>,
+    faults: AppliedFaults,
     transactions: OnceLock<Vec<RecordedTransaction>>,
 }
 
@@ -48,7 +51,8 @@ impl Recording {
                 files.push(file.canonicalize().with_context(|| format!("cannot read {}", file.display()))?);
             }
         }
-        files.sort();
+        // Only its file name tells the age of a history without an id.
+        files.sort_by_cached_key(|path| (parse_history_part(path), path.clone()));
         files.dedup();
         let budget = SizeBudget::new(max_mib);
         let histories = map_in_parallel(&files, |path| History::read_within(path, &budget));
@@ -59,13 +63,23 @@ impl Recording {
         Ok(recording)
     }
 
-    pub fn new(histories: Vec<History>) -> anyhow::Result<Self> {
+    /// A history that is a copy of another, or of its beginning, counts once.
+    pub fn new(mut histories: Vec<History>) -> anyhow::Result<Self> {
+        histories.sort_by_key(|history| (history.header.host, history.header.id));
         let first = &histories.first().context("found no history-*.jsonl.gz file")?.header;
         for History { header, events } in &histories {
             let is_same_chain = header.genesis == first.genesis && header.first_slot == first.first_slot;
             ensure!(
                 is_same_chain && header.scenario == first.scenario && header.hosts == first.hosts,
                 "the histories of hosts {} and {} belong to different runs, scenarios or hosts files",
+                first.host,
+                header.host
+            );
+            let [first_build, build] = [first, header]
+                .map(|own| own.build.as_ref().map_or("an unrecorded build".into(), ToString::to_string));
+            ensure!(
+                header.build == first.build,
+                "host {} ran {first_build}, but host {} ran {build}: all hosts need the same executable",
                 first.host,
                 header.host
             );
@@ -87,9 +101,9 @@ impl Recording {
             );
         }
         let plan = Plan::new(first.scenario.clone(), first.hosts.clone())?;
-        let mut recording = Self { plan, histories, faults: Vec::new(), transactions: OnceLock::new() };
-        recording.faults = recording.collect_faults();
-        Ok(recording)
+        let histories = remove_copies(histories)?;
+        let faults = AppliedFaults::collect(&plan, &histories);
+        Ok(Self { plan, histories, faults, transactions: OnceLock::new() })
     }
 
     /// Returns the header of one history. Only its host's own fields differ from those of the others.
@@ -141,39 +155,32 @@ impl Recording {
         histories.any(|history| history.is_finished() && !history.header.has_joined_late)
     }
 
-    /// Returns each fault that started, with its index. It spans the time in which all hosts had it in force.
+    /// Returns [`AppliedFaults::merged`].
     pub(crate) fn get_faults(&self) -> &[(usize, PlannedFault)] {
-        &self.faults
+        &self.faults.merged
     }
 
-    fn collect_faults(&self) -> Vec<(usize, PlannedFault)> {
-        let mut faults: Vec<Option<PlannedFault>> = vec![None; self.plan.faults.len()];
-        for (host, event) in self.iter_events() {
-            match event {
-                Event::FaultStarted { fault, time_us, targets } if *fault < faults.len() => {
-                    let planned = &self.plan.faults[*fault];
-                    let actual =
-                        faults[*fault].get_or_insert(PlannedFault { end_us: None, ..planned.clone() });
-                    actual.start_us = actual.start_us.max(*time_us);
-                    let is_local = |target: &&u32| self.plan.get_placement(**target).host == host;
-                    actual.targets.extend(targets.iter().filter(is_local));
-                    actual.targets.sort_unstable();
-                    actual.targets.dedup();
-                }
-                Event::FaultEnded { fault, time_us } => {
-                    if let Some(Some(actual)) = faults.get_mut(*fault) {
-                        actual.end_us = Some(actual.end_us.map_or(*time_us, |end_us| end_us.min(*time_us)));
-                    }
-                }
-                _ => {}
-            }
-        }
-        faults.into_iter().enumerate().filter_map(|(index, fault)| Some((index, fault?))).collect()
+    /// Returns [`AppliedFaults::parts`].
+    pub(crate) fn get_fault_parts(&self) -> &[(usize, PlannedFault)] {
+        &self.faults.parts
+    }
+
+    /// Returns [`AppliedFaults::partial_partitions`].
+    pub(crate) fn get_partial_partitions(&self) -> &[PlannedFault] {
+        &self.faults.partial_partitions
+    }
+
+    /// Iterates over the times in which the harness of any host did not run.
+    pub(crate) fn iter_pauses(&self) -> impl Iterator<Item = Range<i64>> {
+        self.iter_events().filter_map(|(_, event)| match *event {
+            Event::HarnessPause { start_us, end_us } => Some(start_us..end_us),
+            _ => None,
+        })
     }
 
     /// Returns when a fault next restarted `validator` after `time_us`.
     pub(crate) fn find_restart_us(&self, validator: u32, time_us: i64) -> Option<i64> {
-        let kills = self.get_faults().iter().map(|(_, fault)| fault);
+        let kills = self.get_fault_parts().iter().map(|(_, fault)| fault);
         let kills =
             kills.filter(|fault| fault.spec.kind.kills_process() && fault.targets.contains(&validator));
         kills.filter_map(|fault| fault.end_us).filter(|&end_us| end_us >= time_us).min()
@@ -227,4 +234,27 @@ impl Recording {
         }
         by_host.into_iter().flatten().collect()
     }
+}
+
+/// Keeps the longest of the histories of which one begins with all of another. Two with the same id must be such.
+fn remove_copies(histories: Vec<History>) -> anyhow::Result<Vec<History>> {
+    let mut originals: Vec<History> = Vec::new();
+    for history in histories {
+        let Header { host, id, .. } = history.header;
+        let is_copy = |other: &&mut History| {
+            other.header == history.header
+                && other.events.iter().zip(&history.events).all(|(left, right)| left == right)
+        };
+        if let Some(original) = originals.iter_mut().find(is_copy) {
+            if original.events.len() < history.events.len() {
+                *original = history;
+            }
+            continue;
+        }
+        let has_same_id =
+            |other: &History| id.is_some() && (other.header.host, other.header.id) == (host, id);
+        ensure!(!originals.iter().any(has_same_id), "two copies of one history of host {host} differ");
+        originals.push(history);
+    }
+    Ok(originals)
 }

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use clap::{Args, value_parser};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tiercert_bench::{
-    OutputDirectory,
+    OutputDirectory, read_run_set,
     sweep::{self, SweepOptions, SweepRequest},
 };
 use tiercert_report::{Criteria, RunSet, write_report};
@@ -109,7 +109,7 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
 }
 
 pub fn run_report(arguments: ReportArguments) -> anyhow::Result<()> {
-    let run_set = RunSet::read(&arguments.directories).map_err(BadInput::wrap)?;
+    let run_set = read_run_set(&arguments.directories).map_err(BadInput::wrap)?;
     let _lock = OutputDirectory::lock(&arguments.verdict.out)?;
     publish_report(&run_set, &arguments.verdict)
 }

@@ -11,12 +11,13 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
-use tiercert_types::Level;
+use tiercert_types::{Hash, Level};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::{
+    group::get_setup_key,
     page,
-    results::{Failure, PerLevel, Round, Summary},
+    results::{Failure, PerLevel, Percentiles, Round, Summary},
 };
 
 const SUMMARY_FILE: &str = "summary.json";
@@ -30,6 +31,8 @@ pub const REPLACED_RUN_PREFIX: &str = "replaced-run-";
 const MAX_JSON_BYTES: u64 = 8 << 20;
 /// About 800,000 rounds, or four days.
 const MAX_ROUNDS_BYTES: u64 = 32 << 20;
+/// The rows have one decimal.
+const MAX_ROUNDING_ERROR_MS: f64 = 0.0501;
 const ROUND_COLUMNS: [&str; 6] = ["slot", "height", "preliminary_ms", "full_ms", "saved_ms", "late_full_ms"];
 
 impl Failure {
@@ -44,12 +47,18 @@ impl Failure {
     }
 }
 
+fn has_file(directory: &Path, name: &str) -> anyhow::Result<bool> {
+    directory.join(name).try_exists().with_context(|| format!("cannot read {}", directory.display()))
+}
+
+/// Whether `directory` has the record of a failed run.
+pub fn has_failed(directory: &Path) -> anyhow::Result<bool> {
+    has_file(directory, FAILURE_FILE)
+}
+
 /// Whether `directory` has the results of a run, and no record of its failure.
 pub fn has_results(directory: &Path) -> anyhow::Result<bool> {
-    let has_file = |name: &str| {
-        directory.join(name).try_exists().with_context(|| format!("cannot read {}", directory.display()))
-    };
-    Ok(has_file(SUMMARY_FILE)? && !has_file(FAILURE_FILE)?)
+    Ok(has_file(directory, SUMMARY_FILE)? && !has_failed(directory)?)
 }
 
 /// Returns the files in and below `root`, sorted. It follows symbolic links, and skips replaced runs below `root`.
@@ -79,19 +88,33 @@ pub struct RunSet {
 impl RunSet {
     /// Searches each of `directories` recursively. A run that is found twice, even as a copy, counts once.
     pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
-        let (mut run_set, mut run_indices) = (Self::default(), BTreeMap::<_, Vec<usize>>::new());
+        let (mut run_set, mut run_indices) = (Self::default(), BTreeMap::<_, Vec<(usize, PathBuf)>>::new());
         for root in directories {
             let mut has_run = false;
             for path in find_files(root)? {
                 let Some(directory) = path.parent() else { continue };
                 if path.ends_with(SUMMARY_FILE) {
                     let run = read_run(directory)?;
-                    let indices = run_indices
+                    let similar_runs = run_indices
                         .entry((run.validators, run.mode, run.scenario["seed"].as_u64()))
                         .or_default();
-                    if indices.iter().all(|&index| run_set.runs[index] != run) {
-                        indices.push(run_set.runs.len());
-                        run_set.runs.push(run);
+                    match similar_runs.iter().find(|(index, _)| is_same_run(&run_set.runs[*index], &run)) {
+                        Some((index, other_directory)) => {
+                            let other = &mut run_set.runs[*index];
+                            ensure!(
+                                have_same_findings(other, &run),
+                                "{} and {} hold different results of one run: keep that of all its histories",
+                                other_directory.display(),
+                                directory.display()
+                            );
+                            if run.history_ids.len() > other.history_ids.len() {
+                                *other = run;
+                            }
+                        }
+                        None => {
+                            similar_runs.push((run_set.runs.len(), directory.to_owned()));
+                            run_set.runs.push(run);
+                        }
                     }
                 } else if path.ends_with(FAILURE_FILE) {
                     let failure = read_json(&path)?;
@@ -99,6 +122,13 @@ impl RunSet {
                         run_set.failures.push(failure);
                     }
                 } else {
+                    ensure!(
+                        !path.ends_with(ROUNDS_FILE)
+                            || has_file(directory, SUMMARY_FILE)?
+                            || has_failed(directory)?,
+                        "{} has no {SUMMARY_FILE} beside it",
+                        path.display()
+                    );
                     continue;
                 }
                 has_run = true;
@@ -111,6 +141,32 @@ impl RunSet {
         }
         Ok(run_set)
     }
+}
+
+/// Without a chain id, a run is known by the times of its start and of its rounds.
+fn is_same_run(left: &Summary, right: &Summary) -> bool {
+    match left.chain_id.zip(right.chain_id) {
+        Some((left_id, right_id)) => left_id == right_id,
+        None => {
+            (left.startup, &left.round_rows) == (right.startup, &right.round_rows)
+                && get_setup_key(left, &[]) == get_setup_key(right, &[])
+        }
+    }
+}
+
+/// Whether two summaries of one run agree on everything that a verdict rests on.
+fn have_same_findings(left: &Summary, right: &Summary) -> bool {
+    left.round_rows == right.round_rows
+        && left.violations == right.violations
+        && left.incomplete_hosts == right.incomplete_hosts
+        && left.unexpected_exits.len() == right.unexpected_exits.len()
+        && left.resources.host_saturated == right.resources.host_saturated
+        && left.get_emulator() == right.get_emulator()
+}
+
+/// Returns [`Summary::rounds_sha256`]. It does not depend on how an editor has saved the file.
+pub fn compute_rounds_digest(rounds: &[Round]) -> Hash {
+    Hash::compute(&[&format_rounds(rounds).expect("a vector accepts every row")])
 }
 
 /// Writes the results of one run. `summary.json` is last, so its presence means that the others are complete.
@@ -200,6 +256,23 @@ fn read_rounds(path: &Path, summary: &Summary) -> anyhow::Result<Vec<Round>> {
         "it has {row_count} rounds with {timeout_count} timeouts, but {SUMMARY_FILE} has {} with {}",
         expected.scheduled,
         expected.timed_out
+    );
+    for level in Level::ALL {
+        let actual = Percentiles::compute(rounds.iter().map(|round| *round.latency_ms.get(level)));
+        let [actual, expected] =
+            [actual, *summary.latency_ms.get(level)].map(|own| [own.p50, own.p99, own.max]);
+        let is_close = |(left, right): (&Option<f64>, Option<f64>)| {
+            left.zip(right)
+                .map_or(*left == right, |(left, right)| (left - right).abs() <= MAX_ROUNDING_ERROR_MS)
+        };
+        ensure!(
+            actual.iter().zip(expected).all(is_close),
+            "its percentiles at level {level} differ from those in {SUMMARY_FILE}"
+        );
+    }
+    ensure!(
+        summary.rounds_sha256.is_none_or(|digest| digest == compute_rounds_digest(&rounds)),
+        "its digest differs from `rounds_sha256` in {SUMMARY_FILE}"
     );
     Ok(rounds)
 }

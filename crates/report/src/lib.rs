@@ -21,7 +21,8 @@ use std::path::Path;
 
 pub use confidence::MIN_ROUND_COUNT;
 pub use files::{
-    REPLACED_RUN_PREFIX, RUN_FILES, RunSet, find_files, has_results, read_run, write_file, write_run,
+    REPLACED_RUN_PREFIX, RUN_FILES, RunSet, compute_rounds_digest, find_files, has_failed, has_results,
+    read_run, write_file, write_run,
 };
 pub use format::get_mode_name;
 pub use network::describe_network;

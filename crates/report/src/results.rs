@@ -11,6 +11,13 @@ use tiercert_types::{Hash, Level, Slot, development::CombineMode};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub name: String,
+    /// It identifies the run, since each has its own chain. `None` in a summary of version 0.3.0 or earlier.
+    pub chain_id: Option<Hash>,
+    /// The ids of the histories from which it was computed.
+    #[serde(default)]
+    pub history_ids: Vec<u64>,
+    /// The digest of `rounds.csv` as it was written. `None` in a summary of version 0.3.0 or earlier.
+    pub rounds_sha256: Option<Hash>,
     pub validators: usize,
     pub threshold: usize,
     pub mode: CombineMode,
@@ -255,7 +262,7 @@ pub struct EmulatorSummary {
     pub overrun_drop_count: u64,
     /// The time by which packets arrived later than the emulated network would have delivered them.
     pub lateness_ms: Percentiles,
-    /// Whether it dropped a packet by overrun, or the p99 of its lateness is above 5 ms.
+    /// Whether it dropped a packet by overrun, the p99 of its lateness is above 5 ms, or it stood still for 1 s.
     pub is_bottleneck: bool,
 }
 

@@ -14,6 +14,7 @@ use crate::{
     confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Group, Point, compute_median},
+    results::Summary,
 };
 
 pub const REQUIRED_MODES: [CombineMode; 2] = [CombineMode::Batch, CombineMode::Individual];
@@ -89,6 +90,13 @@ impl fmt::Display for Verdict {
     }
 }
 
+/// Whether blocks may have been final before their slots, from which the latencies count.
+fn has_early_clocks(run: &Summary) -> bool {
+    let skews = run.faults.iter().filter(|fault| fault.kind == "clock_skew");
+    skews.map(|fault| fault.target_count).sum::<usize>() >= run.threshold
+        || run.round_rows.iter().any(|round| round.latency_ms.full.is_some_and(|latency_ms| latency_ms < 0.0))
+}
+
 /// Returns what keeps the latency of `point` from counting as evidence.
 fn list_disqualifications(point: &Point) -> Vec<String> {
     let share_cost_ms = compute_median(point.runs.iter().map(|run| run.serial_share_cost_ms));
@@ -104,6 +112,10 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
         (
             point.runs.iter().any(|run| !run.incomplete_hosts.is_empty()),
             "a host's record is incomplete".into(),
+        ),
+        (
+            point.runs.iter().any(|run| has_early_clocks(run)),
+            "wrong clocks may have shortened the latencies".into(),
         ),
         (
             share_cost_ms < MIN_SHARE_COST_FRACTION * stated_cost_ms,

@@ -49,7 +49,8 @@ pub(super) fn evaluate_expectations(
     let p99_ratio = disturbance.and_then(|own| Some(own.full_p99_after_ms? / own.full_p99_before_ms?));
     let overload_count = transactions.refusal_reasons.get(OVERLOAD_REASON).unwrap_or(&0);
     let failure_count = transactions.scheduled - transactions.completed - overload_count;
-    let refusal_p99_ms = if transactions.refused == 0 { Some(0.0) } else { transactions.refusal_ms.p99 };
+    let has_block = summary.round_rows.iter().any(|round| round.height.is_some());
+    let has_statistics = summary.resources.per_validator.validator_count > 0;
     let missed_fraction = rounds.missed_slots as f64 / rounds.scheduled as f64;
     let busiest_cpu_ms = summary.resources.max_cpu_ms_per_validator_block_without_combine;
     let measurements = [
@@ -59,8 +60,12 @@ pub(super) fn evaluate_expectations(
         ("no_missed_slot_after_s", expect.no_missed_slot_after_s, Some(last_miss_s)),
         ("max_recovery_s", expect.max_recovery_s, find_slowest(recoveries)),
         ("max_catch_up_s", expect.max_catch_up_s, find_slowest(catch_ups.clone().map(|(_, time_s)| time_s))),
-        ("max_backlog", expect.max_backlog, Some(summary.combine.max_backlog as f64)),
-        ("max_honest_blamed", expect.max_honest_blamed, Some(summary.combine.honest_blamed.len() as f64)),
+        ("max_backlog", expect.max_backlog, has_block.then_some(summary.combine.max_backlog as f64)),
+        (
+            "max_honest_blamed",
+            expect.max_honest_blamed,
+            has_statistics.then_some(summary.combine.honest_blamed.len() as f64),
+        ),
         ("max_transaction_p99_ms", expect.max_transaction_p99_ms, transactions.latency_ms.p99),
         ("max_missed_slot_fraction", expect.max_missed_slot_fraction, Some(missed_fraction)),
         ("max_p99_ratio", expect.max_p99_ratio, p99_ratio),
@@ -70,7 +75,7 @@ pub(super) fn evaluate_expectations(
             disturbance.and_then(|own| own.time_to_normal_s),
         ),
         ("max_failed_transactions", expect.max_failed_transactions, Some(failure_count as f64)),
-        ("max_refusal_p99_ms", expect.max_refusal_p99_ms, refusal_p99_ms),
+        ("max_refusal_p99_ms", expect.max_refusal_p99_ms, analysis.compute_refusal_p99_ms()),
         (
             "max_first_saved_block_s",
             expect.max_first_saved_block_s,
@@ -106,7 +111,7 @@ pub(super) fn evaluate_expectations(
     let lower_bounds = [
         (
             "min_completed_transaction_fraction",
-            expect.min_completed_transaction_fraction.filter(|_| transactions.scheduled > 0),
+            expect.min_completed_transaction_fraction,
             compute_completed_fraction(transactions),
         ),
         ("min_catch_up_rate", expect.min_catch_up_rate, lowest_rate),

@@ -25,7 +25,11 @@ pub(super) fn summarize_faults(recording: &Recording) -> Vec<FaultOutcome> {
         target_count: actual.targets.len(),
         start_s: actual.start_us.map(convert_to_seconds),
         end_s: actual.end_us.map(convert_to_seconds),
-        catch_up_s: compute_elapsed_s(actual.end_us, recording.find_catch_up_us(*index, &actual.targets)),
+        catch_up_s: find_slowest(
+            (recording.get_fault_parts().iter().filter(|(other, _)| other == index)).map(|(_, part)| {
+                compute_elapsed_s(part.end_us, recording.find_catch_up_us(*index, &part.targets))
+            }),
+        ),
     };
     recording.get_faults().iter().map(describe_fault).collect()
 }

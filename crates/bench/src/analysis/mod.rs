@@ -34,6 +34,9 @@ pub fn summarize(recording: &Recording) -> Summary {
     let transactions = transactions::TransactionAnalysis::new(recording);
     let mut summary = Summary {
         name: scenario.name.clone(),
+        chain_id: Some(genesis.chain_id),
+        history_ids: recording.histories.iter().filter_map(|history| history.header.id).collect(),
+        rounds_sha256: Some(tiercert_report::compute_rounds_digest(&round_rows)),
         validators: scenario.validators,
         threshold: genesis.threshold,
         mode: scenario.combine.mode,

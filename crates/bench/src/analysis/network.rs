@@ -2,9 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tiercert_report::results::{NetworkKind, NetworkSummary, Sourced};
+use tiercert_report::results::{EmulatorSummary, NetworkKind, NetworkSummary, Sourced};
 
-use crate::{history::Event, recording::Recording};
+use crate::{
+    history::{Event, MIN_PAUSE_US},
+    recording::Recording,
+    time::convert_to_ms,
+};
 
 fn compute_percent(part: u64, total: u64) -> Option<f64> {
     (total > 0).then(|| 100.0 * part as f64 / total as f64)
@@ -25,7 +29,12 @@ pub(super) fn summarize_network(recording: &Recording) -> NetworkSummary {
     let algorithms =
         BTreeSet::from_iter(readings.iter().filter_map(|usage| usage.congestion_control.as_deref()));
     let algorithms = Some(Vec::from_iter(algorithms).join(" and ")).filter(|text| !text.is_empty());
-    let emulator = readings.iter().find_map(|usage| usage.emulator);
+    let emulator = readings.iter().find_map(|usage| usage.emulator).map(|own| {
+        // A pause delays few packets, since the validators then send few.
+        let has_paused = own.lateness_ms.max >= Some(convert_to_ms(MIN_PAUSE_US))
+            || recording.iter_pauses().next().is_some();
+        EmulatorSummary { is_bottleneck: own.is_bottleneck || has_paused, ..own }
+    });
     let loss_percent = emulator
         .and_then(|counts| compute_percent(counts.random_drop_count, counts.cross_region_packet_count));
     let counters = readings.iter().map(|usage| usage.counters);

@@ -49,6 +49,19 @@ impl<'a> TransactionAnalysis<'a> {
         summaries.collect()
     }
 
+    /// Returns the p99 time to refusal of the measured transactions that did not complete, with timeouts last.
+    pub fn compute_refusal_p99_ms(&self) -> Option<f64> {
+        let measured = self.transactions.iter().filter(|transaction| transaction.time_us >= 0);
+        let incomplete = measured.filter(|transaction| self.get_latency_ms(transaction).is_none());
+        Percentiles::compute(incomplete.map(|transaction| self.get_refusal_ms(transaction))).p99
+    }
+
+    fn get_refusal_ms(&self, transaction: &RecordedTransaction) -> Option<f64> {
+        let refusal = self.refusals.get(&(transaction.host, transaction.ordinal))?;
+        let is_refused = transaction.outcome == Some(Outcome::Refused);
+        is_refused.then(|| convert_to_ms(refusal.time_us.saturating_sub(transaction.time_us)))
+    }
+
     fn get_latency_ms(&self, transaction: &RecordedTransaction) -> Option<f64> {
         let Outcome::Proven(latency, ..) = transaction.outcome? else { return None };
         Some(f64::from(latency) / 10.0).filter(|&ms| ms <= self.recording.plan.scenario.deadline_ms as f64)
@@ -84,9 +97,7 @@ impl<'a> TransactionAnalysis<'a> {
             let refusal = self.refusals.get(&(transaction.host, transaction.ordinal));
             let reason = refusal.map_or("unrecorded", |refusal| refusal.get_main_reason());
             *refusal_reasons.entry(reason.to_owned()).or_default() += 1;
-            refusal_times.push(
-                refusal.map(|refusal| convert_to_ms(refusal.time_us.saturating_sub(transaction.time_us))),
-            );
+            refusal_times.push(self.get_refusal_ms(transaction));
         }
         let [scheduled, completed, refused] =
             [measured.clone().count(), latencies.clone().flatten().count(), refusal_times.len()]

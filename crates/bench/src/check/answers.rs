@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tiercert_client::Height;
 use tiercert_report::results::PerLevel;
-use tiercert_types::{Level, MAX_SUBMISSION_EXPIRY_MS};
+use tiercert_types::{Level, MAX_SUBMISSION_EXPIRY_MS, development::CombineMode};
 
 use super::violations::{Violations, format_time};
 use crate::{
@@ -17,9 +17,17 @@ use crate::{
 /// The clock error with which a validator may still be ready, with some slack.
 const CLOCK_TOLERANCE_US: i64 = 3_000_000;
 
+/// In `serial` mode, the levels above preliminary fall behind by design.
+pub(super) fn is_level_bounded(scenario: &Scenario, level: Level) -> bool {
+    level == Level::Preliminary || scenario.combine.mode != CombineMode::Serial
+}
+
 /// Returns how long a ready validator may lack a certificate at `level` that a client has, as `docs/promises.md`
 /// defines it: by default 3 s at level preliminary, and 4.2 s at the others.
-fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
+pub(super) fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
+    if !is_level_bounded(scenario, level) {
+        return i64::MAX;
+    }
     let delays_ms = 8.0 * scenario.parameters.max_delay_ms as f64;
     let grace_ms = scenario.block_interval_ms.max(500) as f64 + (delays_ms + 1300.0).max(2500.0);
     convert_to_us((grace_ms + if level == Level::Preliminary { 0.0 } else { delays_ms }) / 1e3)
@@ -66,6 +74,21 @@ pub(super) fn check_latest(recording: &Recording, violations: &mut Violations) {
             let message = format!(
                 "validator {validator} served height {height} as the latest at level {level} at {time}, but a \
                  client had the next one at {first}"
+            );
+            violations.add("answers", message);
+        }
+    }
+}
+
+/// A request for a height is answered with that height.
+pub(super) fn check_requested_heights(recording: &Recording, violations: &mut Violations) {
+    for &Probe { validator, sent_us, request, block, .. } in recording.iter_probes() {
+        if let (Request::Finality(_, requested), Some((height, _))) = (request, block)
+            && height != requested
+        {
+            let time = format_time(sent_us);
+            let message = format!(
+                "validator {validator} answered a request for height {requested} with height {height} at {time}"
             );
             violations.add("answers", message);
         }

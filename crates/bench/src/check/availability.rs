@@ -6,10 +6,14 @@ use tiercert_report::results::UnexpectedExit;
 use tiercert_types::Level;
 
 use super::{
-    disks::find_final_heights,
+    answers::{get_staleness_limit_us, is_level_bounded},
     violations::{Violations, format_time},
 };
-use crate::{history::Event, outages::Phases, recording::Recording};
+use crate::{
+    history::{Event, History},
+    outages::Phases,
+    recording::Recording,
+};
 
 /// The exit statuses of a requested shutdown. A validator exits with 0 only after SIGINT or SIGTERM.
 const SHUTDOWN_STATUSES: [&str; 3] = ["exit status: 0", "signal: 2 (SIGINT)", "signal: 15 (SIGTERM)"];
@@ -20,10 +24,9 @@ const RECOVERY_ALLOWANCE_US: i64 = 5_000_000;
 /// The heights by which the disks may exceed the observers at the end of a run.
 const MAX_UNOBSERVED_HEIGHTS: u64 = 2;
 
-/// No validator exits by itself or is killed. An unfinished history is exempt: what ended it may be the cause.
+/// No validator exits by itself or is killed.
 pub(super) fn check_exits(recording: &Recording, violations: &mut Violations) {
-    let finished = recording.histories.iter().filter(|history| history.is_finished());
-    for event in finished.flat_map(|history| &history.events) {
+    for (_, event) in recording.iter_events() {
         let Event::Exit(exit) = event else { continue };
         let UnexpectedExit { validator, time_s, status, .. } = &**exit;
         let cause = match status.as_str() {
@@ -38,11 +41,12 @@ pub(super) fn check_exits(recording: &Recording, violations: &mut Violations) {
 /// Returns the longest time between two blocks that is not a halt.
 pub(super) fn get_stall_limit_us(recording: &Recording) -> i64 {
     let scenario = &recording.plan.scenario;
-    (scenario.deadline_ms.max(MIN_STALL_LIMIT_MS) + scenario.block_interval_ms) as i64 * 1000
+    let limit_us = (scenario.deadline_ms.max(MIN_STALL_LIMIT_MS) + scenario.block_interval_ms) as i64 * 1000;
+    limit_us.max(get_staleness_limit_us(scenario, Level::Preliminary))
 }
 
 /// Returns the times between the slots of consecutive blocks, which a pause of the harness does not affect.
-/// If the blocks end before the measured window does, the last gap lasts until the end of the run.
+/// If the blocks end before the measured window does, the last gap lasts for as long as an observer ran.
 pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<i64>> {
     let (plan, mut observation_times) = (&recording.plan, BTreeMap::new());
     for observation in recording.iter_observations().filter(|observation| observation.level == level) {
@@ -59,25 +63,38 @@ pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<
     let observed_heights =
         recording.iter_observations().map(|observation| observation.finality.header.height);
     let observed_height = observed_heights.max().unwrap_or_default();
-    let is_observer_behind = find_final_heights(recording)
-        .values()
-        .any(|tip| tip.saturating_sub(observed_height) > MAX_UNOBSERVED_HEIGHTS);
+    let is_observer_behind = recording.iter_events().any(|(_, event)| {
+        matches!(event, Event::Disk { height, .. } if height.saturating_sub(observed_height) > MAX_UNOBSERVED_HEIGHTS)
+    });
     let last_block = observation_times.last_key_value();
     if last_block.is_none_or(|(&slot_time_us, _)| slot_time_us < plan.scenario.get_last_slot_us())
-        && plan.observers.iter().any(|observer| recording.is_complete(observer.host))
         && !is_observer_behind
     {
         let last_observation_us = last_block.map_or(start_us, |(_, &time_us)| time_us.max(start_us));
-        gaps.push(last_observation_us..plan.scenario.get_last_deadline_us());
+        gaps.extend(find_last_gap(recording, last_observation_us));
     }
     gaps
 }
 
-/// Reports the halts of the lowest level that has one. A baseline's full level falls behind by design.
+/// Returns the time from `last_observation_us` on in which an observer would have seen another block.
+fn find_last_gap(recording: &Recording, last_observation_us: i64) -> Option<Range<i64>> {
+    let observers = &recording.plan.observers;
+    if observers.iter().any(|observer| recording.is_complete(observer.host)) {
+        return Some(last_observation_us..recording.plan.scenario.get_last_deadline_us());
+    }
+    // An unfinished run may have no audit to show that a pause left its observers behind. A history without an id
+    // records no pause.
+    let histories = recording.histories.iter().filter(|History { header, .. }| {
+        header.id.is_some() && observers.iter().any(|observer| observer.host == header.host)
+    });
+    let start_us = recording.iter_pauses().map(|pause| pause.end).fold(last_observation_us, i64::max);
+    Some(start_us..histories.filter_map(History::find_last_time_us).max()?)
+}
+
+/// Reports the halts of the lowest level that has one.
 pub(super) fn check_progress(recording: &Recording, violations: &mut Violations) {
     let quorum_spans = Phases::from_possible_faults(recording).list_quorum_spans();
-    let level_count = if recording.plan.scenario.combine.mode.is_baseline() { 1 } else { Level::ALL.len() };
-    for &level in &Level::ALL[..level_count] {
+    for level in Level::ALL.into_iter().filter(|&level| is_level_bounded(&recording.plan.scenario, level)) {
         for gap in list_block_gaps(recording, level) {
             for span in &quorum_spans {
                 let (start_us, end_us) =

@@ -6,7 +6,10 @@ use tiercert_client::Height;
 use tiercert_crypto::{Verifier, VerifyError};
 use tiercert_types::{Hash, Level};
 
-use super::violations::{Violations, describe_observation};
+use super::{
+    clocks::{SLOT_TOLERANCE_US, compute_quorum_lead_us},
+    violations::{Violations, describe_observation},
+};
 use crate::{
     history::{Event, Observation},
     parallel::map_in_parallel,
@@ -82,7 +85,15 @@ pub(super) fn check_agreement(recording: &Recording, violations: &mut Violations
     }
 }
 
-/// Each stream has consecutive heights from 1 on, increasing slots, and no block before its slot.
+/// Whether the observed block was final before the clocks of t voters allowed its slot.
+fn is_premature(recording: &Recording, observation: &Observation) -> bool {
+    let lead_us =
+        recording.get_slot_time_us(observation.finality.header.slot).saturating_sub(observation.time_us);
+    lead_us > SLOT_TOLERANCE_US
+        && lead_us - SLOT_TOLERANCE_US > compute_quorum_lead_us(recording, observation)
+}
+
+/// Each stream has consecutive heights from 1 on, increasing slots, and no premature block.
 pub(super) fn check_order(recording: &Recording, violations: &mut Violations) {
     for history in &recording.histories {
         let mut previous_blocks = HashMap::new();
@@ -95,7 +106,7 @@ pub(super) fn check_order(recording: &Recording, violations: &mut Violations) {
                 format!("follows height {previous_height}")
             } else if previous.is_some_and(|(_, previous_slot)| slot <= previous_slot) {
                 format!("has slot {slot}, which is not after its parent's")
-            } else if observation.time_us < recording.get_slot_time_us(slot) {
+            } else if is_premature(recording, observation) {
                 format!("was final before its slot {slot}")
             } else {
                 continue;

@@ -59,13 +59,12 @@ impl SavedDisks {
     }
 }
 
-/// Returns the highest intact height that an audit after the run found on each disk.
-pub(super) fn find_final_heights(recording: &Recording) -> BTreeMap<u32, Height> {
+/// Returns the intact height that the last audit of each disk found.
+fn find_final_heights(recording: &Recording) -> BTreeMap<u32, Height> {
     let mut heights = BTreeMap::new();
     for (_, event) in recording.iter_events() {
         if let Event::Disk { validator, height, .. } = *event {
-            let highest: &mut Height = heights.entry(validator).or_default();
-            *highest = height.max(*highest);
+            heights.insert(validator, height);
         }
     }
     heights
@@ -102,7 +101,7 @@ pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violatio
     });
     let final_audits =
         find_final_heights(recording).into_iter().map(|(validator, tip)| (validator, tip, None));
-    let faults = recording.get_faults();
+    let faults = recording.get_fault_parts();
     for (validator, tip, kill_time_us) in kill_audits.chain(final_audits) {
         let own_faults =
             || faults.iter().map(|(_, fault)| fault).filter(|fault| fault.targets.contains(&validator));

@@ -4,6 +4,7 @@
 mod answers;
 mod availability;
 mod chain;
+mod clocks;
 mod disks;
 mod refusals;
 mod transactions;
@@ -28,10 +29,12 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         refusals::check_cut_off_validators,
         refusals::check_unplanned_outages,
         answers::check_latest,
+        answers::check_requested_heights,
         answers::check_negative_answers,
         answers::check_rejections,
         transactions::check_accounting,
         transactions::check_uniqueness,
+        transactions::check_positions,
         availability::check_exits,
         availability::check_progress,
     ];

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use tiercert_types::Level;
 
 use super::{
+    answers::get_staleness_limit_us,
     availability::{get_stall_limit_us, list_block_gaps},
+    clocks::compute_quorum_lead_us,
     violations::{Violations, describe_observation, format_time},
 };
 use crate::{
@@ -14,7 +16,6 @@ use crate::{
     recording::Recording,
 };
 
-const REFUSAL_LIMIT_US: i64 = 3_000_000;
 /// How long before the slot of the next block the quorum may have returned.
 const RECOVERY_MARGIN_US: i64 = 5_000_000;
 
@@ -23,7 +24,11 @@ pub(super) fn check_outages(recording: &Recording, violations: &mut Violations) 
     for outage in Phases::from_certain_faults(recording).list_outages() {
         for observation in recording.iter_observations() {
             let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
-            if outage.precedes_slot(slot_time_us) && outage.contains(observation.time_us) {
+            if outage.contains(observation.time_us)
+                && outage.precedes_slot(
+                    slot_time_us.saturating_sub(compute_quorum_lead_us(recording, observation)),
+                )
+            {
                 let (block, start) = (describe_observation(observation), format_time(outage.start_us));
                 violations.add("P5", format!("{block} became final without a quorum since {start}"));
             }
@@ -31,12 +36,13 @@ pub(super) fn check_outages(recording: &Recording, violations: &mut Violations) 
     }
 }
 
-/// Each validator refuses within 3 s of being cut off from a quorum.
+/// Each validator refuses within the staleness limit of being cut off from a quorum.
 pub(super) fn check_cut_off_validators(recording: &Recording, violations: &mut Violations) {
     let phases = Phases::from_certain_faults(recording);
+    let limit_us = get_staleness_limit_us(&recording.plan.scenario, Level::Preliminary);
     for (validator, probes) in group_probes(recording) {
         for span in phases.list_cut_off_spans(validator) {
-            let judged = Span { start_us: span.start_us.saturating_add(REFUSAL_LIMIT_US + 1), ..span };
+            let judged = Span { start_us: span.start_us.saturating_add(limit_us + 1), ..span };
             let late_probes = select_probes(&probes, judged);
             let cause = format!("without a quorum since {}", format_time(span.start_us));
             for defect in list_services(&late_probes).chain(find_silence(&late_probes)) {

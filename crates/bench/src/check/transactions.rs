@@ -60,3 +60,26 @@ pub(super) fn check_uniqueness(recording: &Recording, violations: &mut Violation
         }
     }
 }
+
+/// No two transactions have a proof for the same index in one block.
+pub(super) fn check_positions(recording: &Recording, violations: &mut Violations) {
+    let proofs = recording.iter_events().filter_map(|(host, event)| match *event {
+        Event::Transaction(ordinal, Outcome::Proven(_, height, index))
+        | Event::Duplicate(ordinal, Outcome::Proven(_, height, index)) => {
+            Some((height, index, host as u32, ordinal))
+        }
+        _ => None,
+    });
+    let mut proofs = Vec::from_iter(proofs);
+    proofs.sort_unstable();
+    proofs.dedup();
+    for group in proofs.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
+        if let [(height, index, host, ordinal), (_, _, other_host, other_ordinal), ..] = group {
+            let message = format!(
+                "transaction {ordinal} of host {host} and transaction {other_ordinal} of host {other_host} both have \
+                 a proof for index {index} of height {height}"
+            );
+            violations.add("transactions", message);
+        }
+    }
+}

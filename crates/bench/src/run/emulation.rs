@@ -32,10 +32,10 @@ pub(super) struct Emulation {
 }
 
 impl Emulation {
-    /// Starts the clock of `network.changes`.
-    pub fn start_changes(&mut self) {
-        let now = Instant::now();
-        let changes = self.changes.drain(..).map(|(offset, topology)| (now + offset, topology));
+    /// Starts the clock of `network.changes`, which should have started `lateness` ago.
+    pub fn start_changes(&mut self, lateness: Duration) {
+        let start_time = Instant::now() - lateness;
+        let changes = self.changes.drain(..).map(|(offset, topology)| (start_time + offset, topology));
         self.emulator.schedule_changes(changes.collect());
     }
 
@@ -49,9 +49,7 @@ pub(super) fn start_emulator(plan: &Plan, spec: &mut ClusterSpec) -> anyhow::Res
     spec.attach_emulator();
     let node_regions = Vec::from_iter(plan.placements.iter().map(|placement| placement.region));
     let build_at = |time_s| build_topology(&plan.scenario, node_regions.clone(), time_s);
-    let changes = plan.scenario.network.changes.iter();
-    let mut times_s = Vec::from_iter(changes.flat_map(|change| [change.at_s, change.get_end_s()]).flatten());
-    times_s.sort_by(f64::total_cmp);
+    let times_s = plan.scenario.network.list_change_times_s();
     let changes = times_s.into_iter().map(|time_s| (Duration::from_secs_f64(time_s), build_at(Some(time_s))));
     Ok(Emulation {
         emulator: Emulator::start(build_at(None)).context(ERROR_CONTEXT)?,
@@ -62,14 +60,7 @@ pub(super) fn start_emulator(plan: &Plan, spec: &mut ClusterSpec) -> anyhow::Res
 /// Returns the network at `time_s` after the warm-up, or at the cluster's start for `None`.
 fn build_topology(scenario: &Scenario, node_regions: Vec<usize>, time_s: Option<f64>) -> Topology {
     let network = &scenario.network;
-    // The active changes that apply to one of two regions, last first.
-    let iter_changes = |regions: [usize; 2]| {
-        let is_listed =
-            move |name: &String| regions.iter().any(|&index| scenario.regions[index].name == *name);
-        let changes = network.changes.iter().rev();
-        changes
-            .filter(move |change| change.is_active_at(time_s) && change.region.as_ref().is_none_or(is_listed))
-    };
+    let iter_changes = |regions| scenario.iter_network_changes(regions, time_s);
     let describe_path = |from, to| {
         let (link, delay) =
             (scenario.find_link(from, to), convert_to_duration(scenario.get_delay_ms(from, to)));

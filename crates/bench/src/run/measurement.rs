@@ -10,8 +10,8 @@ use anyhow::ensure;
 use tiercert_types::Level;
 
 use super::{
-    TICK, context::Context, load::Load, observer::Observers, session::Session, subscriber::Subscribers,
-    timeline::Timeline, validators::Validators,
+    TICK, context::Context, load::Load, observer::Observers, pause_detector::start_pause_detector,
+    session::Session, subscriber::Subscribers, timeline::Timeline, validators::Validators,
 };
 use crate::{coordination::Sample, history::Event, time::convert_to_seconds};
 
@@ -26,13 +26,14 @@ pub(super) fn measure_run(
     has_writer_failed: impl Fn() -> bool,
 ) -> anyhow::Result<()> {
     let scenario = &context.plan.scenario;
+    let _pause_detector = start_pause_detector(context)?;
     let mut timeline = Timeline::new(context, validators, join_time_us)?;
     let observers = Observers::start(context)?;
     let load = Load::start(context, join_time_us.unwrap_or(i64::MIN))?;
     let subscribers = Subscribers::start(context)?;
     let (mut supervision_time, mut progress_time) = (Instant::now(), Instant::now());
     loop {
-        session.check_abort()?;
+        session.check_abort().inspect_err(|_| timeline.record_exits())?;
         ensure!(!has_writer_failed(), "the history cannot be written");
         let is_past_deadline = context.get_time_us() > scenario.get_last_deadline_us();
         timeline.run_due_steps()?;

@@ -12,6 +12,7 @@ mod measurement;
 mod monitor;
 mod network_meter;
 mod observer;
+mod pause_detector;
 mod prober;
 mod sampler;
 mod session;
@@ -211,6 +212,7 @@ impl PreparedRun {
         let elapsed_us =
             start_time_us + convert_to_us(plan.scenario.warmup_s) - genesis.genesis_time_ms as i64 * 1000;
         let header = Header {
+            id: None,
             scenario: plan.scenario.clone(),
             hosts: plan.hosts.clone(),
             host,

@@ -1,6 +1,6 @@
 //! Measures the network on which this host's validators run.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 
@@ -19,9 +19,10 @@ impl NetworkMeter {
         Self { peer_addresses, emulator, first_counters: [0; 3] }
     }
 
-    pub fn start_measuring(&mut self) -> anyhow::Result<()> {
+    /// The call is later than scheduled by `lateness`.
+    pub fn start_measuring(&mut self, lateness: Duration) -> anyhow::Result<()> {
         self.first_counters = read_counters();
-        self.emulator.iter_mut().for_each(Emulation::start_changes);
+        self.emulator.iter_mut().for_each(|emulator| emulator.start_changes(lateness));
         self.emulator.as_mut().map(Emulation::take_statistics).transpose().map(drop)
     }
 

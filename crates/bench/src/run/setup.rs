@@ -15,11 +15,14 @@ use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resou
 use tiercert_types::Hash;
 
 use super::{concurrency::map_concurrently, disk_faults::empty_directory};
-use crate::{coordination::Distribution, error::InputError, plan::Plan};
+use crate::{coordination::Distribution, error::InputError, plan::Plan, scenario::FaultKind};
 
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
 const BLOCK_OVERHEAD_BYTES: f64 = 8192.0;
 const TRANSACTION_OVERHEAD_BYTES: f64 = 12.0;
+/// A validator's log reserves space for up to 128 writes ahead, and the largest writes hold about two blocks.
+const RESERVED_BLOCK_COUNT: f64 = 256.0;
+const MAX_RESERVED_BYTES: f64 = (16 << 20) as f64;
 /// Descriptors for everything but the connections to validators.
 const SPARE_DESCRIPTORS: usize = 512;
 /// Exists in the cluster's directory once its files are complete and durable.
@@ -118,16 +121,26 @@ impl ClusterDirectory {
     pub fn check_capacity(&self, plan: &Plan, host: usize) -> anyhow::Result<()> {
         let (scenario, load) = (&plan.scenario, &plan.scenario.load);
         let run_s = scenario.get_run_s();
-        let offered_bytes =
-            load.estimate_total(run_s, |payload_bytes| payload_bytes + TRANSACTION_OVERHEAD_BYTES);
+        let get_stored_bytes = |payload_bytes| payload_bytes + TRANSACTION_OVERHEAD_BYTES;
+        let offered_bytes = load.estimate_total(run_s, get_stored_bytes);
         // Every validator receives each block through its emulated link.
         let link_mbit_s = scenario.network.validator_mbit_s.filter(|_| scenario.network.is_emulated());
         let stored_bytes =
             link_mbit_s.map_or(offered_bytes, |mbit_s| offered_bytes.min(mbit_s * run_s * 125e3));
         let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
         let chain_bytes = stored_bytes + block_count * BLOCK_OVERHEAD_BYTES;
+        let peak_block_bytes = load.estimate_peak_rate(get_stored_bytes) * scenario.block_interval_ms as f64
+            / 1e3
+            + BLOCK_OVERHEAD_BYTES;
+        let reserved_bytes = MAX_RESERVED_BYTES.min(RESERVED_BLOCK_COUNT * peak_block_bytes);
+        let rollbacks = plan.faults.iter().filter(|fault| fault.spec.kind == FaultKind::RollbackDisk);
+        let backups = rollbacks.flat_map(|fault| &fault.targets);
+        let backup_count = backups.filter(|&&target| plan.get_placement(target).host == host).count();
         let local_count = plan.list_host_validators(host).len();
-        let disk_bytes = if self.is_prepared() { 0.0 } else { chain_bytes * local_count as f64 };
+        let disk_bytes = match self.is_prepared() {
+            true => 0.0,
+            false => (chain_bytes + reserved_bytes) * local_count as f64 + chain_bytes * backup_count as f64,
+        };
         check_resources(&self.path, scenario.validators, local_count, disk_bytes as u64).context(
             "cannot run the scenario (disk space grows with duration_s and load; --data-dir moves it)",
         )?;

@@ -140,7 +140,9 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn run_due_steps(&mut self) -> anyhow::Result<()> {
-        while let Some((_, step)) = self.steps.pop_if(|(time_us, _)| *time_us <= self.context.get_time_us()) {
+        while let Some((due_us, step)) =
+            self.steps.pop_if(|(time_us, _)| *time_us <= self.context.get_time_us())
+        {
             match step {
                 Step::StartFault(fault) => self.start_fault(fault)?,
                 Step::EndFault(fault) => self.end_fault(fault)?,
@@ -149,9 +151,10 @@ impl<'a> Timeline<'a> {
                     self.change_disks(targets, |_, local| Ok(create_backup(local, fault)?))?
                 }
                 Step::StartMeasuring => {
+                    let lateness = Duration::from_micros((self.context.get_time_us() - due_us).max(0) as u64);
                     self.first_host_reading = self.read_all_validators();
                     self.validators.sampler.is_measuring = true;
-                    self.validators.network_meter.start_measuring()?;
+                    self.validators.network_meter.start_measuring(lateness)?;
                 }
                 Step::StopMeasuring => {
                     let usage = self.read_all_validators().compute_usage_since(self.first_host_reading);
@@ -168,13 +171,17 @@ impl<'a> Timeline<'a> {
         Ok(())
     }
 
-    /// Records processes that have exited, passes the clock correction on, and repeats failed requests.
-    pub fn supervise_validators(&mut self) -> anyhow::Result<()> {
+    pub fn record_exits(&mut self) {
         while let Some(exit) = self.validators.cluster.poll_exit() {
             self.update_probes();
             self.record_unexpected_exit(&exit);
         }
         self.record_shutdowns();
+    }
+
+    /// Records processes that have exited, passes the clock correction on, and repeats failed requests.
+    pub fn supervise_validators(&mut self) -> anyhow::Result<()> {
+        self.record_exits();
         let offset_us = self.context.clock.get_offset_us();
         if (offset_us - self.validators.clock_offset_us).abs() >= MIN_OFFSET_CHANGE_US {
             self.validators.clock_offset_us = offset_us;
@@ -293,13 +300,27 @@ impl<'a> Timeline<'a> {
         if planned.has_catch_up {
             self.lagging.extend(&targets);
             self.untraced.extend(&targets);
-            targets.retain(|&target| {
-                self.validators.is_responsive(target) && !self.validators.has_wrong_clock(target)
-            });
-            self.monitor.await_catch_up(fault, &targets, time_us);
+            targets.retain(|&target| !self.is_permanently_absent(target, planned.start_us));
+            if !targets.is_empty() {
+                targets.retain(|&target| self.validators.get_local(target).is_some());
+                self.monitor.await_catch_up(fault, &targets, time_us);
+            }
         }
         self.update_probes();
         Ok(())
+    }
+
+    /// Whether a fault without an end has kept `validator` from serving since `time_us` or earlier.
+    fn is_permanently_absent(&self, validator: u32, time_us: Option<i64>) -> bool {
+        self.validators.active_faults.iter().any(|(&fault, targets)| {
+            let planned = &self.context.plan.faults[fault];
+            let prevents_service = planned.spec.kind.halts_process()
+                || (planned.spec.kind == FaultKind::ClockSkew && self.validators.has_wrong_clock(validator));
+            prevents_service
+                && planned.start_us <= time_us
+                && planned.end_us.is_none()
+                && targets.contains(&validator)
+        })
     }
 
     /// Records in the background what the disks of `killed` hold, before a restart lets them catch up.

@@ -21,7 +21,7 @@ pub struct Expect {
     pub max_backlog: Option<f64>,
     pub max_honest_blamed: Option<f64>,
     pub max_transaction_p99_ms: Option<f64>,
-    /// Completed divided by scheduled transactions. It is not evaluated if none is scheduled.
+    /// Completed divided by scheduled transactions.
     // Omitted while unset, so that versions without this key can read the history.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_completed_transaction_fraction: Option<f64>,
@@ -40,7 +40,7 @@ pub struct Expect {
     /// Transactions that timed out, or were refused for any reason but overload.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_failed_transactions: Option<f64>,
-    /// From a transaction's scheduled time to its refusal. It is met if none is refused.
+    /// From a transaction's scheduled time to its refusal. A transaction that timed out ranks last.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_refusal_p99_ms: Option<f64>,
     /// The payload whose proofs arrive in the measured window.

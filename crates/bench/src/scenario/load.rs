@@ -79,9 +79,24 @@ impl Load {
             .iter()
             .map(|sender| (sender.transactions_per_second * run_s, sender.transaction_bytes));
         let parts = bursts.chain(senders).chain([(self.transactions_per_second * run_s, None)]);
-        let compute_mean = |[least, greatest]: [usize; 2]| (least + greatest) as f64 / 2.0;
-        parts
-            .map(|(count, sizes)| count * get_weight(compute_mean(sizes.unwrap_or(self.transaction_bytes))))
-            .sum()
+        parts.map(|(count, sizes)| count * get_weight(self.compute_mean_bytes(sizes))).sum()
+    }
+
+    /// Returns the greatest sum of `get_weight(mean payload size)` over the transactions of one second.
+    pub fn estimate_peak_rate(&self, get_weight: impl Fn(f64) -> f64) -> f64 {
+        let compute_rate = |rate: f64, sizes| rate * get_weight(self.compute_mean_bytes(sizes));
+        let bursts = self
+            .bursts
+            .iter()
+            .map(|burst| compute_rate(burst.transactions_per_second, burst.transaction_bytes));
+        let senders = self
+            .named_senders
+            .iter()
+            .map(|sender| compute_rate(sender.transactions_per_second, sender.transaction_bytes));
+        bursts.fold(compute_rate(self.transactions_per_second, None), f64::max) + senders.sum::<f64>()
+    }
+
+    fn compute_mean_bytes(&self, sizes: Option<[usize; 2]>) -> f64 {
+        sizes.unwrap_or(self.transaction_bytes).iter().sum::<usize>() as f64 / 2.0
     }
 }

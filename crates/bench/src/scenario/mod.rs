@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiercert_devnet::{ClusterSpec, Link};
 use tiercert_types::{Parameters, development::CombineMode};
 
-use self::network::is_link_between;
+use self::network::{NetworkChange, is_link_between};
 use crate::time::{convert_to_seconds, convert_to_us};
 pub use expect::{Expect, Settled};
 pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
@@ -163,6 +163,18 @@ impl Scenario {
     pub fn find_link(&self, from: usize, to: usize) -> Option<&Link> {
         let (from, to) = (&self.regions[from].name, &self.regions[to].name);
         self.network.links.iter().find(|link| is_link_between(link, from, to))
+    }
+
+    /// Iterates over the network changes that apply at `time_s` to one of the regions with indices `regions`, last first.
+    pub(crate) fn iter_network_changes(
+        &self,
+        regions: [usize; 2],
+        time_s: Option<f64>,
+    ) -> impl Iterator<Item = &NetworkChange> + Clone {
+        let is_listed = move |name: &String| regions.iter().any(|&index| self.regions[index].name == *name);
+        let changes = self.network.changes.iter().rev();
+        changes
+            .filter(move |change| change.is_active_at(time_s) && change.region.as_ref().is_none_or(is_listed))
     }
 
     /// Returns the expected size of each region without the validators that are offline for the whole run.

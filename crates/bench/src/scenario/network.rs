@@ -103,6 +103,15 @@ impl Network {
         self.inject && self.emulate_packets
     }
 
+    /// Returns the times after the warm-up at which an entry of `changes` starts or ends, in order.
+    pub fn list_change_times_s(&self) -> Vec<f64> {
+        let mut times_s = Vec::from_iter(
+            self.changes.iter().flat_map(|change| [change.at_s, change.get_end_s()]).flatten(),
+        );
+        times_s.sort_by(f64::total_cmp);
+        times_s
+    }
+
     /// Returns what the validators inject if no emulator runs.
     pub fn get_injected_spec(&self) -> NetworkSpec {
         let Self { jitter_ms, ref links, local_delay_ms, validator_mbit_s, .. } = *self;

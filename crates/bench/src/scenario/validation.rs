@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
+use tiercert_crypto::MAX_SHARE_WIDTH;
 use tiercert_types::{MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS};
+use toml::Value;
 
 use super::{Burst, Fault, FaultKind, Role, Scenario, Target, network::is_link_between};
 
@@ -40,6 +42,16 @@ fn check_range(key: &str, value: impl Into<Option<f64>>, range: RangeInclusive<f
     )
 }
 
+/// The JSON of a history would turn any other number into `null`, which is no limit.
+fn check_finite(key: &str, value: &Value) -> Result<(), KeyError> {
+    match value {
+        Value::Table(table) => {
+            table.iter().try_for_each(|(name, value)| check_finite(&format!("{key}.{name}"), value))
+        }
+        _ => require(value.as_float().is_none_or(f64::is_finite), key, "must be a finite number"),
+    }
+}
+
 fn check_arrivals(key: &str, rate: f64, sizes: Option<[usize; 2]>) -> Result<(), KeyError> {
     check_range(&format!("{key}.transactions_per_second"), rate, 0.0..=MAX_RATE)?;
     let Some([min_bytes, max_bytes]) = sizes.map(|sizes| sizes.map(|bytes| bytes as f64)) else {
@@ -58,7 +70,8 @@ impl Scenario {
         check_range("warmup_s", self.warmup_s, 0.0..=MAX_DURATION_S)?;
         check_range("deadline_ms", self.deadline_ms as f64, 1.0..=600_000.0)?;
         check_range("combine.share_cost_ms", self.combine.share_cost_ms, 0.01..=100.0)?;
-        check_range("combine.share_width", self.combine.share_width.map(|width| width as f64), 1.0..=64.0)?;
+        let share_width = self.combine.share_width.map(|width| width as f64);
+        check_range("combine.share_width", share_width, 1.0..=MAX_SHARE_WIDTH as f64)?;
         for (key, count) in [
             ("faults", self.faults.iter().map(|fault| fault.get_occurrence_count().max(1)).sum()),
             ("network.changes", self.network.changes.len()),
@@ -189,6 +202,7 @@ impl Scenario {
 
     fn validate_expect(&self) -> Result<(), KeyError> {
         let expect = &self.expect;
+        check_finite("expect", &Value::try_from(expect).expect("the limits are numbers and tables"))?;
         for (name, fraction) in [
             ("min_completed_transaction_fraction", expect.min_completed_transaction_fraction),
             ("max_missed_slot_fraction", expect.max_missed_slot_fraction),

@@ -24,6 +24,7 @@ use crate::{
         RunOptions, RunOutcome, Session, SessionOptions, describe_failure, run_scenario,
         system::read_hardware,
     },
+    run_set::read_run_set,
     scenario::Scenario,
 };
 pub use plan::SweepRequest;
@@ -119,7 +120,7 @@ pub fn run_sweep(
         }
     }
     if session.collects_histories() {
-        run_set = RunSet::read(&[options.output_directory.join(RUNS_DIRECTORY)])?;
+        run_set = read_run_set(&[options.output_directory.join(RUNS_DIRECTORY)])?;
     }
     Ok((run_set, lock))
 }

@@ -98,3 +98,13 @@ fn refusals_are_counted_by_the_last_reason_that_a_validator_gave() {
     let expected = [("overloaded", 1), ("unreachable", 1), ("unrecorded", transactions.refused - 2)];
     assert_eq!(transactions.refusal_reasons, expected.map(|(reason, count)| (reason.into(), count)).into());
 }
+
+#[test]
+fn request_for_a_height_that_gets_another_real_block_is_a_violation() {
+    let mut run = Run::new();
+    let block = Some((3, run.get_observation(Level::Full, 3).finality.block_hash));
+    run.add_request(0, Request::Finality(Level::Full, 3), Answer::Served).block = block;
+    run.assert_no_violation();
+    run.add_request(0, Request::Finality(Level::Full, 2), Answer::Served).block = block;
+    run.assert_violation("answers", "a request for height 2 with height 3");
+}

@@ -6,13 +6,13 @@ use tiercert_types::Level;
 use crate::support::{Run, SLOT_US};
 
 #[test]
-fn exit_with_an_error_or_a_crash_is_a_violation_unless_the_history_is_unfinished() {
+fn exit_with_an_error_or_a_crash_is_a_violation_even_if_the_history_is_unfinished() {
     for wait_status in [1 << 8, 101 << 8, 6, 11] {
         let mut run = Run::new();
         run.add_exit(wait_status);
         run.assert_violation("availability", "validator 2 exited by itself at 1.000 s");
         run.history.events.retain(|event| !matches!(event, Event::Finished));
-        assert_eq!(run.summarize().violations, []);
+        run.assert_violation("availability", "validator 2 exited by itself at 1.000 s");
     }
 }
 

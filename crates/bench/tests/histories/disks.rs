@@ -3,7 +3,7 @@
 use tiercert_bench::history::Event;
 use tiercert_types::Level;
 
-use crate::support::{FIRST_SLOT, Run, SLOT_US};
+use crate::support::{FIRST_SLOT, Run, SLOT_US, summarize_histories};
 
 fn add_kill_audit(run: &mut Run, time_us: i64, height: u64) {
     let block_hash = run.get_observation(Level::Full, height).finality.block_hash;
@@ -69,4 +69,23 @@ fn preliminary_block_that_is_replaced_unobserved_breaks_p1() {
     let replacement = run.chain.build_final_block(None, FIRST_SLOT + 1, &[]);
     run.add_event(Event::StoredBlock(1, replacement.block.hash));
     run.assert_violation("P1", "height 1 has different blocks");
+}
+
+#[test]
+fn last_audit_of_a_disk_counts_in_any_order_of_the_files() {
+    let mut run = Run::new();
+    let mut finished = run.history.clone();
+    (0..4).for_each(|index| run.shorten_disk(index, 2));
+    let mut audit = run.history;
+    audit.events.retain(|event| matches!(event, Event::Disk { .. }));
+    for (audit_id, expected_count) in [(3, 0), (1, 4)] {
+        (finished.header.id, audit.header.id) = (Some(2), Some(audit_id));
+        for histories in [[&finished, &audit], [&audit, &finished]] {
+            let summary = summarize_histories(histories.map(Clone::clone).into());
+            assert_eq!(
+                (summary.saved_disk_count, summary.violations.is_empty()),
+                (expected_count, expected_count > 0)
+            );
+        }
+    }
 }

@@ -1,11 +1,16 @@
-//! Reading histories: truncated, foreign, released and oversized ones.
+//! Reading histories: truncated, damaged, copied, foreign, released and oversized ones.
 
 use std::{fs, io::Write, path::Path};
 
 use flate2::{Compression, write::GzEncoder};
-use tiercert_bench::{Recording, history::History, summarize};
+use tiercert_bench::{
+    Recording,
+    history::{Event, History},
+    summarize,
+};
+use tiercert_report::results::Build;
 
-use crate::support::Run;
+use crate::support::{Run, summarize_histories};
 
 #[test]
 fn histories_of_different_runs_are_refused() {
@@ -60,4 +65,68 @@ fn histories_and_schedules_past_the_size_limit_are_refused() {
         let message = format!("{:#}", Recording::read(paths, max_mib).err().unwrap());
         assert!(message.contains(expected_text), "{message}");
     }
+}
+
+#[test]
+fn histories_of_different_builds_are_refused() {
+    let mut histories = Run::new().split_history();
+    for (index, history) in histories.iter_mut().enumerate() {
+        let executable_sha256 = tiercert_types::Hash::compute(&[&index.to_be_bytes()]);
+        history.header.build = Some(Build { version: "1".into(), commit: None, executable_sha256 });
+    }
+    assert!(Recording::new(histories).err().unwrap().to_string().contains("need the same executable"));
+}
+
+#[test]
+fn copies_and_the_order_of_histories_do_not_change_the_summary() {
+    for id in [None, Some(1)] {
+        let mut run = Run::new();
+        run.history.header.id = id;
+        run.history.header.scenario.load.transactions_per_second = 0.0;
+        let histories = run.split_history();
+        let [first, second] = [0, 1].map(|host| histories[host].clone());
+        let mut prefix = first.clone();
+        prefix.events.truncate(30);
+        let copies = vec![second.clone(), prefix.clone(), first.clone(), second, first.clone()];
+        assert_eq!(summarize_histories(copies), summarize_histories(histories));
+        prefix.events.push(Event::Finished);
+        assert_eq!(Recording::new(vec![first, prefix]).is_err(), id.is_some());
+    }
+    let history = Run::new().history;
+    assert_eq!(summarize_histories(vec![history.clone(), history]).violations, []);
+}
+
+#[test]
+fn history_with_a_wrong_gzip_checksum_is_refused_and_one_without_is_incomplete() {
+    let mut bytes = include_bytes!("history-v0.1.0.jsonl.gz").to_vec();
+    let (file, checksum_offset) = (tempfile::NamedTempFile::new().unwrap(), bytes.len() - 8);
+    bytes[checksum_offset] ^= 1;
+    fs::write(&file, &bytes).unwrap();
+    assert!(format!("{:#}", History::read(file.path()).unwrap_err()).contains("it is damaged"));
+    fs::write(&file, &bytes[..checksum_offset]).unwrap();
+    assert_eq!(summarize_histories(vec![History::read(file.path()).unwrap()]).incomplete_hosts, [0]);
+}
+
+#[test]
+fn truncated_history_is_valid_up_to_its_last_checksum() {
+    let History { mut header, events } = Run::new().history;
+    header.id = Some(1);
+    let verified_text = format!("{}\n{}\n", serde_json::json!(header), serde_json::json!(events[0]));
+    let mut checksum = flate2::Crc::new();
+    checksum.update(verified_text.as_bytes());
+    let [checksum_line, last_line] =
+        [&Event::Checksum(checksum.sum()), &events[1]].map(|event| serde_json::json!(event));
+    let text = format!("{verified_text}{checksum_line}\n{last_line}\n");
+    let read_history = |text: &str, zero_count: usize| {
+        let (mut encoder, file) =
+            (GzEncoder::new(Vec::new(), Compression::fast()), tempfile::NamedTempFile::new().unwrap());
+        encoder.write_all(text.as_bytes()).and_then(|()| encoder.flush()).unwrap();
+        fs::write(&file, [&encoder.get_ref()[..], &vec![0; zero_count]].concat()).unwrap();
+        History::read(file.path())
+    };
+    for zero_count in [0, 4096] {
+        assert_eq!(read_history(&text, zero_count).unwrap().events, events[..1]);
+    }
+    let error = read_history(&text.replacen("100000", "100001", 1), 0).unwrap_err();
+    assert!(format!("{error:#}").contains("the checksum in line 3 does not match"), "{error:#}");
 }

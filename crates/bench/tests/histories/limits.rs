@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use tiercert_bench::{
     format_summary,
     history::{Event, HostUsage, KernelCounters, NetworkUsage, Outcome, Refusal, ValidatorUsage},
+    scenario::Scenario,
 };
+use tiercert_crypto::MAX_SHARE_WIDTH;
 use tiercert_report::results::{EmulatorSummary, Startup};
 
 use crate::support::Run;
@@ -61,7 +63,7 @@ fn time_to_normal_lasts_until_the_last_slow_or_missed_round() {
 fn only_a_refusal_for_overload_is_no_failure_and_its_time_is_limited() {
     let mut run = Run::new();
     run.override_scenario(&["expect={ max_failed_transactions = 0, max_refusal_p99_ms = 2000 }"]);
-    assert!(evaluate_limits(&run).values().all(|limit| *limit == (Some(0.0), true)));
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), [(Some(0.0), true), (None, false)]);
     let count = run.summarize().transactions.scheduled;
     run.refuse_transactions_from(count - 2);
     // Both were scheduled in the last second of the run's two.
@@ -235,4 +237,37 @@ fn limits_on_counts_apply_to_the_mean_of_a_validator_and_block() {
     }
     let expected = [(Some(0.5), true), (Some(25.0), false), (Some(5.0), true)];
     assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), expected);
+}
+
+#[test]
+fn transaction_that_times_out_ranks_above_every_refusal() {
+    let mut run = Run::new();
+    run.override_scenario(&["expect.max_refusal_p99_ms=3000"]);
+    run.refuse_transactions_from(run.summarize().transactions.scheduled - 1);
+    let (ordinal, reasons) = (run.summarize().transactions.scheduled - 1, vec![(0, "overloaded".into())]);
+    let refusal =
+        Refusal { ordinal, is_duplicate: false, time_us: 2_000_000, expires_us: 9_000_000, reasons };
+    run.add_event(Event::Refusal(Box::new(refusal)));
+    assert!(evaluate_limits(&run)["max_refusal_p99_ms"].1);
+    run.history.events.retain(|event| !matches!(event, Event::Transaction(0, _)));
+    assert_eq!(evaluate_limits(&run)["max_refusal_p99_ms"], (None, false));
+}
+
+#[test]
+fn limits_on_the_backlog_and_on_blame_are_missed_without_a_block_or_statistics() {
+    let mut run = Run::new();
+    run.override_scenario(&["expect={ max_backlog = 8, max_honest_blamed = 0 }"]);
+    run.remove_observations(|_| true);
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), [(None, false); 2]);
+}
+
+#[test]
+fn limit_that_is_not_finite_is_refused_and_every_calibrated_width_is_accepted() {
+    let parse_scenario = |setting: &str| Scenario::parse("validators = 4", &[setting.into()]);
+    for setting in ["expect.max_round_ms=inf", "expect.settled={ from_s = 0, max_round_ms = nan }"] {
+        let message = parse_scenario(setting).unwrap_err().to_string();
+        assert!(message.contains("max_round_ms`: must be a finite number"), "{message}");
+    }
+    parse_scenario(&format!("combine.share_width={MAX_SHARE_WIDTH}")).unwrap();
+    parse_scenario(&format!("combine.share_width={}", MAX_SHARE_WIDTH + 1)).unwrap_err();
 }

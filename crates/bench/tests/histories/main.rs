@@ -3,6 +3,7 @@
 mod answers;
 mod availability;
 mod disks;
+mod exemptions;
 mod files;
 mod limits;
 mod refusals;
@@ -128,7 +129,7 @@ fn skipped_or_retracted_height_breaks_p3() {
 fn repeated_slot_or_finality_before_the_slot_breaks_p3() {
     let mut run = Run::with_slots(&[0, 1, 1, 3]);
     run.assert_violation("P3", "not after its parent's");
-    run.get_observation(Level::Preliminary, 4).time_us = 3 * SLOT_US - 1;
+    run.get_observation(Level::Preliminary, 4).time_us = 3 * SLOT_US - 25_001;
     run.assert_violation("P3", "before its slot");
 }
 
@@ -153,6 +154,18 @@ fn transaction_in_two_blocks_is_a_violation() {
 }
 
 #[test]
+fn two_transactions_at_one_position_are_a_violation() {
+    let mut run = Run::new();
+    run.add_event(Event::Transaction(1000, Outcome::Proven(1, 2, 3)));
+    run.assert_no_violation();
+    run.add_event(Event::Transaction(1001, Outcome::Proven(1, 1, 3)));
+    run.assert_violation(
+        "transactions",
+        "transaction 1001 of host 0 both have a proof for index 3 of height 1",
+    );
+}
+
+#[test]
 fn completed_fraction_below_its_limit_is_missed() {
     let mut run = Run::new();
     run.history.header.scenario.expect.min_completed_transaction_fraction = Some(0.25);
@@ -162,7 +175,7 @@ fn completed_fraction_below_its_limit_is_missed() {
         assert_eq!(run.summarize().expectations[0].is_met, is_met, "{completed_count} completed");
     }
     run.history.header.scenario.load.transactions_per_second = 0.0;
-    assert_eq!(run.summarize().expectations, []);
+    assert!(!run.summarize().expectations[0].is_met);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{os::unix::process::ExitStatusExt, process::ExitStatus};
 
 use tiercert_bench::{
-    Recording, check_promises,
+    Host, Recording, check_promises,
     history::{Answer, Event, Header, History, Observation, Outcome, Probe, Request},
     scenario::Scenario,
     summarize,
@@ -24,6 +24,10 @@ const SCENARIO: &str = r#"
     faults = [{ kind = "kill", target.count = 0, at_s = 0 }]
 "#;
 
+pub fn summarize_histories(histories: Vec<History>) -> Summary {
+    summarize(&Recording::new(histories).unwrap())
+}
+
 /// A clean run of four rounds. Observer i sees level l of each block after `100 * (l + 1) + i` milliseconds.
 pub struct Run {
     pub chain: TestChain,
@@ -39,6 +43,7 @@ impl Run {
         let chain = TestChain::new(4, 1);
         assert_eq!(chain.genesis.block_interval_ms as i64 * 1000, SLOT_US);
         let header = Header {
+            id: None,
             scenario: Scenario::parse(SCENARIO, &[]).unwrap(),
             hosts: Vec::new(),
             host: 0,
@@ -164,7 +169,18 @@ impl Run {
     }
 
     pub fn summarize(&self) -> Summary {
-        summarize(&Recording::new(vec![self.history.clone()]).unwrap())
+        summarize_histories(vec![self.history.clone()])
+    }
+
+    /// Returns the histories of two hosts with two validators each. Both have the faults and the end of the run.
+    pub fn split_history(&self) -> Vec<History> {
+        let mut first = self.history.clone();
+        let host = Host { address: "localhost".into(), region: "a".into(), clients: true, base_port: 8000 };
+        first.header.hosts = vec![host; 2];
+        let mut second = first.clone();
+        second.header.host = 1;
+        second.events.retain(|event| matches!(event, Event::FaultStarted { .. } | Event::Finished));
+        vec![first, second]
     }
 
     #[track_caller]

@@ -174,6 +174,8 @@ fn pause_of_the_harness_counts_against_the_latency() {
     let summary = bench.read_summary();
     assert_eq!(summary.rounds.scheduled, 40);
     assert!(summary.rounds.timed_out >= 4 && summary.transactions.timed_out > 0, "{summary:?}");
+    let is_pause = |event: &Event| matches!(event, Event::HarnessPause { start_us, end_us } if end_us - start_us > 2_000_000);
+    assert!(bench.read_events("history-0-0.jsonl.gz").iter().any(is_pause));
 }
 
 #[test]
@@ -370,4 +372,50 @@ fn run_that_fails_or_is_killed_before_its_history_begins_is_in_the_report() {
     wait_for("the launch", || process.read_stderr().contains("starting 4 validators").then_some(()));
     drop(process);
     assert_eq!(read_failures().unwrap()[0].message, "it has not finished");
+}
+
+#[test]
+fn audit_that_finds_a_loss_fails_the_check_and_outdates_the_summary() {
+    let bench = Bench::new("");
+    bench.run("--set duration_s=1 --keep-data");
+    let header = History::read(&bench.workspace.get_path("out/history-0-0.jsonl.gz")).unwrap().header;
+    for directory in header.data_directories.values().map(|path| bench.workspace.get_path("").join(path)) {
+        fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+    }
+    bench.workspace.run("bench audit out");
+    bench.workspace.spawn("bench check out").assert_exit(1, "a promise is broken");
+    let verdict = bench.workspace.run("bench report out --out report --current-validators 2");
+    assert!(verdict.contains("failed, and has no results"), "{verdict}");
+    bench.workspace.spawn("bench merge out --out out").assert_exit(1, "a promise is broken");
+    bench.workspace.spawn("bench report out --out report").assert_exit(1, "a promise is broken");
+}
+
+#[test]
+fn target_that_dies_during_a_fault_has_no_catch_up() {
+    let bench = Bench::new(
+        r#"{ kind = "partition", target.validator = 1, at_s = 0, duration_s = 1 },
+           { kind = "kill", target.validator = 1, at_s = 0.5 }"#,
+    );
+    let mut process = bench.start("--set duration_s=2 --set deadline_ms=2000 --set expect.max_catch_up_s=60");
+    process.assert_exit(1, "[expect] limit is missed");
+    assert_eq!(bench.read_summary().faults[0].catch_up_s, None);
+}
+
+#[test]
+fn required_disk_space_covers_reservations_and_backups() {
+    let bench = Bench::new("");
+    // The chain grows by 4,000 MB a second, and so exceeds every disk.
+    let read_required_mb = |setting: &str| {
+        let load =
+            "--set load={transactions_per_second=1e6,transaction_bytes=[3988,3988]} --set duration_s=86400";
+        let mut process = bench.start(&format!("{load} {setting}"));
+        process.assert_exit(1, "MB of disk space");
+        let stderr = process.read_stderr();
+        stderr.split(" MB of disk space").next().unwrap().rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    let chain_mb = (86_400.0 + 0.5 + 60.0) * (4000.0 + 4.0 * 0.008_192);
+    let required_mb = read_required_mb("");
+    assert!(required_mb - 4.0 * chain_mb >= 4.0 * 16.8, "{required_mb}");
+    let rollback = r#"--set faults=[{kind="rollback_disk",target.count=1,at_s=9,duration_s=1}]"#;
+    assert!(read_required_mb(rollback) - required_mb >= chain_mb - 1.0);
 }

@@ -10,6 +10,8 @@ use crate::{
 };
 
 const MAX_REGION_COUNT: usize = 32;
+/// The kinds of fault that halt a process. They draw among the running validators, so their targets are distinct.
+const OFFLINE_KINDS: [&str; 6] = ["kill", "stop", "pause", "wipe_disk", "rollback_disk", "damage_disk"];
 
 /// Returns how many validators outside a region of `region_size` are online, if the offline ones are spread evenly.
 fn count_remaining(run: &Summary, region_size: usize) -> usize {
@@ -39,13 +41,10 @@ pub fn describe_region_loss(run: &Summary) -> String {
     }
 }
 
-/// Counts the validators that the scenario keeps offline for the whole run.
+/// Counts the validators that the scenario keeps offline for the whole measured window.
 fn count_offline(run: &Summary) -> usize {
-    let faults = run.faults.iter().filter(|fault| fault.start_s.is_none() && fault.end_s.is_none());
-    faults
-        .filter(|fault| ["kill", "pause"].contains(&fault.kind.as_str()))
-        .map(|fault| fault.target_count)
-        .sum()
+    let faults = run.faults.iter().filter(|fault| fault.start_s <= Some(0.0) && fault.end_s.is_none());
+    faults.filter(|fault| OFFLINE_KINDS.contains(&fault.kind.as_str())).map(|fault| fault.target_count).sum()
 }
 
 fn describe_margin(remaining_count: usize, threshold: usize) -> String {

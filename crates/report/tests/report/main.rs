@@ -9,14 +9,17 @@ use serde_json::{Value, json};
 use support::{create_run, create_sweep};
 use tempfile::{TempDir, tempdir};
 use tiercert_report::{
-    Answer, Criteria, Failure, RunSet, Verdict, read_run,
+    Answer, Criteria, Failure, RunSet, Verdict, compute_rounds_digest, read_run,
     results::{
         EmulatorSummary, FaultOutcome, HostSummary, NetworkKind, NetworkSummary, Sourced, Summary,
         UnexpectedExit, Violation,
     },
     write_report, write_run,
 };
-use tiercert_types::development::CombineMode::{self, Batch, Individual, NaiveRetry, Serial};
+use tiercert_types::{
+    Hash,
+    development::CombineMode::{self, Batch, Individual, NaiveRetry, Serial},
+};
 
 const CRITERIA: Criteria = Criteria { current_validators: 500, target_p99_ms: 1000.0 };
 const MARKUP_NAME: &str = "=1+1,\"<script>alert(1)</script>\u{1}&";
@@ -269,6 +272,58 @@ fn a_copy_of_a_run_adds_no_rounds() {
 }
 
 #[test]
+fn two_summaries_of_one_run_count_once_or_are_refused_if_they_disagree() {
+    let [first_id, second_id] = [b"1", b"2"].map(|name| Some(Hash::compute(&[name])));
+    let mut runs = [1.0, 1.0 + 1e-15].map(|cpu_cores| {
+        let mut run = create_run(1000, Individual, 1, 200, |_| 500.0);
+        run.resources.cpu_cores = cpu_cores;
+        run
+    });
+    for (chain_ids, expected_count) in
+        [([None, None], 200), ([None, first_id], 200), ([first_id, second_id], 400), ([first_id; 2], 200)]
+    {
+        [runs[0].chain_id, runs[1].chain_id] = chain_ids;
+        assert_eq!(Report::build(&runs).read_setups()[0]["points"][0]["rounds"], expected_count);
+    }
+    runs[1].violations.push(Violation { promise: "P4".into(), message: "a lost block".into() });
+    let directory = tempdir().unwrap();
+    write_runs(directory.path(), &runs);
+    let error = RunSet::read(&[directory.path().into()]).err().unwrap();
+    assert!(error.to_string().contains("different results of one run"), "{error}");
+}
+
+#[test]
+fn rounds_that_keep_the_percentiles_must_match_the_digest_and_need_a_summary() {
+    let (directory, mut run) =
+        (tempdir().unwrap(), create_run(10, Batch, 1, 9, |index| 400.25 + index as f64));
+    run.rounds_sha256 = Some(compute_rounds_digest(&run.round_rows));
+    write_run(directory.path(), &run).unwrap();
+    let read_runs =
+        || RunSet::read(&[directory.path().into()]).map(drop).map_err(|error| format!("{error:#}"));
+    read_runs().unwrap();
+    run.round_rows[0].latency_ms.full = Some(100.0);
+    write_run(directory.path(), &run).unwrap();
+    assert!(read_runs().unwrap_err().contains("its digest differs"));
+    fs::remove_file(directory.path().join("summary.json")).unwrap();
+    assert!(read_runs().unwrap_err().contains("has no summary.json"));
+}
+
+#[test]
+fn latencies_that_early_clocks_may_have_shortened_do_not_count() {
+    build_pair(-157.0, |_| {}).assert_verdict(Answer::Inconclusive, "wrong clocks");
+    for (target_count, expected_answer) in [(666, Answer::Yes), (667, Answer::Inconclusive)] {
+        let fault = FaultOutcome {
+            kind: "clock_skew".into(),
+            target_count,
+            start_s: None,
+            end_s: None,
+            catch_up_s: None,
+        };
+        build_pair(500.0, |run| run.faults.push(fault)).assert_verdict(expected_answer, "500 ms");
+    }
+}
+
+#[test]
 fn rounds_are_read_back_and_must_match_the_summary() {
     let (directory, run) =
         (tempdir().unwrap(), create_run(10, Serial, 1, 3, |index| [400.0, 20_000.0, 1e6][index as usize]));
@@ -281,6 +336,7 @@ fn rounds_are_read_back_and_must_match_the_summary() {
         (text.replace("22,3,432.0,timeout,timeout,\n", ""), "it has 2 rounds with 1 timeouts"),
         (text.replace("timeout", "5"), "it has 3 rounds with 0 timeouts"),
         (text.replace("400.0", "NaN"), "line 2"),
+        (text.replace("360.0", "450.0"), "percentiles at level preliminary differ"),
         (text.replace("21,2,", "20,2,"), "does not follow"),
         (text.replace("slot", "round"), "columns"),
     ] {

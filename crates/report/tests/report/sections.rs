@@ -77,3 +77,24 @@ fn dropped_timeouts_example_is_the_one_that_hides_the_most() {
     Report::build(&[create_halting_run(Batch, 9000.0), create_halting_run(Individual, 400.0)])
         .assert_page_contains("would report a p99 of 400 ms for runs in which 10 of 40 rounds timed out");
 }
+
+#[test]
+fn every_fault_that_keeps_a_process_down_for_the_whole_window_counts_as_offline() {
+    for (kind, start_s, end_s, is_offline) in [
+        ("stop", None, None, true),
+        ("wipe_disk", Some(-1.0), None, true),
+        ("stop", None, Some(1.0), false),
+        ("slow", None, None, false),
+    ] {
+        let mut run = create_steady_run(Batch, 400.0);
+        run.faults.push(FaultOutcome {
+            kind: kind.into(),
+            target_count: 20,
+            start_s,
+            end_s,
+            catch_up_s: None,
+        });
+        let page = Report::build(&[run]).read_file("report.html");
+        assert_eq!(page.contains("2% of the validators offline"), is_offline, "{kind}");
+    }
+}

@@ -68,6 +68,9 @@ pub fn create_run(
             timed_out,
             missed_slots: 0,
         },
+        latency_ms: PerLevel::from_fn(|level| {
+            Percentiles::compute(round_rows.iter().map(|round| *round.latency_ms.get(level)))
+        }),
         transactions: Transactions {
             scheduled: round_count,
             completed: round_count - timed_out,

@@ -1,0 +1,35 @@
+//! How far ahead of the harness's clock a correct cluster may finalize a block.
+
+use std::cmp::Reverse;
+
+use crate::{history::Observation, plan::PlannedFault, recording::Recording, scenario::FaultKind};
+
+/// A voter accepts a slot that is this far ahead of its clock.
+pub(super) const SLOT_TOLERANCE_US: i64 = 25_000;
+/// The time from the recorded end of a fault until its targets have learned of that.
+const MAX_UNDO_US: i64 = 5_000_000;
+
+/// Returns the injected clock error by which t voters may have been ahead when they voted for the observed block.
+pub(super) fn compute_quorum_lead_us(recording: &Recording, observation: &Observation) -> i64 {
+    let get_lead_us = |fault: &PlannedFault| fault.spec.offset_ms.unwrap_or(0).max(0) * 1000;
+    let total_lead_us: i64 = recording.get_faults().iter().map(|(_, fault)| get_lead_us(fault)).sum();
+    let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
+    let earliest_vote_us = slot_time_us.saturating_sub(total_lead_us);
+    let mut leads_us = vec![0_i64; recording.plan.scenario.validators];
+    for (index, fault) in recording.get_fault_parts() {
+        // The recorded start follows the actual one, and the planned start precedes it.
+        let has_started = recording.plan.faults[*index].start_us <= Some(observation.time_us);
+        if has_started
+            && fault.end_us.is_none_or(|end_us| earliest_vote_us <= end_us.saturating_add(MAX_UNDO_US))
+        {
+            // An equivocating validator votes for any slot.
+            let lead_us =
+                if fault.spec.kind == FaultKind::Equivocate { total_lead_us } else { get_lead_us(fault) };
+            for &target in &fault.targets {
+                leads_us[target as usize] = leads_us[target as usize].saturating_add(lead_us);
+            }
+        }
+    }
+    let threshold = tiercert_types::get_threshold(leads_us.len());
+    *leads_us.select_nth_unstable_by_key(threshold - 1, |&lead_us| Reverse(lead_us)).1
+}
