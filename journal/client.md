@@ -12,7 +12,7 @@ Heartbeats show that a connection is alive, not that the validator delivers. Thr
    bound. Not built.
 2. **Accumulate the waiting time, less the chain time delivered.** Built first, and it passed the tests. The flaw was found on
    paper: after a resume from an old height, an endpoint that replays at exactly the chain's rate never accumulates lag, and keeps
-   the client behind for good. The TypeScript client keeps a simple form of it, without probes.
+   the client behind for good. The TypeScript client keeps a simple form of it. Both add the rule of `bug-typescript-follow-stays-behind.md`.
 3. **Count from the schedule, and leave only on evidence** (kept). One second after the next slot, the follower asks the other
    endpoints for the next height, and keeps the stream open. It leaves 250 ms after one proves that height. The delay is clamped
    between 100 ms and one interval plus one second, so a wrong local clock causes only extra or later probes.

@@ -76,36 +76,46 @@ export class Client {
   /** Returns the proof of a recent transaction. Validators forget an id a minute after its expiry. */
   async getProof(id: string, level: Level = "full"): Promise<Served<TransactionProof>> {
     const normalizedId = normalizeHash("id", id);
-    return this.#reader.endpoints.requestAny((endpoint) =>
-      this.#reader.fetchProof(endpoint, normalizedId, level),
+    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+      this.#reader.fetchProof(endpoint, normalizedId, level, signal),
     );
   }
 
   /** Returns the finality object of `height`, at `level` or higher. */
   getFinality(height: number, level: Level = "full"): Promise<Served<Finality>> {
-    return this.#reader.endpoints.requestAny((endpoint) =>
-      this.#reader.fetchFinality(endpoint, height, level),
+    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+      this.#reader.fetchFinality(endpoint, height, level, signal),
     );
   }
 
   /** Returns an endpoint's latest finality object. It is valid, but nothing proves that none is newer. */
   getLatestFinality(level: Level = "full"): Promise<Served<Finality>> {
-    return this.#reader.endpoints.requestAny((endpoint) =>
-      this.#reader.fetchFinality(endpoint, "latest", level),
+    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+      this.#reader.fetchFinality(endpoint, "latest", level, signal),
     );
   }
 
   /** Returns the unverified status of the first endpoint that answers. */
   getStatus(): Promise<Served<Status>> {
-    return this.#reader.endpoints.requestAny((endpoint) => endpoint.fetchJson<Status>("/v1/status"));
+    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+      endpoint.fetchJson<Status>("/v1/status", { signal }),
+    );
   }
 
   /** Returns the transactions of a block that the caller has obtained from this client or verified itself. */
-  getTransactions({ header }: FinalHeader, timeoutMs?: number): Promise<Served<Transaction[]>> {
-    return this.#reader.endpoints.retryAny(
-      (endpoint, signal) => this.#reader.fetchTransactions(endpoint, header, signal),
-      timeoutMs,
-    );
+  async getTransactions({ header }: FinalHeader, timeoutMs?: number): Promise<Served<Transaction[]>> {
+    const { endpoints, genesis, timing } = this.#reader;
+    const maxDownloadMs = Math.max(genesis.block_interval_ms, timing.probeDelayMs);
+    const slowUrls = new Set<string>();
+    const served = await endpoints.retryAny(async (endpoint, signal) => {
+      const startMs = performance.now();
+      const transactions = await this.#reader.fetchTransactions(endpoint, header, signal);
+      if (performance.now() - startMs > maxDownloadMs) slowUrls.add(endpoint.url);
+      return transactions;
+    }, timeoutMs);
+    // A caller that reads every block would fall behind the chain at this endpoint.
+    if (slowUrls.has(served.endpoint)) endpoints.skipEndpoint(served.endpoint);
+    return served;
   }
 
   /**

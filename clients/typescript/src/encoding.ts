@@ -3,7 +3,7 @@
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Header, Transaction, TransactionProof } from "./types.js";
+import type { Finality, Header, Transaction, TransactionProof } from "./types.js";
 
 /** The data is malformed, or does not prove what it claims. */
 export class VerificationError extends Error {
@@ -66,6 +66,34 @@ export function normalizeHeader(header: Header): Header {
     parent_hash: normalizeHash("parent_hash", header.parent_hash),
     transactions_root: normalizeHash("transactions_root", header.transactions_root),
     metadata_hash: normalizeHash("metadata_hash", header.metadata_hash),
+  };
+}
+
+/** Returns a copy of a verified `finality` with only the fields that verification reads, in lowercase hex. */
+export function normalizeFinality({ header, preliminary, full, saved }: Finality): Finality {
+  const normalizeHex = (text: string) => bytesToHex(decodeHex("a certificate", text));
+  const normalizeAggregate = ({ signers, signature }: Finality["preliminary"]) => ({
+    signers: normalizeHex(signers),
+    signature: normalizeHex(signature),
+  });
+  return {
+    header: normalizeHeader(header),
+    block_hash: computeBlockHash(header),
+    preliminary: normalizeAggregate(preliminary),
+    ...(full && {
+      full: { contributors: normalizeHex(full.contributors), signature: normalizeHex(full.signature) },
+    }),
+    ...(saved && { saved: { height: saved.height, ...normalizeAggregate(saved) } }),
+  };
+}
+
+/** Like `normalizeFinality`, for a verified `proof`. */
+export function normalizeProof({ id, index, path, finality }: TransactionProof): TransactionProof {
+  return {
+    id: normalizeHash("id", id),
+    index,
+    path: path.map((hash) => normalizeHash("path", hash)),
+    finality: normalizeFinality(finality),
   };
 }
 

@@ -33,10 +33,13 @@ export function combineErrors(errors: Map<Endpoint, unknown>): AggregateError {
   return new AggregateError(errors.values(), `no endpoint gave a verified answer${details.join("")}`);
 }
 
-/** An endpoint answers no probe, whereas `substitute` does. */
+/** An endpoint answers no probe or stays behind, whereas `substitute` does not. */
 export class FrozenError extends TimeoutError {
-  constructor(readonly substitute: Endpoint) {
-    super(`no response, while ${substitute.url} answers`);
+  constructor(
+    readonly substitute: Endpoint,
+    message = `no response, while ${substitute.url} answers`,
+  ) {
+    super(message);
   }
 }
 
@@ -78,6 +81,12 @@ export class Endpoints {
     return next;
   }
 
+  /** Makes the next request start after `url`, whose answer was right, but slow. */
+  skipEndpoint(url: string): void {
+    if (this.getPreferred().url === url)
+      this.#preferredIndex = (this.#preferredIndex + 1) % this.#list.length;
+  }
+
   /** Returns the result of `work`, unless `endpoint` freezes first while one of `candidates` answers. */
   async rejectIfFrozen<T>(
     work: Promise<T>,
@@ -97,7 +106,10 @@ export class Endpoints {
     }
   }
 
-  /** Runs `request` on the endpoints in turn, until it succeeds. The attempt at a frozen endpoint keeps running. */
+  /**
+   * Runs `request` on the endpoints in turn, until it succeeds. The attempt at a frozen endpoint keeps running. With
+   * `retryMs`, an endpoint that has failed returns to the end of the queue, so that no retry waits for a frozen one.
+   */
   async requestAny<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
     { retryMs, timeoutMs = Infinity, isPermanent, signal }: RequestOptions = {},
@@ -106,14 +118,24 @@ export class Endpoints {
     const deadlineMs = performance.now() + (retryMs ?? Infinity);
     operation.startTimeout(timeoutMs, "no response");
     const running = new Map<Endpoint, Promise<Settled<T>>>();
-    const canStart = () => !operation.signal.aborted && performance.now() < deadlineMs;
+    const retryTimesMs = new Map<Endpoint, number>();
+    const isRejected = () => retryTimesMs.size === this.#list.length && isPermanent?.([...errors.values()]);
+    const canStart = () => !operation.signal.aborted && performance.now() < deadlineMs && !isRejected();
+    const getBackoffMs = (endpoint: Endpoint) =>
+      Math.max(0, (retryTimesMs.get(endpoint) ?? 0) - performance.now());
     let [latest, remaining] = [this.getPreferred(), this.listInOrder()];
+    const runAttempt = async (endpoint: Endpoint): Promise<Settled<T>> => {
+      const backoffMs = getBackoffMs(endpoint);
+      // A timeout during the backoff must not replace the endpoint's own error.
+      if (backoffMs > 0)
+        await sleep(backoffMs, operation.signal).catch(() => Promise.reject(errors.get(endpoint)));
+      return { endpoint, value: await request(endpoint, operation.signal) };
+    };
     const startAttempt = (endpoint: Endpoint) => {
       [latest, remaining] = [endpoint, remaining.filter((other) => other !== endpoint)];
-      const result = request(endpoint, operation.signal).then((value) => ({ endpoint, value }));
       running.set(
         endpoint,
-        result.catch((error) => ({ endpoint, error })),
+        runAttempt(endpoint).catch((error) => ({ endpoint, error })),
       );
     };
     try {
@@ -123,6 +145,7 @@ export class Endpoints {
           Promise.race(running.values()),
           latest,
           candidates,
+          getBackoffMs(latest) + this.#timing.probeDelayMs,
         ).catch((error) => ({ endpoint: latest, error }));
         if ("value" in settled) {
           this.#preferredIndex = this.#list.indexOf(settled.endpoint);
@@ -133,10 +156,9 @@ export class Endpoints {
         if (!(error instanceof FrozenError)) running.delete(endpoint);
         errors.set(endpoint, error);
         this.leaveEndpoint(endpoint, error);
-        if (running.size === 0 && remaining.length === 0) {
-          if (retryMs === undefined || isPermanent?.([...errors.values()])) break;
-          await sleep(RETRY_DELAY_MS);
-          remaining = this.listInOrder();
+        if (retryMs !== undefined && !running.has(endpoint)) {
+          retryTimesMs.set(endpoint, performance.now() + RETRY_DELAY_MS);
+          remaining.push(endpoint);
         }
         const next = error instanceof FrozenError ? error.substitute : remaining[0];
         if (next && canStart()) startAttempt(next);

@@ -4,8 +4,9 @@
 // parent, whatever the endpoints do.
 
 import { Attempt, sleep } from "./attempt.js";
-import { check, computeBlockHash, normalizeHash } from "./encoding.js";
+import { check, computeBlockHash, normalizeFinality, normalizeHash } from "./encoding.js";
 import { RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import { LagMonitor } from "./lag.js";
 import type { Reader } from "./reader.js";
 import type { Finality, Header, Level } from "./types.js";
 
@@ -61,6 +62,7 @@ async function checkSegment(
 async function* readConsecutive(reader: Reader, options: FollowOptions, coverage: Coverage) {
   const { level = "full", signal } = options;
   const { endpoints, timing, genesis } = reader;
+  const lagMonitor = new LagMonitor(reader, level);
   let nextHeight = options.fromHeight;
   for (let endpoint = endpoints.getPreferred(); !signal?.aborted; await sleep(RETRY_DELAY_MS)) {
     const attempt = new Attempt(signal);
@@ -73,6 +75,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
     // The time spent waiting, less the chain time delivered. It also exposes a steady, but slow endpoint.
     let lagMs = 0;
     let slotTimeMs: number | undefined;
+    lagMonitor.reset();
     try {
       for (;;) {
         const startMs = performance.now();
@@ -81,7 +84,8 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
           slotTimeMs === undefined ? undefined : genesis.block_interval_ms + endpoints.liveness.periodMs;
         const events = (await endpoints.rejectIfFrozen(stream.next(), endpoint, others, delayMs)).value;
         attempt.stopTimeout();
-        lagMs += performance.now() - startMs;
+        const waitMs = performance.now() - startMs;
+        lagMs += waitMs;
         const segments = coverage === "each" ? splitIntoBatches(events) : [events];
         for (let segment = segments.shift(); segment; segment = segments.shift()) {
           try {
@@ -97,13 +101,17 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
             slotTimeMs = reader.getSlotTimeMs(finality.header);
             lagMs = Math.max(0, lagMs - (slotTimeMs - previousMs));
             nextHeight = finality.header.height + 1;
-            yield { value: finality, endpoint: endpoint.url };
+            yield {
+              value: coverage === "each" ? normalizeFinality(finality) : finality,
+              endpoint: endpoint.url,
+            };
             signal?.throwIfAborted();
           }
           // Buffered events resolve as microtasks, which would block the event loop for a whole replay.
           await sleep(0);
           signal?.throwIfAborted();
         }
+        lagMonitor.checkDelivery((events.at(-1) as Finality).header, waitMs, others, attempt.signal);
       }
     } catch (error) {
       if (!signal?.aborted) endpoint = endpoints.leaveEndpoint(endpoint, error);

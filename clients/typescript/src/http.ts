@@ -42,20 +42,55 @@ function parseRefusal(text: string, status: number): ApiError {
   }
 }
 
-async function* readChunks(response: Response): AsyncGenerator<string> {
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  for (let chunk = await reader?.read(); chunk && !chunk.done; chunk = await reader?.read())
-    yield chunk.value;
+/** Cancels the body itself: after a garbage collection, `fetch` of Node.js 20 and 22 may ignore its signal. */
+async function* readChunks(response: Response, signal: AbortSignal): AsyncGenerator<string> {
+  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+  const cancelBody = () => void reader?.cancel().catch(() => {});
+  signal.addEventListener("abort", cancelBody);
+  try {
+    for (;;) {
+      signal.throwIfAborted();
+      const chunk = await reader?.read();
+      signal.throwIfAborted();
+      if (!chunk || chunk.done) return;
+      yield decoder.decode(chunk.value, { stream: true });
+    }
+  } finally {
+    signal.removeEventListener("abort", cancelBody);
+    cancelBody();
+  }
 }
 
-async function readText(response: Response, maxBytes: number, onProgress?: () => void): Promise<string> {
+async function readText(
+  response: Response,
+  signal: AbortSignal,
+  maxBytes: number,
+  onProgress?: () => void,
+): Promise<string> {
   let text = "";
-  for await (const chunk of readChunks(response)) {
+  for await (const chunk of readChunks(response, signal)) {
     if ((text.length % PROGRESS_BYTES) + chunk.length >= PROGRESS_BYTES) onProgress?.();
     text += chunk;
     check(text.length <= maxBytes, `the response exceeds ${maxBytes} bytes`);
   }
   return text;
+}
+
+/** Node.js reports every network error as "fetch failed", with the reason in `cause`. */
+function describeFetchError(error: unknown): unknown {
+  if (!(error instanceof TypeError && error.cause instanceof Error)) return error;
+  const { message, code } = error.cause as Error & { code?: string };
+  return new TypeError(`${error.message}: ${sanitizeText(message || code)}`, { cause: error.cause });
+}
+
+/**
+ * Node.js abandons the connection attempt at each address of a name but the last after 250 ms, which is less than a
+ * round trip between regions. `fetch` has no option for that, so this raises the default of the process.
+ */
+export function raiseConnectTimeout(timeoutMs: number): void {
+  const net = globalThis.process?.getBuiltinModule?.("node:net");
+  if (net && net.getDefaultAutoSelectFamilyAttemptTimeout?.() < timeoutMs)
+    net.setDefaultAutoSelectFamilyAttemptTimeout(timeoutMs);
 }
 
 /** Returns the bytes of a URL's percent-encoded ASCII text, one character each, as `btoa` expects them. */
@@ -97,22 +132,28 @@ export class Endpoint {
     const response = await fetch(this.url + path, {
       method: body === undefined ? "GET" : "POST",
       headers: body === undefined ? this.#headers : { ...this.#headers, "content-type": "application/json" },
-      redirect: "error",
+      // With "error", a garbage collection disconnects `signal` from the request in Node.js 20 and 22.
+      redirect: "manual",
       body,
       signal,
-    });
-    if (!response.ok) throw parseRefusal(await readText(response, MAX_RESPONSE_BYTES), response.status);
+    }).catch((error) => Promise.reject(signal.aborted ? error : describeFetchError(error)));
+    if (!response.ok)
+      throw parseRefusal(await readText(response, signal, MAX_RESPONSE_BYTES), response.status);
     return response;
   }
 
-  async fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
+  async fetchJson<T>(path: string, options: Omit<FetchOptions, "maxBytes"> = {}): Promise<T> {
+    return JSON.parse(await this.fetchText(path, options));
+  }
+
+  async fetchText(path: string, options: FetchOptions): Promise<string> {
     const { body, maxBytes = MAX_RESPONSE_BYTES, timeoutMs = this.#timing.requestTimeoutMs } = options;
     const attempt = new Attempt(options.signal);
     const startTimeout = () => attempt.startTimeout(timeoutMs, "no response");
     try {
       startTimeout();
       const response = await this.#sendRequest(path, attempt.signal, body);
-      return JSON.parse(await readText(response, maxBytes, startTimeout));
+      return await readText(response, attempt.signal, maxBytes, startTimeout);
     } finally {
       attempt.close();
     }
@@ -127,7 +168,8 @@ export class Endpoint {
     let [buffer, name, data] = ["", "", ""];
     try {
       attempt.startTimeout(this.#timing.streamOpenTimeoutMs, "no response");
-      for await (const chunk of readChunks(await this.#sendRequest(path, attempt.signal))) {
+      const response = await this.#sendRequest(path, attempt.signal);
+      for await (const chunk of readChunks(response, attempt.signal)) {
         attempt.stopTimeout();
         const [lines, events] = [(buffer + chunk).split(/\r?\n/), [] as T[]];
         let refusal: ApiError | undefined;

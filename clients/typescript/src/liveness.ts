@@ -11,9 +11,9 @@ const FIRST_CANDIDATE_COUNT = 4;
 const MAX_CANDIDATE_COUNT = 36;
 
 /** Orders by index: the first few, then the powers of two, because neighbours in a list tend to fail together. */
-function selectCandidates(endpoints: Endpoint[]): Endpoint[] {
+export function orderCandidates(endpoints: Endpoint[]): Endpoint[] {
   const first = endpoints.filter((_, index) => index < FIRST_CANDIDATE_COUNT || (index & (index - 1)) === 0);
-  return [...new Set([...first, ...endpoints])].slice(0, MAX_CANDIDATE_COUNT);
+  return [...new Set([...first, ...endpoints])];
 }
 
 /** Keeps at most one probe of an endpoint outstanding, for as long as a request waits for it. */
@@ -86,9 +86,9 @@ export class Liveness {
     await sleep(candidates.length > 0 ? delayMs : Infinity, signal);
     for (let intervalMs = this.probeDelayMs; ; intervalMs *= 2) {
       // One signal for each candidate, because Node.js warns of a leak at more than 10 listeners.
-      const rounds = selectCandidates(candidates).map(
-        (candidate) => [candidate, new AbortController()] as const,
-      );
+      const rounds = orderCandidates(candidates)
+        .slice(0, MAX_CANDIDATE_COUNT)
+        .map((candidate) => [candidate, new AbortController()] as const);
       const abortRounds = () => {
         for (const [, controller] of rounds) controller.abort();
       };

@@ -3,11 +3,18 @@
 // A block may hold a transaction only if `slot_time <= expires_at_ms <= slot_time + 125 s`, and slots strictly
 // increase. So the blocks of that window, and one later header, decide. A 404 or an `expired` decides nothing.
 
-import { Attempt } from "./attempt.js";
+import { Attempt, sleep } from "./attempt.js";
 import { buildAuditPath, computeBlockHash } from "./encoding.js";
 import { combineErrors, type Served } from "./endpoints.js";
 import { ApiError, type Endpoint, getErrorCode } from "./http.js";
-import { type Block, MAX_BLOCK_RESPONSE_BYTES, type Reader } from "./reader.js";
+import { orderCandidates } from "./liveness.js";
+import {
+  type Block,
+  checkBlock,
+  MAX_BLOCK_RESPONSE_BYTES,
+  type Reader,
+  type UnverifiedBlock,
+} from "./reader.js";
 import type { Finality, Header, Level, Outcome, Status } from "./types.js";
 
 const MAX_BLOCK_EXPIRY_MS = 125_000;
@@ -15,6 +22,15 @@ const MAX_BLOCK_EXPIRY_MS = 125_000;
 const MAX_CONCURRENT_REQUESTS = 10;
 /** The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON. */
 const BATCH_BYTES = 2 << 20;
+
+/** Returns undefined unless `candidate` is the block with `blockHash`. */
+function checkCandidate(candidate: UnverifiedBlock | undefined, blockHash: string): Block | undefined {
+  try {
+    return candidate && computeBlockHash(candidate.header) === blockHash ? checkBlock(candidate) : undefined;
+  } catch {
+    return undefined;
+  }
+}
 
 export class OutcomeSearch {
   constructor(
@@ -27,9 +43,15 @@ export class OutcomeSearch {
 
   async getOutcome(): Promise<Served<Outcome>> {
     const { reader, id, level, signal } = this;
-    const endpoint = reader.endpoints.getPreferred();
-    const proof = await reader.fetchProof(endpoint, id, level, signal).catch(() => undefined);
-    if (proof) return { value: { ...proof, outcome: "included" }, endpoint: endpoint.url };
+    // The lookup only saves the search, so the first refusal ends it.
+    const fetchProof = (endpoint: Endpoint, signal: AbortSignal) =>
+      reader.fetchProof(endpoint, id, level, signal).catch((error) => {
+        if (!(error instanceof ApiError)) throw error;
+      });
+    const lookup = await reader.endpoints
+      .requestAny(fetchProof, { timeoutMs: reader.timing.requestTimeoutMs, signal })
+      .catch(() => undefined);
+    if (lookup?.value) return { value: { ...lookup.value, outcome: "included" }, endpoint: lookup.endpoint };
     return this.#searchWindow(await this.#findHighestHeader());
   }
 
@@ -78,28 +100,40 @@ export class OutcomeSearch {
 
   /**
    * Returns a verified header past the expiry, or else the highest that any endpoint has. Once one endpoint has
-   * answered, the others get half a request timeout to do better.
+   * answered, the others get half a request timeout to do better. A silent endpoint holds up no other.
    */
   async #findHighestHeader(): Promise<Served<Header>> {
     const { endpoints, timing } = this.reader;
     const [attempt, errors] = [new Attempt(this.signal), new Map<Endpoint, unknown>()];
-    const remaining = endpoints.listInOrder().values();
+    const remaining = orderCandidates(endpoints.listInOrder()).values();
+    // One signal for each request, because Node.js warns of a leak at more than 10 listeners.
+    const [controllers, requests]: [AbortController[], Promise<void>[]] = [[], []];
+    attempt.signal.addEventListener("abort", () => {
+      for (const controller of controllers) controller.abort(attempt.signal.reason);
+    });
     let highest: Served<Header> | undefined;
+    const askEndpoint = async (endpoint: Endpoint, controller: AbortController) => {
+      try {
+        const { header } = await this.#fetchTip(endpoint, controller.signal);
+        if (!highest) attempt.startTimeout(timing.requestTimeoutMs / 2, "no response");
+        if (header.height > (highest?.value.height ?? 0)) highest = { value: header, endpoint: endpoint.url };
+        if (this.#isPastExpiry(header)) attempt.close();
+      } catch (error) {
+        errors.set(endpoint, error);
+      }
+      controller.abort();
+    };
     const runWorker = async () => {
       for (const endpoint of remaining) {
         if (attempt.signal.aborted) return;
-        try {
-          const { header } = await this.#fetchTip(endpoint, attempt.signal);
-          if (!highest) attempt.startTimeout(timing.requestTimeoutMs / 2, "no response");
-          if (header.height > (highest?.value.height ?? 0))
-            highest = { value: header, endpoint: endpoint.url };
-          if (this.#isPastExpiry(header)) attempt.close();
-        } catch (error) {
-          errors.set(endpoint, error);
-        }
+        const controller = new AbortController();
+        controllers.push(controller);
+        requests.push(askEndpoint(endpoint, controller));
+        await sleep(timing.probeDelayMs, controller.signal).catch(() => {});
       }
     };
     await Promise.all(Array.from({ length: MAX_CONCURRENT_REQUESTS }, runWorker));
+    await Promise.all(requests);
     attempt.close();
     this.signal?.throwIfAborted();
     if (!highest) throw combineErrors(errors);
@@ -150,10 +184,8 @@ export class OutcomeSearch {
         ),
       );
       let largestBytes = 1;
-      for (let block of candidates) {
-        if (!block || computeBlockHash(block.header) !== expectedHash) {
-          block = await this.#getBlock(height, expectedHash);
-        }
+      for (const candidate of candidates) {
+        const block = checkCandidate(candidate, expectedHash) ?? (await this.#getBlock(height, expectedHash));
         yield block;
         const bodyBytes = block.transactions.reduce((sum, { payload }) => sum + 12 + payload.length / 2, 0);
         largestBytes = Math.max(largestBytes, bodyBytes);

@@ -1,8 +1,15 @@
 // Verified reads from one endpoint.
 
-import { check, checkBody, computeBlockHash, normalizeHeader } from "./encoding.js";
+import {
+  check,
+  checkBody,
+  computeBlockHash,
+  normalizeFinality,
+  normalizeHeader,
+  normalizeProof,
+} from "./encoding.js";
 import { Endpoints, type FailoverListener } from "./endpoints.js";
-import { type Endpoint, type FetchOptions, MAX_RESPONSE_BYTES } from "./http.js";
+import { type Endpoint, type FetchOptions, MAX_RESPONSE_BYTES, raiseConnectTimeout } from "./http.js";
 import { computeTiming, type TimeoutOptions, type Timing } from "./timing.js";
 import type { Finality, Genesis, Header, Level, Transaction, TransactionProof } from "./types.js";
 import { Verifier } from "./verifier.js";
@@ -19,6 +26,29 @@ export interface Block {
   ids: string[];
 }
 
+/** A block as an endpoint has sent it. Its `header` is well-formed, and nothing is authenticated. */
+export type UnverifiedBlock = Omit<Block, "ids">;
+
+const TRANSACTION_FIELD = String.raw`\s*"(?:payload"\s*:\s*"[0-9a-fA-FxX]*"|expires_at_ms"\s*:\s*\d+)\s*`;
+const TRANSACTION_PATTERN = new RegExp(
+  String.raw`\{${TRANSACTION_FIELD},${TRANSACTION_FIELD}\}\s*,?\s*`,
+  "g",
+);
+
+/** Other JSON of a block's size can exhaust the heap, or block `JSON.parse` for minutes. */
+function parseBlock(text: string): UnverifiedBlock {
+  check(
+    text.replace(TRANSACTION_PATTERN, "").length <= MAX_RESPONSE_BYTES,
+    `a block has over ${MAX_RESPONSE_BYTES} bytes that are not transactions`,
+  );
+  return JSON.parse(text);
+}
+
+/** Checks the body, which takes seconds in a large block. So the caller authenticates the header first. */
+export function checkBlock({ header, transactions }: UnverifiedBlock): Block {
+  return { header, ...checkBody(transactions, header) };
+}
+
 export class Reader {
   readonly verifier: Verifier;
   readonly timing: Timing;
@@ -32,26 +62,28 @@ export class Reader {
     this.timing = computeTiming(genesis, options);
     this.endpoints = new Endpoints(urls, this.timing, options.onFailover);
     this.verifier = new Verifier(genesis);
+    raiseConnectTimeout(this.timing.connectTimeoutMs);
   }
 
   getSlotTimeMs({ slot }: Header): number {
     return this.genesis.genesis_time_ms + slot * this.genesis.block_interval_ms;
   }
 
-  async checkFinality(finality: Finality, level: Level): Promise<void> {
+  async checkFinality(finality: Finality, level: Level): Promise<Finality> {
     await this.verifier.loadKeys();
     this.verifier.verifyFinality(finality, level);
+    return normalizeFinality(finality);
   }
 
   async checkProof(proof: TransactionProof, id: string, level: Level): Promise<TransactionProof> {
     await this.verifier.loadKeys();
     this.verifier.verifyTransaction(proof, id, level);
-    return proof;
+    return normalizeProof(proof);
   }
 
   async fetchFinality(endpoint: Endpoint, height: number | "latest", level: Level, signal?: AbortSignal) {
-    const finality = await endpoint.fetchJson<Finality>(`/v1/finality/${height}?level=${level}`, { signal });
-    await this.checkFinality(finality, level);
+    const path = `/v1/finality/${height}?level=${level}`;
+    const finality = await this.checkFinality(await endpoint.fetchJson(path, { signal }), level);
     const actual = finality.header.height;
     check(height === "latest" || actual === height, `expected height ${height}, received height ${actual}`);
     return finality;
@@ -62,10 +94,10 @@ export class Reader {
     return this.checkProof(await endpoint.fetchJson(path, { signal }), id, level);
   }
 
-  /** Fetches a block that is consistent in itself. The caller must still authenticate its header. */
-  async fetchBlock(endpoint: Endpoint, height: number, options: FetchOptions): Promise<Block> {
-    const { header, transactions } = await endpoint.fetchJson<Block>(`/v1/blocks/${height}`, options);
-    return { header: normalizeHeader(header), ...checkBody(transactions, header) };
+  /** The caller must authenticate the header, and then call `checkBlock`. */
+  async fetchBlock(endpoint: Endpoint, height: number, options: FetchOptions): Promise<UnverifiedBlock> {
+    const { header, transactions } = parseBlock(await endpoint.fetchText(`/v1/blocks/${height}`, options));
+    return { header: normalizeHeader(header), transactions };
   }
 
   async fetchBlockByHash(endpoint: Endpoint, height: number, blockHash: string, signal: AbortSignal) {
@@ -74,12 +106,12 @@ export class Reader {
       computeBlockHash(block.header) === blockHash,
       `block ${height} does not have block_hash ${blockHash}`,
     );
-    return block;
+    return checkBlock(block);
   }
 
   async fetchTransactions(endpoint: Endpoint, header: Header, signal: AbortSignal): Promise<Transaction[]> {
     const options = { maxBytes: MAX_BLOCK_RESPONSE_BYTES, signal };
-    const block = await endpoint.fetchJson<Block>(`/v1/blocks/${header.height}`, options);
+    const block = parseBlock(await endpoint.fetchText(`/v1/blocks/${header.height}`, options));
     return checkBody(block.transactions, header).transactions;
   }
 }

@@ -1,7 +1,6 @@
 // Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
 
-import { TimeoutError } from "./attempt.js";
-import { computeTransactionId, normalizeHash } from "./encoding.js";
+import { computeTransactionId, decodeHex, normalizeHash } from "./encoding.js";
 import type { Served } from "./endpoints.js";
 import { ApiError, type Endpoint, getErrorCode } from "./http.js";
 import { OutcomeSearch } from "./outcome.js";
@@ -16,15 +15,12 @@ export class NeverIncludedError extends Error {
   }
 }
 
-/** Whether no endpoint is of this chain, or some reject the transaction itself and none may accept it later. */
+const MAX_PAYLOAD_BYTES = 65_536;
+const REJECTION_CODES: unknown[] = ["wrong_chain", "invalid_request", "too_large"];
+
+/** Whether every endpoint rejects the transaction itself. No rejection is verified, so fewer decide nothing. */
 function isPermanent(errors: unknown[]): boolean {
-  const candidates = errors.filter((error) => getErrorCode(error) !== "wrong_chain");
-  const codes = candidates
-    .filter((error) => error instanceof ApiError || error instanceof TimeoutError)
-    .map(getErrorCode);
-  const isRejected =
-    codes.length > 0 && codes.every((code) => code === "invalid_request" || code === "too_large");
-  return candidates.length === 0 || isRejected;
+  return errors.every((error) => REJECTION_CODES.includes(getErrorCode(error)));
 }
 
 /**
@@ -62,10 +58,15 @@ export async function submitTransaction(
   timeoutMs: number | undefined,
 ): Promise<Served<TransactionProof>> {
   const id = computeTransactionId(transaction);
+  const byteCount = decodeHex("payload", transaction.payload).length;
+  if (byteCount > MAX_PAYLOAD_BYTES)
+    throw new RangeError(
+      `too_large: the payload has ${byteCount} bytes, and the limit is ${MAX_PAYLOAD_BYTES}`,
+    );
   const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome>> => {
     try {
-      const proof = await postTransaction(reader, endpoint, transaction, level, signal);
-      await reader.checkProof(proof, id, level);
+      const answer = await postTransaction(reader, endpoint, transaction, level, signal);
+      const proof = await reader.checkProof(answer, id, level);
       return { value: { ...proof, outcome: "included" }, endpoint: endpoint.url };
     } catch (error) {
       // Validators forget an id soon after its expiry, but the blocks remain, and they are served without a quorum.

@@ -27,6 +27,8 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
     heartbeatTimeoutMs,
     requestTimeoutMs: requestTimeoutMs + extraConnectMs,
     probeDelayMs: (options.probeDelayMs ?? 300) + extraConnectMs,
+    /** For one address of a name that has several: a round trip, and a margin for the client's own link. */
+    connectTimeoutMs: 750 + 2 * extraDelayMs,
     streamOpenTimeoutMs: heartbeatTimeoutMs + extraConnectMs,
     maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
     /** The wait for finality at one endpoint. The cap leaves time for other endpoints before the expiry. */

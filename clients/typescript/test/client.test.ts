@@ -81,9 +81,13 @@ test("submit passes silent, refusing and lying endpoints", async (context) => {
 
 test("submit accepts no proof of another transaction", async (context) => {
   const rejection = serveJson({ error: { code: "too_large", message: "mock" } }, 400);
-  const { client, errors } = await startEndpoints(context, [serveJson(valid.transaction), rejection]);
-  await assert.rejects(client.submit(client.createTransaction("00")), /not for transaction.*too_large/);
-  assert.equal(errors.length, 2, "a rejected transaction is not retried");
+  let requestCount = 0;
+  const lieOnce: RequestListener = (...parameters) =>
+    (requestCount++ === 0 ? serveJson(valid.transaction) : rejection)(...parameters);
+  const { client, errors } = await startEndpoints(context, [lieOnce, rejection]);
+  await assert.rejects(client.submit(client.createTransaction("00")), /too_large/);
+  assert.match(errors.join(), /not for transaction.*too_large/);
+  assert.equal(errors.length, 3, "a transaction that every endpoint rejects is not retried");
 });
 
 test("a block body must match the verified header", async (context) => {

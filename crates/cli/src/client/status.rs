@@ -45,19 +45,20 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut responses = stream::iter(0..endpoints.get_count())
         .map(|index| async move { (endpoints.get_url(index), endpoints.get_endpoint_status(index).await) })
         .buffered(MAX_CONCURRENT_REQUESTS);
-    let mut failure_count = 0;
+    // The exit status must report a failed endpoint even if standard output is closed.
+    let (mut failure_count, mut printed) = (0, Ok(()));
     while let Some((url, response)) = responses.next().await {
         failure_count += usize::from(response.is_err());
-        match response {
+        printed = printed.and_then(|()| match response {
             Ok(status) => print_status(url, &status, arguments.json),
             Err(failure) if arguments.json => {
                 print_json(&json!({ "endpoint": url, "error": failure.to_string() }))
             }
             Err(failure) => print_line(format!("{url}  {failure}")),
-        }?;
+        });
     }
     ensure!(failure_count == 0, "{failure_count} of {} endpoints failed", endpoints.get_count());
-    Ok(())
+    printed
 }
 
 fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()> {

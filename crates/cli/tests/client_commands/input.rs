@@ -92,6 +92,8 @@ fn no_command_prints_the_password_of_a_url() {
     let (workspace, endpoints) = Workspace::start_cluster(&build_chain(1), behaviors);
     let [honest, refusing] =
         endpoints.each_ref().map(|endpoint| endpoint.url.replace("//", "//user:hunter2@"));
+    workspace.write_file("urls.json", json!({ "validators": [honest] }).to_string());
+    workspace.write_file("hosts.json", json!({ "validators": ["user:hunter2 x@127.0.0.1"] }).to_string());
     let connection = format!("--genesis genesis.json --endpoint {refusing},{honest} --log-level trace");
     for (arguments, code) in [
         (format!("status --all {connection}"), 1),
@@ -102,6 +104,11 @@ fn no_command_prints_the_password_of_a_url() {
         ("status --endpoint http://user:hunter2@127.0.0.1:99999".into(), 2),
         ("status --endpoint http://user:hunter2,x@127.0.0.1:99999".into(), 2),
         (format!("status {honest}"), 2),
+        (format!("status --log-level trace --endpoint {}", honest.replace("user", "andr%E9")), 0),
+        (format!("watch --level {}", honest.replace("@", "\"@")), 2),
+        (format!("watch --level {}", honest.replace("@", "\\@").replace("http://", "")), 2),
+        ("status --cluster urls.json".into(), 2),
+        ("status --cluster hosts.json".into(), 2),
         (format!("status --cluster {honest}"), 2),
         (format!("watch --genesis={honest} --endpoint {honest}"), 2),
     ] {

@@ -232,3 +232,15 @@ fn https_needs_a_trusted_certificate() {
     workspace.run_with_environment(&command, &[("SSL_CERT_FILE", "server.pem")]).expect_error(1, "http_418");
     assert_eq!(server_thread.join().unwrap(), [false, true]);
 }
+
+#[test]
+fn a_closed_pipe_does_not_hide_a_failed_endpoint() {
+    for (behavior, code) in [(Behavior::Refusing(429, "overloaded"), 1), (Behavior::Honest, 0)] {
+        let (workspace, _endpoints) = Workspace::start_cluster(&build_chain(1), [Behavior::Honest, behavior]);
+        for arguments in ["status --cluster . --all", "status --cluster . --all --json"] {
+            let (_, writer) = std::io::pipe().unwrap();
+            let output = workspace.build_command(arguments).stdout(writer).output().unwrap();
+            assert_eq!(output.status.code(), Some(code), "{output:?}");
+        }
+    }
+}

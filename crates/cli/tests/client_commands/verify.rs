@@ -77,3 +77,15 @@ fn verify_reads_windows_files_and_names_bad_input() {
     workspace.run_command("verify --genesis genesis.json proof.json").expect_error(2, "invalid JSON");
     workspace.run_command("verify --genesis genesis.json missing.json").expect_error(2, "missing.json");
 }
+
+#[test]
+fn the_genesis_requires_the_preliminary_certificate_at_every_level() {
+    let chain = tiercert_client::testing::build_chain(1);
+    let workspace = Workspace::new(&serde_json::json!(chain.keys.genesis));
+    for level in [tiercert_client::Level::Full, tiercert_client::Level::Saved] {
+        let mut proof = serde_json::json!(chain.get_finality(1, level));
+        workspace.verify_proof(&proof, "").expect_code(0);
+        proof.as_object_mut().unwrap().remove("preliminary");
+        workspace.verify_proof(&proof, "").expect_error(1, "preliminary");
+    }
+}

@@ -1,12 +1,17 @@
 //! Block bodies, checked against their headers.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use serde::Deserialize;
 use tiercert_types::{Finality, Hash, Header, MAX_BLOCK_BYTES, Transaction, TransactionProof, merkle};
+use tokio::time::Instant;
 
 use super::{
     Client, Error, Failure, Served,
+    endpoints::RetryPolicy,
     transport::{MAX_RESPONSE_BYTES, fetch_large_json},
 };
 use crate::Height;
@@ -53,17 +58,21 @@ impl VerifiedBlock {
 impl Client {
     /// Returns the block of `finality`, which the caller has obtained from this client or verified itself.
     pub async fn get_block(&self, finality: &Finality) -> Result<Served<VerifiedBlock>, Error> {
-        self.get_block_by_hash(finality.header.height, &finality.block_hash).await
+        self.get_block_by_hash(finality.header.height, &finality.block_hash, &|_| false).await
     }
 
+    /// Whatever `retry_policy` returns, an endpoint that has failed is asked again while another is still silent.
     pub(super) async fn get_block_by_hash(
         &self,
         height: Height,
         block_hash: &Hash,
+        retry_policy: RetryPolicy<'_>,
     ) -> Result<Served<VerifiedBlock>, Error> {
-        let has_progress = &AtomicBool::new(false);
-        self.endpoints
-            .request_with_hedging(self.get_options().hedge_delay, has_progress, |index| async move {
+        let (has_progress, hedge_delay) = (&AtomicBool::new(false), self.get_options().hedge_delay);
+        let Served { value: (block, download_time), endpoint_index } = self
+            .endpoints
+            .request_with_hedging(hedge_delay, has_progress, Some(retry_policy), |index| async move {
+                let start = Instant::now();
                 let report_progress = || has_progress.store(true, Ordering::Relaxed);
                 let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES, report_progress).await?;
                 if block.header.compute_hash() != *block_hash {
@@ -71,9 +80,16 @@ impl Client {
                         "block {height} does not have block_hash {block_hash}"
                     )));
                 }
-                Ok(block)
+                Ok((block, start.elapsed()))
             })
-            .await
+            .await?;
+        // A caller that reads every block would fall behind the chain at this endpoint.
+        let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
+        if download_time > interval.max(self.endpoints.get_probe_delay()) {
+            let next_index = (endpoint_index + 1) % self.endpoints.get_count();
+            self.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
+        }
+        Ok(Served { value: block, endpoint_index })
     }
 
     /// Fetches a block that is consistent in itself. The caller must still authenticate its header.

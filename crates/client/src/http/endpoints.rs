@@ -1,7 +1,7 @@
 //! A list of endpoints, and the failover rule of single requests.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -9,16 +9,36 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tiercert_types::Status;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     EndpointError, Error, Failure, Options,
     timing::Timing,
     transport::{Endpoint, Pools, fetch_json},
 };
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns whether to retry. It is called after each failure, with the latest failure of each endpoint that has one.
+pub(super) type RetryPolicy<'a> = &'a (dyn Fn(&[EndpointError]) -> bool + Sync);
+
+/// When an endpoint that has failed may be asked again.
+struct Backoff {
+    delay: Duration,
+    retry_time: Instant,
+}
+
+impl Backoff {
+    fn new(previous: Option<&Self>) -> Self {
+        let delay = previous.map_or(FIRST_RETRY_DELAY, |previous| MAX_RETRY_DELAY.min(2 * previous.delay));
+        Self { delay, retry_time: Instant::now() + delay }
+    }
+}
 
 /// A value, with the index of the endpoint that served it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,29 +114,46 @@ impl Endpoints {
         &self,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
-        self.request_with_hedging(self.options.hedge_delay, &AtomicBool::new(false), request).await
+        self.request_with_hedging(self.options.hedge_delay, &AtomicBool::new(false), None, request).await
     }
 
     /// Like [`Self::request_any`]. An attempt that sets `has_progress` postpones the next hedge, so that the
     /// downloads of a large block do not compete for the client's link.
+    ///
+    /// With a `retry_policy`, an endpoint that has failed returns to the end of the queue, so that no retry waits
+    /// for a frozen one. No attempt starts while every endpoint has failed and the policy declines.
     pub(super) async fn request_with_hedging<T, F: Future<Output = Result<T, Failure>>>(
         &self,
-        mut hedge_delay: Duration,
+        first_hedge_delay: Duration,
         has_progress: &AtomicBool,
+        retry_policy: Option<RetryPolicy<'_>>,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
-        let (first_index, endpoint_count) = (self.preferred_index.load(Ordering::Relaxed), self.list.len());
-        let mut remaining: VecDeque<_> = (first_index + 1..endpoint_count).chain(0..first_index).collect();
-        let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
-        let (mut next_index, mut latest_index) = (Some(first_index), first_index);
-        let probe_delay = self.options.probe_delay.saturating_add(self.timing.extra_connect);
-        while errors.len() < endpoint_count {
-            if let Some(index) = next_index.take() {
+        let mut remaining: VecDeque<_> = self.iter_indices().collect();
+        let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::<EndpointError>::new());
+        let mut backoffs = HashMap::<usize, Backoff>::new();
+        let (mut next_index, mut latest_index) = (Some(remaining[0]), remaining[0]);
+        let (mut hedge_delay, probe_delay) = (first_hedge_delay, self.get_probe_delay());
+        let (mut start, mut can_start) = (Instant::now(), true);
+        loop {
+            if let Some(index) = next_index.take().filter(|_| can_start) {
+                let retry_time = backoffs.get(&index).map(|backoff| backoff.retry_time);
+                if let Some(retry_time) = retry_time {
+                    (start, hedge_delay) = (start.max(retry_time), first_hedge_delay);
+                }
                 let attempt = request(index);
-                attempts.push(async move { (index, attempt.await) });
+                attempts.push(async move {
+                    OptionFuture::from(retry_time.map(sleep_until)).await;
+                    (index, attempt.await)
+                });
                 remaining.retain(|&other| other != index);
                 latest_index = index;
             }
+            if attempts.is_empty() {
+                return Err(Error::Endpoints(errors));
+            }
+            let add_backoff = |delay: Duration| delay.saturating_add(start - Instant::now());
+            let substitute_delay = add_backoff(probe_delay);
             next_index = tokio::select! {
                 biased;
                 Some((endpoint_index, result)) = attempts.next() => match result {
@@ -125,12 +162,18 @@ impl Endpoints {
                         return Ok(Served { value, endpoint_index });
                     }
                     Err(failure) => {
+                        errors.retain(|error| error.endpoint_index != endpoint_index);
                         errors.push(self.create_error(endpoint_index, failure));
+                        if let Some(should_retry) = retry_policy {
+                            can_start = should_retry(&errors) || errors.len() < self.list.len();
+                            backoffs.insert(endpoint_index, Backoff::new(backoffs.get(&endpoint_index)));
+                            remaining.push_back(endpoint_index);
+                        }
                         remaining.front().copied()
                     }
                 },
-                index = self.find_substitute(latest_index, remaining.iter().copied(), probe_delay) => Some(index),
-                () = tokio::time::sleep(hedge_delay) => {
+                index = self.find_substitute(latest_index, remaining.iter().copied(), substitute_delay), if can_start => Some(index),
+                () = sleep(add_backoff(hedge_delay)), if can_start => {
                     if has_progress.swap(false, Ordering::Relaxed) {
                         continue;
                     }
@@ -139,7 +182,17 @@ impl Endpoints {
                 }
             };
         }
-        Err(Error::Endpoints(errors))
+    }
+
+    /// Returns every index, the preferred one first.
+    pub(super) fn iter_indices(&self) -> impl Iterator<Item = usize> + use<> {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        (first_index..self.list.len()).chain(0..first_index)
+    }
+
+    /// The time after which an unanswered request is suspicious.
+    pub(super) fn get_probe_delay(&self) -> Duration {
+        self.options.probe_delay.saturating_add(self.timing.extra_connect)
     }
 
     pub(super) fn create_error(&self, endpoint_index: usize, failure: Failure) -> EndpointError {

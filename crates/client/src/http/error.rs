@@ -97,7 +97,7 @@ pub enum Error {
     /// The most recent failure of each endpoint.
     #[error("every endpoint failed{}", format_errors(.0))]
     Endpoints(Vec<EndpointError>),
-    /// The timeout of the whole operation passed. It holds the failures of the last complete pass.
+    /// The timeout of the whole operation passed. It holds the most recent failure of each endpoint.
     #[error("no verified proof within the timeout{}", format_errors(.0))]
     Timeout(Vec<EndpointError>),
     /// Verified: no block holds the transaction, and none ever will. It is safe to submit it with a new expiry.

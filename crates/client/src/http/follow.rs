@@ -17,7 +17,7 @@ use futures::{
 use tiercert_types::{Finality, Hash, Level, Slot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream};
+use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream, lag::LagMonitor};
 use crate::Height;
 
 /// The pause after every endpoint has failed in turn.
@@ -88,10 +88,15 @@ impl Client {
             stream: None,
             endpoint_ahead: None,
             failure_count: 0,
+            lag_monitor: LagMonitor::new(self.clone(), level),
         };
         Follower(
             stream::unfold(cursor, |mut cursor| async { Some((cursor.advance().await, cursor)) }).boxed(),
         )
+    }
+
+    pub(super) fn get_stall_grace_period(&self) -> Duration {
+        STALL_GRACE_PERIOD + 2 * self.endpoints.timing.extra_delay
     }
 }
 
@@ -107,6 +112,7 @@ struct Cursor {
     endpoint_ahead: Option<(usize, Instant)>,
     /// Failures since the last delivered object.
     failure_count: usize,
+    lag_monitor: LagMonitor,
 }
 
 impl Cursor {
@@ -115,7 +121,7 @@ impl Cursor {
         if self.failure_count > 0 && self.failure_count.is_multiple_of(endpoint_count) {
             sleep(RECONNECT_DELAY).await;
         }
-        let mut stream = self.stream.take();
+        let (mut stream, start) = (self.stream.take(), Instant::now());
         if let Some((index, deadline)) = self.endpoint_ahead.take() {
             let height = self.next_height.map(|height| height - 1);
             if !matches!(timeout_at(deadline, self.read_finality(&mut stream, height)).await, Ok(Ok(_))) {
@@ -125,18 +131,20 @@ impl Cursor {
         let (result, endpoint_index) = tokio::select! {
             biased;
             result = self.read_finality(&mut stream, self.next_height) => (result, self.endpoint_index),
-            (finality, index) = self.probe_endpoints() => (Ok(finality), index),
+            (finality, index) = self.probe_endpoints() => (Ok((finality, Instant::now())), index),
+            index = self.lag_monitor.find_endpoint_ahead(self.next_height) => return Ok(self.fail_over(Failure::Stalled, index)),
             index = self.find_substitute() => return Ok(self.fail_over(Failure::Timeout, index)),
         };
-        let finality = match result {
-            Ok(finality) => finality,
+        let (finality, arrival_time) = match result {
+            Ok(delivery) => delivery,
             Err(failure) => return Ok(self.fail_over(failure, (self.endpoint_index + 1) % endpoint_count)),
         };
         self.accept_finality(&finality)?;
+        self.lag_monitor.record_delivery(&finality.header, arrival_time - start, self.iter_other_indices());
         self.stream = stream;
         if endpoint_index != self.endpoint_index {
-            let grace_period = STALL_GRACE_PERIOD + 2 * self.client.endpoints.timing.extra_delay;
-            self.endpoint_ahead = Some((endpoint_index, Instant::now() + grace_period));
+            self.endpoint_ahead =
+                Some((endpoint_index, Instant::now() + self.client.get_stall_grace_period()));
         }
         Ok(FollowEvent::Finality(Box::new(Served { value: finality, endpoint_index })))
     }
@@ -146,15 +154,16 @@ impl Cursor {
         self.endpoint_index = next_index;
         self.client.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
         self.failure_count += 1;
+        self.lag_monitor.reset();
         FollowEvent::Failover(error)
     }
 
-    /// Reads the object at `height`, after opening `stream` if necessary. Cancel-safe.
+    /// Returns the object at `height` and the time of its arrival, after opening `stream` if necessary. Cancel-safe.
     async fn read_finality(
         &self,
         stream: &mut Option<EventStream>,
         height: Option<Height>,
-    ) -> Result<Finality, Failure> {
+    ) -> Result<(Finality, Instant), Failure> {
         let stream = match stream {
             Some(stream) => stream,
             None => {
@@ -165,8 +174,8 @@ impl Cursor {
                 stream.insert(EventStream::open(request, self.get_open_timeout(), heartbeat_timeout).await?)
             }
         };
-        let finality = stream.read_finality().await?;
-        self.client.check_finality(finality, height, self.level)
+        let (finality, arrival_time) = (stream.read_finality().await?, Instant::now());
+        Ok((self.client.check_finality(finality, height, self.level)?, arrival_time))
     }
 
     fn get_open_timeout(&self) -> Duration {

@@ -22,11 +22,11 @@ const FIRST_CANDIDATE_COUNT: usize = 4;
 const MAX_CANDIDATE_COUNT: usize = 36;
 
 /// Orders by index: the first few, then the powers of two, because neighbours in a list tend to fail together.
-fn select_candidates(indices: impl Iterator<Item = usize>) -> Vec<usize> {
+pub(super) fn order_candidates(indices: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
     let (first, rest): (Vec<_>, Vec<_>) = indices
         .enumerate()
         .partition(|(position, _)| *position < FIRST_CANDIDATE_COUNT || position.is_power_of_two());
-    first.into_iter().chain(rest).map(|(_, index)| index).take(MAX_CANDIDATE_COUNT).collect()
+    first.into_iter().chain(rest).map(|(_, index)| index)
 }
 
 /// Allows the next probe, also if the runtime of this one shuts down.
@@ -75,14 +75,15 @@ impl Endpoints {
         let state = *liveness.borrow();
         let start = state.silent_since.unwrap_or_else(Instant::now);
         sleep(period.saturating_add(state.response_time).saturating_sub(start.elapsed())).await;
-        let probes =
-            select_candidates(candidates).into_iter().enumerate().map(|(position, index)| async move {
+        let probes = order_candidates(candidates).take(MAX_CANDIDATE_COUNT).enumerate().map(
+            |(position, index)| async move {
                 let round =
                     (position / FIRST_CANDIDATE_COUNT).checked_ilog(3).map_or(0, |exponent| exponent + 1);
                 sleep(period.saturating_mul(round)).await;
                 sleep_until(start + 2 * self.wait_for_answer(index).await).await;
                 index
-            });
+            },
+        );
         let mut probes: FuturesUnordered<_> = probes.collect();
         let substitute = probes.next().await.expect("candidates is not empty");
         liveness.send_if_modified(|liveness| !std::mem::replace(&mut liveness.is_suspected, true));

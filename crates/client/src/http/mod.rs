@@ -6,6 +6,7 @@ mod endpoints;
 mod error;
 mod event_stream;
 mod follow;
+mod lag;
 mod liveness;
 mod options;
 mod outcome;

@@ -3,20 +3,29 @@
 //! A block may hold a transaction only if `slot_time <= expires_at_ms <= slot_time + 125 s`, and slots
 //! strictly increase. So the blocks of that window, and one later header, decide. A 404 decides nothing.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{FusedFuture, join_all},
+    stream::FuturesUnordered,
+};
 use serde::Serialize;
 use tiercert_types::{Finality, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, Transaction, TransactionProof};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 
-use super::{Client, Error, Failure, MAX_BLOCK_JSON_BYTES, Served, VerifiedBlock};
+use super::{
+    Client, EndpointError, Error, Failure, MAX_BLOCK_JSON_BYTES, Served, VerifiedBlock,
+    liveness::order_candidates,
+};
 use crate::Height;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON.
 const BATCH_BYTES: usize = 2 << 20;
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
@@ -37,9 +46,24 @@ impl Client {
     /// `expires_at_ms` must be the expiry that `id` was computed from. Another value selects the wrong window.
     pub async fn get_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
         let lookup = timeout(self.get_options().hedge_delay.saturating_mul(2), self.get_proof(id, level));
-        if let Ok(Ok(proof)) = lookup.await {
-            return Ok(Outcome::Included { proof: Box::new(proof.value) });
+        let lookup = lookup.map(|result| Some(Outcome::Included { proof: result.ok()?.ok()?.value.into() }));
+        let mut lookup = pin!(lookup.fuse());
+        if let Ok(Some(outcome)) = timeout(self.endpoints.get_probe_delay(), &mut lookup).await {
+            return Ok(outcome);
         }
+        // The lookup may be waiting for a frozen endpoint, after the 404 of all others.
+        let result = tokio::select! {
+            biased;
+            Some(outcome) = &mut lookup => return Ok(outcome),
+            result = self.search_outcome(id, expires_at_ms, level) => result,
+        };
+        match result {
+            Err(error) if !lookup.is_terminated() => lookup.await.ok_or(error),
+            result => result,
+        }
+    }
+
+    async fn search_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
         let highest = self.find_highest_header(expires_at_ms, level).await?;
         let height = highest.height;
         match self.search_window(id, expires_at_ms, level, highest).await {
@@ -98,22 +122,39 @@ impl Client {
 
     /// The time within which an endpoint that is up answers a small request.
     fn get_grace_period(&self) -> Duration {
-        self.get_options().hedge_delay + self.endpoints.timing.extra_connect
+        self.get_options().hedge_delay.saturating_add(self.endpoints.timing.extra_connect)
     }
 
     /// Returns a verified header later than `time_ms`, or else the highest that any endpoint has. Once one
-    /// endpoint has answered, the others get the grace period to do better.
+    /// endpoint has answered, the others get the grace period to do better. A silent endpoint holds up no other.
     async fn find_highest_header(&self, time_ms: u64, level: Level) -> Result<Header, Error> {
-        let mut answers = stream::iter(0..self.endpoints.get_count())
-            .map(|index| async move { (index, self.fetch_tip(index, level).await) })
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let mut remaining = order_candidates(self.endpoints.iter_indices()).peekable();
+        // A request counts against the concurrency until it ends, or until its probe delay has passed.
+        let slots = &Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        let mut answers = FuturesUnordered::new();
         let (mut headers, mut errors) = (Vec::new(), Vec::new());
-        let mut deadline = Instant::now() + Duration::from_secs(u32::MAX.into());
-        while let Ok(Some((index, answer))) = timeout_at(deadline, answers.next()).await {
+        let mut deadline = pin!(sleep(Duration::MAX));
+        while remaining.peek().is_some() || !answers.is_empty() {
+            let (index, answer) = tokio::select! {
+                biased;
+                Some(answer) = answers.next() => answer,
+                () = &mut deadline => break,
+                slot = slots.acquire(), if remaining.peek().is_some() => {
+                    answers.extend(remaining.next().map(|index| async move {
+                        let mut request = pin!(self.fetch_tip(index, level));
+                        let answer = timeout(self.endpoints.get_probe_delay(), &mut request).await;
+                        drop(slot);
+                        (index, if let Ok(answer) = answer { answer } else { request.await })
+                    }));
+                    continue;
+                }
+            };
             match answer {
                 Ok(Finality { header, .. }) if self.get_slot_time_ms(&header) > time_ms => return Ok(header),
                 Ok(Finality { header, .. }) => {
-                    deadline = deadline.min(Instant::now() + self.get_grace_period());
+                    if headers.is_empty() {
+                        deadline.set(sleep(self.get_grace_period()));
+                    }
                     headers.push(header);
                 }
                 Err(failure) => errors.push(self.endpoints.create_error(index, failure)),
@@ -198,15 +239,11 @@ impl Client {
         block_hash: &Hash,
     ) -> Result<VerifiedBlock, Error> {
         let start = Instant::now();
-        loop {
-            match self.get_block_by_hash(height, block_hash).await {
-                Err(Error::Endpoints(errors))
-                    if errors.iter().any(|error| error.failure.get_code() == Some("overloaded"))
-                        && start.elapsed() < self.endpoints.get_request_timeout() => {}
-                result => return Ok(result?.value),
-            }
-            sleep(OVERLOAD_RETRY_DELAY).await;
-        }
+        let should_retry = |errors: &[EndpointError]| {
+            errors.iter().any(|error| error.failure.get_code() == Some("overloaded"))
+                && start.elapsed() < self.endpoints.get_request_timeout()
+        };
+        Ok(self.get_block_by_hash(height, block_hash, &should_retry).await?.value)
     }
 
     /// Asks the preferred endpoint for `block_count` blocks from `height` downwards, unauthenticated. They share

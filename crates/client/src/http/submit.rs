@@ -14,15 +14,13 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Client, EndpointError, Error, Failure, Served, transport::fetch_json};
-
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+use super::{Client, EndpointError, Error, Failure, Served, endpoints::RetryPolicy, transport::fetch_json};
 
 /// Returns a transaction that expires `lifetime` from now. Validators accept at most 120 s.
 pub fn create_transaction(payload: impl Into<Bytes>, lifetime: Duration) -> Transaction {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Transaction { payload: payload.into(), expires_at_ms: now.saturating_add(lifetime).as_millis() as u64 }
+    let expires_at_ms = now.saturating_add(lifetime).as_millis().try_into().unwrap_or(u64::MAX);
+    Transaction { payload: payload.into(), expires_at_ms }
 }
 
 fn compute_checked_id(transaction: &Transaction) -> Result<Hash, Error> {
@@ -32,17 +30,10 @@ fn compute_checked_id(transaction: &Transaction) -> Result<Hash, Error> {
     }
 }
 
-/// Whether no endpoint is of this chain, or some reject the transaction itself and none may accept it later.
-fn is_permanent(errors: &[EndpointError]) -> bool {
-    let failures = errors.iter().map(|error| &error.failure);
-    let candidates: Vec<_> = failures.filter(|failure| failure.get_code() != Some("wrong_chain")).collect();
-    let is_rejection =
-        |failure: &Failure| matches!(failure.get_code(), Some("invalid_request" | "too_large"));
-    let is_transient = |failure: &Failure| {
-        matches!(failure, Failure::Timeout | Failure::Refused { .. }) && !is_rejection(failure)
-    };
-    candidates.is_empty()
-        || candidates.iter().copied().any(is_rejection) && !candidates.iter().copied().any(is_transient)
+/// Whether the endpoint claims that it will never accept the transaction. That is unverified, so it takes the
+/// rejections of all endpoints to end a submission.
+fn is_rejection(error: &EndpointError) -> bool {
+    matches!(error.failure.get_code(), Some("wrong_chain" | "invalid_request" | "too_large"))
 }
 
 /// Whether the blocks may decide what `failure` does not. Validators may forget an id soon after its expiry, but
@@ -96,7 +87,7 @@ impl Client {
         transaction: &Transaction,
         level: Level,
     ) -> Result<Served<TransactionProof>, Error> {
-        self.submit_to_each(transaction, level, |_| {}).await
+        self.submit_to_each(transaction, level, None, |_| {}).await
     }
 
     /// Returns the transaction's verified proof, however long ago it became final. Only
@@ -117,20 +108,12 @@ impl Client {
                 search_request.notify_one();
             }
         };
-        let submission_loop = async {
-            let mut retry_delay = FIRST_RETRY_DELAY;
-            loop {
-                match self.submit_to_each(transaction, level, report_failure).await {
-                    Err(Error::Endpoints(errors)) if !is_permanent(&errors) => {
-                        *submission_errors.lock() = errors
-                    }
-                    result => return result,
-                }
-                sleep(retry_delay).await;
-                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
-            }
+        let should_retry = |errors: &[EndpointError]| {
+            *submission_errors.lock() = errors.to_vec();
+            !errors.iter().all(is_rejection)
         };
-        // It runs beside the submissions, because one silent endpoint makes a pass last the whole timeout.
+        let submission_loop = self.submit_to_each(transaction, level, Some(&should_retry), report_failure);
+        // It runs beside the submissions, because a silent endpoint holds its attempt for the whole timeout.
         let search_loop = async {
             loop {
                 search_request.notified().await;
@@ -160,6 +143,7 @@ impl Client {
         &self,
         transaction: &Transaction,
         level: Level,
+        retry_policy: Option<RetryPolicy<'_>>,
         report_failure: impl Fn(&Failure),
     ) -> Result<Served<TransactionProof>, Error> {
         let (id, report_failure) = (&compute_checked_id(transaction)?, &report_failure);
@@ -168,7 +152,7 @@ impl Client {
         // Behind a backlog every submission is slow, and hedges for all would add to its cause.
         let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
-            .request_with_hedging(hedge_delay, &AtomicBool::new(false), |index| async move {
+            .request_with_hedging(hedge_delay, &AtomicBool::new(false), retry_policy, |index| async move {
                 let start = Instant::now();
                 let proof = self.post_transaction(index, transaction, Some(level)).await;
                 (proof.and_then(|proof| self.check_proof(proof, id, level)))

@@ -2,8 +2,14 @@
 
 use std::{collections::HashMap, net::IpAddr, pin::pin, time::Duration};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
-use reqwest::{RequestBuilder, Response, Url, redirect};
+use percent_encoding::percent_decode_str;
+use reqwest::{
+    RequestBuilder, Response, Url,
+    header::{AUTHORIZATION, HeaderMap, HeaderValue},
+    redirect,
+};
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Notify, watch},
@@ -89,11 +95,23 @@ fn redact_invalid_url(text: &str) -> String {
     }
 }
 
+/// Returns the basic authentication of `url`, if it has credentials.
+fn build_headers(url: &Url) -> HeaderMap {
+    if url.username().is_empty() && url.password().is_none() {
+        return HeaderMap::new();
+    }
+    let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+    let encoded = BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials)));
+    let mut value = HeaderValue::try_from(format!("Basic {encoded}")).expect("Base64 is visible ASCII");
+    value.set_sensitive(true);
+    HeaderMap::from_iter([(AUTHORIZATION, value)])
+}
+
 pub(super) struct Endpoint {
-    /// The base URL for requests, without a trailing slash.
-    base_url: String,
-    /// The base URL for messages, without credentials.
+    /// The base URL, without credentials or a trailing slash.
     pub(super) display_url: String,
+    /// The credentials. In a URL, they would reach the logs of the connection pool unless they are UTF-8.
+    headers: HeaderMap,
     pool: reqwest::Client,
     pub(super) liveness: watch::Sender<Liveness>,
 }
@@ -112,19 +130,20 @@ impl Endpoint {
         }
         let pool =
             pools.get_pool(&url, options).map_err(|error| create_error(Failure::from(error).to_string()))?;
-        let base_url = url.as_str().trim_end_matches('/').to_owned();
-        let liveness = pools.liveness_by_url.lock().entry(base_url.clone()).or_default().clone();
+        let headers = build_headers(&url);
         // Both calls succeed for every http or https URL.
         let _ = (url.set_username(""), url.set_password(None));
-        Ok(Self { base_url, display_url: url.as_str().trim_end_matches('/').to_owned(), pool, liveness })
+        let display_url = url.as_str().trim_end_matches('/').to_owned();
+        let liveness = pools.liveness_by_url.lock().entry(display_url.clone()).or_default().clone();
+        Ok(Self { display_url, headers, pool, liveness })
     }
 
     pub(super) fn get(&self, path: &str) -> RequestBuilder {
-        self.pool.get(format!("{}{path}", self.base_url))
+        self.pool.get(format!("{}{path}", self.display_url)).headers(self.headers.clone())
     }
 
     pub(super) fn post(&self, path: &str) -> RequestBuilder {
-        self.pool.post(format!("{}{path}", self.base_url))
+        self.pool.post(format!("{}{path}", self.display_url)).headers(self.headers.clone())
     }
 }
 

@@ -152,3 +152,15 @@ async fn reports_a_certified_fork_instead_of_following_it() {
     read_heights(&mut follower, 1..=1).await;
     assert!(matches!(follower.next_finality().await, Err(Error::ParentMismatch { height: 2, .. })));
 }
+
+#[tokio::test]
+async fn leaves_an_endpoint_that_falls_behind_within_the_grace_period_of_each_block() {
+    let (chain, behaviors) =
+        (build_chain(60), [Behavior::Slow(Duration::from_millis(200)), Behavior::Honest]);
+    let (_, endpoints) = start_endpoints(&chain, behaviors, get_options());
+    let genesis = Genesis { genesis_time_ms: 0, block_interval_ms: 100, ..(*chain.keys.genesis).clone() };
+    let options = Options { max_stream_lag: Duration::from_secs(1), ..get_options() };
+    let client = Client::new(genesis, endpoints.iter().map(|endpoint| &endpoint.url), options).unwrap();
+    let (failures, _) = read_heights(&mut client.follow(Level::Full, Start::Height(1)), 1..=60).await;
+    assert_eq!(failures.first(), Some(&Failure::Stalled));
+}

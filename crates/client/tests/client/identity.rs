@@ -6,6 +6,10 @@ use tiercert_client::{
     testing::{Behavior, MockChain, MockEndpoint, build_chain, build_transaction},
 };
 use tiercert_crypto::testing::TestChain;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpListener,
+};
 
 use crate::{LONG_TIMEOUT, SHORT_TIMEOUT, get_options, start_endpoints};
 
@@ -67,4 +71,50 @@ fn the_error_of_a_malformed_url_omits_its_password() {
         let Err(error) = Endpoints::new([url], get_options()) else { panic!("{url} is accepted") };
         assert!(!format!("{error} {error:?}").contains("hunter2"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn one_rejection_does_not_end_the_retries_at_an_endpoint_whose_answer_is_invalid() {
+    let behaviors = [Behavior::Refusing(400, "invalid_request"), Behavior::Endless];
+    let (client, endpoints) = start_endpoints(&build_chain(1), behaviors, get_options());
+    let submission = tokio::spawn(async move {
+        client.submit_and_wait(&build_transaction(1, 0), Level::Full, LONG_TIMEOUT).await
+    });
+    while endpoints[1].state.requests.lock().len() < 2 && !submission.is_finished() {
+        tokio::time::sleep(SHORT_TIMEOUT).await;
+    }
+    endpoints[1].set_behavior(Behavior::Honest);
+    assert_eq!(submission.await.unwrap().unwrap().endpoint_index, 1);
+}
+
+#[tokio::test]
+async fn one_rejection_does_not_end_the_retries_at_an_endpoint_that_resets_its_connections() {
+    let chain = build_chain(1);
+    let liar = MockEndpoint::start(&chain, Behavior::Refusing(400, "invalid_request"));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [liar.url.clone(), listener.local_addr().unwrap().to_string()];
+    let client = Client::new(chain.keys.genesis.clone(), urls, get_options()).unwrap();
+    let transaction = build_transaction(1, 0);
+    tokio::select! {
+        result = client.submit_and_wait(&transaction, Level::Full, LONG_TIMEOUT) => panic!("{result:?}"),
+        () = async { for _ in 0..3 { listener.accept().await.unwrap(); } } => {}
+    }
+}
+
+#[tokio::test]
+async fn credentials_are_sent_as_basic_authentication_of_their_bytes() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://andr%E9:hunter2%40@{}", listener.local_addr().unwrap());
+    let endpoints = Endpoints::new([url], get_options()).unwrap();
+    let read_authorization = async {
+        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+        while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+            if let Some(value) = line.strip_prefix("authorization: ") {
+                return Some(value.to_owned());
+            }
+        }
+        None
+    };
+    let (_, authorization) = tokio::join!(endpoints.get_status(), read_authorization);
+    assert_eq!(authorization.as_deref(), Some("Basic YW5kcuk6aHVudGVyMkA="));
 }

@@ -4,12 +4,12 @@ use std::{array, time::Duration};
 
 use futures::future::try_join_all;
 use tiercert_client::{
-    Level, Options, Start,
+    Level, Options, Outcome, Start,
     testing::{Behavior, MockEndpoint, build_chain, build_transaction},
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{LONG_TIMEOUT, get_options, start_endpoints};
+use crate::{LONG_TIMEOUT, SHORT_TIMEOUT, get_options, start_endpoints};
 
 fn get_probing_options() -> Options {
     Options { probe_delay: Options::default().probe_delay, ..get_options() }
@@ -57,4 +57,49 @@ async fn a_follower_skips_frozen_endpoints() {
     let served = timeout(LONG_TIMEOUT / 2, follower.next_finality()).await.unwrap().unwrap();
     assert_eq!((served.value.header.height, served.endpoint_index), (2, 19));
     assert_eq!(count_requests(&endpoints, "/v1/finality/stream"), 2);
+}
+
+#[tokio::test]
+async fn a_frozen_endpoint_delays_no_retry_of_a_submission() {
+    let behaviors = [Behavior::NoQuorum, Behavior::Silent];
+    let (client, endpoints) = start_endpoints(&build_chain(1), behaviors, get_probing_options());
+    let submission = tokio::spawn(async move {
+        client.submit_and_wait(&build_transaction(1, 0), Level::Full, LONG_TIMEOUT / 2).await
+    });
+    while count_requests(&endpoints[..1], "/v1/transactions") < 3 && !submission.is_finished() {
+        sleep(SHORT_TIMEOUT).await;
+    }
+    endpoints[0].set_behavior(Behavior::Honest);
+    assert_eq!(submission.await.unwrap().unwrap().endpoint_index, 0);
+    assert_eq!(count_requests(&endpoints[1..], "/v1/transactions"), 1);
+}
+
+#[tokio::test]
+async fn a_frozen_endpoint_delays_no_retry_of_a_block() {
+    let (chain, behaviors) = (build_chain(1), [Behavior::Overloaded, Behavior::Silent]);
+    let (client, _endpoints) = start_endpoints(&chain, behaviors, get_probing_options());
+    let finality = chain.get_finality(1, Level::Full);
+    timeout(LONG_TIMEOUT / 2, client.get_block(&finality)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn frozen_endpoints_do_not_hold_up_the_outcome() {
+    // The one endpoint that answers is beyond the first 16 in every order.
+    let behaviors: [_; 20] =
+        array::from_fn(|index| if index < 19 { Behavior::Silent } else { Behavior::HidingProofs });
+    let (client, _endpoints) = start_endpoints(&build_chain(4), behaviors, get_probing_options());
+    let (id, expires_at_ms) = (Default::default(), build_transaction(1, 0).expires_at_ms);
+    let outcome = timeout(LONG_TIMEOUT / 2, client.get_outcome(&id, expires_at_ms, Level::Full)).await;
+    assert_eq!(outcome.unwrap().unwrap(), Outcome::NeverIncluded { height: 4 });
+}
+
+#[tokio::test]
+async fn a_download_that_is_slower_than_the_chain_moves_the_next_one() {
+    let (chain, behaviors) =
+        (build_chain(1), [Behavior::Throttled(Duration::from_secs(2)), Behavior::Honest]);
+    let options = Options { probe_delay: Duration::from_millis(1800), ..get_options() };
+    let (client, _endpoints) = start_endpoints(&chain, behaviors, options);
+    let finality = chain.get_finality(1, Level::Full);
+    client.get_block(&finality).await.unwrap();
+    assert_eq!(client.get_block(&finality).await.unwrap().endpoint_index, 1);
 }

@@ -1,8 +1,11 @@
-use std::sync::{Arc, LazyLock};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use serde_json::json;
 use tiercert_client::{
-    Client, Error, Genesis, Header, Level, Outcome, Transaction,
+    Client, Error, Genesis, Header, Level, Options, Outcome, Start, Transaction, create_transaction,
     testing::{Behavior, GENESIS_TIME_MS, MockChain},
 };
 use tiercert_crypto::testing::TestChain;
@@ -148,4 +151,23 @@ async fn an_expired_that_no_certificate_supports_is_retried_and_causes_no_downlo
 async fn a_search_outlasts_an_overloaded_endpoint() {
     let (client, _endpoints) = start_endpoints(&CHAIN, [Behavior::Overloaded], get_options());
     assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+}
+
+#[tokio::test]
+async fn the_longest_durations_cause_no_overflow() {
+    let options = Options {
+        request_timeout: Duration::MAX,
+        hedge_delay: Duration::MAX,
+        probe_delay: Duration::MAX,
+        heartbeat_timeout: Duration::MAX,
+        max_stream_lag: Duration::MAX,
+        ..get_options()
+    };
+    let (client, [_, endpoint]) =
+        &start_endpoints(&CHAIN, [Behavior::Refusing(503, "syncing"), Behavior::Honest], options);
+    endpoint.set_tip_height(80);
+    assert_eq!(get_outcome(client, "absent").await.unwrap(), Outcome::Pending { height: 80 });
+    client.submit_and_wait(&build_transaction("earliest"), Level::Full, Duration::MAX).await.unwrap();
+    client.follow(Level::Full, Start::Latest).next_finality().await.unwrap();
+    assert_eq!(create_transaction("", Duration::MAX).expires_at_ms, u64::MAX);
 }

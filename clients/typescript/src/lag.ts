@@ -1,0 +1,72 @@
+// Detects a stream that keeps the client behind the chain, although no single block is late.
+//
+// A stream that is behind the schedule must gain more time on it than it makes the client wait, which takes twice the
+// chain's rate. Otherwise other endpoints are asked for their latest height. Only their certificate ends the stream,
+// so a slow chain or a wrong clock ends none.
+
+import { FrozenError } from "./endpoints.js";
+import type { Endpoint } from "./http.js";
+import type { Reader } from "./reader.js";
+import type { Finality, Header, Level } from "./types.js";
+
+/** The endpoints that one check asks. The next check asks the next ones. */
+const ENDPOINTS_PER_CHECK = 3;
+/** Where the client's own link is the limit, every endpoint is slow, and each failover costs a connection. */
+const MAX_BACKOFF_FACTOR = 16;
+
+export class LagMonitor {
+  /** The time spent waiting, less the time gained on the schedule. */
+  #deficitMs = 0;
+  #backoffFactor = 1;
+  #checkCount = 0;
+  /** The monotonic time of the last delivery, less the time of its slot. */
+  #offsetMs = Infinity;
+  #highest: { height: number; endpoint: Endpoint } | undefined;
+
+  constructor(
+    private readonly reader: Reader,
+    private readonly level: Level,
+  ) {}
+
+  /** Call it for each new stream. */
+  reset(): void {
+    [this.#deficitMs, this.#highest] = [0, undefined];
+  }
+
+  /** Accounts for a wait of `waitMs` that ended with `header`. Throws if one of `others` has proved to be far ahead. */
+  checkDelivery(header: Header, waitMs: number, others: Endpoint[], signal: AbortSignal): void {
+    const { genesis, timing } = this.reader;
+    const slotTimeMs = this.reader.getSlotTimeMs(header);
+    const offsetMs = performance.now() - slotTimeMs;
+    const gainMs = Math.max(0, this.#offsetMs - offsetMs);
+    this.#offsetMs = offsetMs;
+    this.#deficitMs = Math.max(0, this.#deficitMs + waitMs - gainMs);
+    if (Date.now() <= slotTimeMs + genesis.block_interval_ms + timing.maxStreamLagMs) {
+      [this.#deficitMs, this.#backoffFactor] = [0, 1];
+    }
+    const minHeight = header.height + 2 + Math.floor(timing.maxStreamLagMs / genesis.block_interval_ms);
+    if (this.#highest && this.#highest.height >= minHeight) {
+      const { height, endpoint } = this.#highest;
+      this.#backoffFactor = Math.min(2 * this.#backoffFactor, MAX_BACKOFF_FACTOR);
+      throw new FrozenError(
+        endpoint,
+        `at height ${header.height}, while ${endpoint.url} is at height ${height}`,
+      );
+    }
+    if (this.#deficitMs <= this.#backoffFactor * timing.maxStreamLagMs) return;
+    this.#deficitMs = 0;
+    for (let count = 0; count < Math.min(ENDPOINTS_PER_CHECK, others.length); count++) {
+      const endpoint = others[this.#checkCount++ % others.length] as Endpoint;
+      // An endpoint that fails is not ahead.
+      this.#fetchHeight(endpoint, minHeight, signal).catch(() => {});
+    }
+  }
+
+  async #fetchHeight(endpoint: Endpoint, minHeight: number, signal: AbortSignal): Promise<void> {
+    const options = { signal, timeoutMs: this.reader.timing.streamOpenTimeoutMs };
+    const finality = await endpoint.fetchJson<Finality>(`/v1/finality/latest?level=${this.level}`, options);
+    if (!(finality.header.height >= minHeight)) return;
+    const { height } = (await this.reader.checkFinality(finality, this.level)).header;
+    if (!signal.aborted && height > (this.#highest?.height ?? 0)) this.#highest = { height, endpoint };
+  }
+}

@@ -1,0 +1,274 @@
+// One frozen, slow or lying endpoint never stops, crashes or holds back the client while another is healthy.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { RequestListener, ServerResponse } from "node:http";
+import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
+import { type TestContext, test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { Client, computeTransactionId, type Finality, Verifier } from "../src/index.js";
+import { GENESIS_TIME_MS, MockChain, MockValidator } from "./support/chain.js";
+import { serveJson, serveRefusal, startEndpoints, startServer } from "./support/endpoints.js";
+import { provedTransaction, vectors } from "./support/fixtures.js";
+
+const { valid } = vectors;
+const TEST_OPTIONS = { timeout: 30_000 };
+const PROBING_OPTIONS = { probeDelayMs: undefined };
+const serveProof = serveJson(valid.transaction);
+const serveNothing: RequestListener = () => {};
+
+setFlagsFromString("--expose-gc");
+const collectGarbage: () => void = runInNewContext("gc");
+
+function formatEvent(value: unknown): string {
+  return `data: ${JSON.stringify(value)}\n\n`;
+}
+
+function serveText(text: string): RequestListener {
+  return (_, response) => response.write(text);
+}
+
+/** Serves the first `count` requests with `handler`, and all others with `laterHandler`. */
+function switchHandler(
+  count: number,
+  handler: RequestListener,
+  laterHandler: RequestListener,
+): RequestListener {
+  return (request, response) =>
+    (request.url === "/v1/status" ? serveJson({}) : count-- > 0 ? handler : laterHandler)(request, response);
+}
+
+function repeatUntilClose(response: ServerResponse, intervalMs: number, callback: () => void): void {
+  const timer = setInterval(callback, intervalMs);
+  response.on("close", () => clearInterval(timer));
+}
+
+function forceCollections(context: TestContext): void {
+  const timer = setInterval(collectGarbage, 100);
+  context.after(() => clearInterval(timer));
+}
+
+const serveHeartbeats: RequestListener = (_, response) =>
+  repeatUntilClose(response, 50, () => response.write(":\n\n"));
+
+for (const [name, handler, options] of [
+  ["is silent", serveText(":\n\n"), { heartbeatTimeoutMs: 1500 }],
+  ["has only heartbeats", serveHeartbeats, { maxStreamLagMs: 1500 }],
+] as const) {
+  test(`after garbage collections, follow leaves a stream that ${name}`, TEST_OPTIONS, async (context) => {
+    forceCollections(context);
+    const handlers = [handler, serveText(formatEvent(valid.full))];
+    const { client, endpoints } = await startEndpoints(context, handlers, options);
+    const stream = client.follow({ signal: context.signal });
+    assert.equal((await stream.next()).value.endpoint, endpoints[1]);
+    await stream.return(undefined as never);
+  });
+}
+
+test("after garbage collections, a stalled body times out", TEST_OPTIONS, async (context) => {
+  forceCollections(context);
+  const { client } = await startEndpoints(context, [serveText("{")], { requestTimeoutMs: 1500 });
+  await assert.rejects(client.getFinality(1), /no response within/);
+});
+
+test("after a garbage collection, the end of a loop closes its stream", TEST_OPTIONS, async (context) => {
+  let closing: Promise<unknown> | undefined;
+  const { client } = await startEndpoints(context, [
+    (_, response) => {
+      closing = once(response, "close");
+      response.write(formatEvent(valid.full));
+    },
+  ]);
+  for await (const _ of client.follow()) {
+    collectGarbage();
+    break;
+  }
+  await closing;
+});
+
+test("a redirect is not followed", async (context) => {
+  const location = `${await startServer(context, serveJson(valid.full))}/v1/finality/1`;
+  const { client } = await startEndpoints(context, [
+    (_, response) => response.writeHead(307, { location }).end(),
+  ]);
+  await assert.rejects(client.getFinality(1), /http_307/);
+});
+
+test("a block of another shape is not parsed", async (context) => {
+  const { transactions } = vectors;
+  const bodies = [
+    `[${`${'{"34":'.repeat(100)}0${"}".repeat(100)},`.repeat(1000)}0]`,
+    JSON.stringify(Object.fromEntries(Array.from({ length: 100_000 }, (_, index) => [`key${index}`, 0]))),
+    JSON.stringify({ transactions: Array(100_000).fill({}) }),
+  ];
+  const handlers = bodies.map(
+    (body): RequestListener =>
+      (_, response) =>
+        response.end(body),
+  );
+  const { client, errors } = await startEndpoints(context, [...handlers, serveJson({ transactions })]);
+  const parse = context.mock.method(JSON, "parse");
+  assert.deepEqual((await client.getTransactions(valid.full)).value, transactions);
+  assert.equal(errors.length, bodies.length);
+  assert(parse.mock.calls.every((call) => !bodies.includes(call.arguments[0] ?? "")));
+});
+
+test("a large block may have any spacing, key order and spelling", async (context) => {
+  const transactions = Array.from({ length: 3000 }, (_, index) => ({ payload: "ab", expires_at_ms: index }));
+  const chain = new MockChain([[1, transactions]]);
+  const respelled = transactions.map(({ expires_at_ms }) => ({ expires_at_ms, payload: "0xAB" }));
+  const body = JSON.stringify({ transactions: respelled }, undefined, 8);
+  const { client } = await startEndpoints(context, [(_, response) => response.end(body)], {}, chain.genesis);
+  assert.deepEqual((await client.getTransactions(chain.getFinality(1))).value, transactions);
+});
+
+test("results have only verified fields, in lowercase hex", async (context) => {
+  const tamper = (value: unknown): unknown =>
+    JSON.parse(JSON.stringify(value), (_, part) => {
+      if (typeof part === "string") return `0X${part.toUpperCase()}`;
+      return typeof part === "object" && !Array.isArray(part) ? { ...part, extra: 1 } : part;
+    });
+  const { client } = await startEndpoints(context, [
+    (request, response) => {
+      if (request.url?.includes("stream")) response.write(formatEvent(tamper(valid.saved)));
+      else
+        serveJson(tamper(request.url?.includes("finality") ? valid.saved : valid.transaction))(
+          request,
+          response,
+        );
+    },
+  ]);
+  assert.deepEqual((await client.submit(provedTransaction)).value, valid.transaction);
+  assert.deepEqual((await client.getProof(valid.transaction.id)).value, valid.transaction);
+  assert.deepEqual((await client.getOutcome(provedTransaction)).value, {
+    ...valid.transaction,
+    outcome: "included",
+  });
+  assert.deepEqual((await client.getFinality(1)).value, valid.saved);
+  assert.deepEqual((await client.getLatestFinality()).value, valid.saved);
+  const stream = client.follow();
+  assert.deepEqual((await stream.next()).value.value, valid.saved);
+  await stream.return(undefined as never);
+});
+
+test("the genesis requires the preliminary certificate at every level", () => {
+  for (const { preliminary: _, ...rest } of [valid.full, valid.saved]) {
+    assert.throws(() => new Verifier(vectors.genesis).verifyFinality(rest as Finality), /preliminary/);
+  }
+});
+
+for (const [name, handler] of [
+  ["resets its connection", (request) => request.destroy()],
+  ["sends an invalid proof", serveJson(vectors.invalid.transaction_wrong_index)],
+] satisfies [string, RequestListener][]) {
+  test(`one rejection does not end the retries at an endpoint that ${name}`, async (context) => {
+    const handlers = [serveRefusal(400, "invalid_request"), switchHandler(2, handler, serveProof)];
+    const { client } = await startEndpoints(context, handlers);
+    assert.deepEqual((await client.submit(provedTransaction, "full", 60_000)).value, valid.transaction);
+  });
+}
+
+test("the rejections of all endpoints end a submission, and an oversized payload is not sent", async (context) => {
+  const handlers = ["invalid_request", "too_large", "wrong_chain"].map((code) => serveRefusal(400, code));
+  const { client, errors } = await startEndpoints(context, handlers);
+  await assert.rejects(client.submit(client.createTransaction("00".repeat(65_537))), RangeError);
+  await assert.rejects(client.submit(client.createTransaction("00".repeat(65_536))), /invalid_request/);
+  assert.equal(errors.length, 3);
+});
+
+test("a frozen endpoint delays no retry of a submission", TEST_OPTIONS, async (context) => {
+  const handlers = [switchHandler(3, serveRefusal(503, "no_quorum"), serveProof), serveNothing];
+  const { client, endpoints } = await startEndpoints(context, handlers, PROBING_OPTIONS);
+  assert.equal((await client.submit(provedTransaction, "full", 25_000)).endpoint, endpoints[0]);
+});
+
+test("frozen endpoints do not hold up the outcome", TEST_OPTIONS, async (context) => {
+  const payment = { payload: "01", expires_at_ms: GENESIS_TIME_MS + 1000 };
+  const chain = new MockChain([
+    [1, [payment]],
+    [3, []],
+  ]);
+  // The first endpoint's refusal ends the lookup, so that the search begins at the frozen endpoints.
+  const handlers = [
+    serveRefusal(400, "expired"),
+    ...Array(18).fill(serveNothing),
+    new MockValidator(chain).handler,
+  ];
+  const connect = async (handlers: RequestListener[]) =>
+    (await startEndpoints(context, handlers, PROBING_OPTIONS, chain.genesis)).client;
+  assert.equal((await (await connect(handlers.slice(1))).getOutcome(payment)).value.outcome, "included");
+  assert.equal((await (await connect(handlers)).getOutcome(payment)).value.outcome, "included");
+  assert.equal((await (await connect(handlers)).submit(payment)).value.id, computeTransactionId(payment));
+});
+
+for (const isForged of [false, true]) {
+  test(
+    `a stream that stays behind is ${isForged ? "kept without" : "left with"} a proof`,
+    TEST_OPTIONS,
+    async (context) => {
+      const chain = new MockChain(
+        Array.from({ length: 100 }, (_, index) => [index + 1, []]),
+        { genesis_time_ms: 0 },
+      );
+      const finalities = Array.from({ length: 16 }, (_, index) => chain.getFinality(index + 1));
+      const latest = { ...chain.getFinality(100), ...(isForged && { full: chain.getFinality(1).full }) };
+      const servePaced: RequestListener = (_, response) => {
+        const remaining = [...finalities];
+        repeatUntilClose(
+          response,
+          480,
+          () => remaining.length > 0 && response.write(formatEvent(remaining.shift())),
+        );
+      };
+      const serveHealthy: RequestListener = (request, response) => {
+        const height = Number(request.url?.split("from_height=")[1]);
+        if (height)
+          response.write(
+            finalities
+              .slice(height - 1)
+              .map(formatEvent)
+              .join(""),
+          );
+        else serveJson(latest)(request, response);
+      };
+      const options = { maxStreamLagMs: 1500 };
+      const { client, endpoints } = await startEndpoints(
+        context,
+        [servePaced, serveHealthy],
+        options,
+        chain.genesis,
+      );
+      for await (const { value, endpoint } of client.followHeaders({
+        fromHeight: 1,
+        signal: context.signal,
+      })) {
+        if (value.header.height < finalities.length) continue;
+        assert.equal(endpoint, endpoints[isForged ? 0 : 1]);
+        break;
+      }
+    },
+  );
+}
+
+test("a download that is slower than the chain moves the next one", async (context) => {
+  const serveBlock = serveJson({ transactions: vectors.transactions });
+  const delayMs = vectors.genesis.block_interval_ms + 200;
+  const serveSlowly: RequestListener = (request, response) =>
+    setTimeout(serveBlock, request.url === "/v1/status" ? 0 : delayMs, request, response);
+  const { client, endpoints } = await startEndpoints(context, [serveSlowly, serveBlock], PROBING_OPTIONS);
+  await client.getTransactions(valid.full);
+  assert.equal((await client.getTransactions(valid.full)).endpoint, endpoints[1]);
+});
+
+test("each address of a name gets more than a round trip to connect", () => {
+  for (const max_delay_ms of [150, 1000]) {
+    new Client({ ...vectors.genesis, parameters: { max_delay_ms } }, ["http://127.0.0.1:1"]);
+    assert(getDefaultAutoSelectFamilyAttemptTimeout() > 2 * max_delay_ms);
+  }
+});
+
+test("a connection error names its cause", async (context) => {
+  const { client } = await startEndpoints(context, [(request) => request.destroy()]);
+  await assert.rejects(client.getStatus(), /fetch failed: \w/);
+});
