@@ -66,4 +66,5 @@ export interface Status {
   down_validators?: number[];
   quorum_margin?: number | null;
   clock_error_ms?: number | null;
+  vote_log?: "confirmed" | "unconfirmed" | "copy" | "lost" | null;
 }

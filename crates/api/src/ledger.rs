@@ -247,6 +247,7 @@ impl Ledger {
             down_validators: health.down_validators.iter().map(|index| index.0).collect(),
             quorum_margin: Some(health.quorum_margin),
             clock_error_ms: health.clock_error_ms,
+            vote_log: Some(health.vote_log),
         };
         (progress, status)
     }

@@ -14,6 +14,7 @@ mod output;
 mod report;
 mod session;
 mod setup;
+mod vote_log;
 
 use std::process::ExitCode;
 
@@ -46,6 +47,10 @@ enum Command {
     Init(setup::InitArguments),
     /// Change a validator's address in this validator's genesis.
     SetAddress(setup::SetAddressArguments),
+    /// After a restore or a rollback of a stopped validator's disk, mark its vote log as old.
+    MarkRestored(vote_log::MarkRestoredArguments),
+    /// State that a copied vote log holds every vote of its validator. On a backup, that can fork the chain.
+    MarkCurrent(vote_log::MarkCurrentArguments),
     /// Measure the serial cost of a threshold share, and choose share_width.
     Calibrate(calibrate::CalibrateArguments),
     /// Measure a cluster under load and faults, and check its promises.
@@ -65,6 +70,8 @@ fn main() -> ExitCode {
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::SetAddress(arguments) => setup::run_set_address(arguments),
+        Command::MarkRestored(arguments) => vote_log::run_mark_restored(arguments),
+        Command::MarkCurrent(arguments) => vote_log::run_mark_current(arguments),
         Command::Bench(command) => bench::run_bench(command),
         Command::Calibrate(arguments) => calibrate::run_calibrate(arguments),
         Command::Client(command) => client::run_command(command),

@@ -189,7 +189,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         }));
     }
     print_line(format_args!(
-        "Validator {} of chain {} is initialized.\nBack up {}, and delete every other copy of the share.\n\
+        "Validator {} of chain {} is initialized.\nBack up the keys in {}, and delete every other copy of the share.\n\
          Start it with: tiercert node --config {}",
         result.config.index,
         result.config.chain_id,

@@ -14,6 +14,7 @@ mod keys;
 mod node;
 mod roster;
 mod setup;
+mod vote_log;
 
 pub use address::{AddressChange, change_address};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
@@ -26,3 +27,4 @@ pub use roster::{RosterEntry, read_roster};
 pub use setup::{
     InitOptions, Initialization, ValidatorSetup, initialize_validator, install_validator, load_validator,
 };
+pub use vote_log::{mark_log_current, mark_log_restored};

@@ -36,4 +36,4 @@ pub use validity::{
     is_includable, is_recent_evidence,
 };
 pub use verified::{Verified, Verify};
-pub use voter::{Action, Event, Voter};
+pub use voter::{Action, Event, Voter, can_conflict};

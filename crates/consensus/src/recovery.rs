@@ -1,18 +1,21 @@
-//! The restart rule. A validator cannot tell an old disk from a current one, so every start is a recovery.
+//! The restart rule. A validator cannot tell a rolled-back disk from a current one, so every start is a recovery.
 //!
 //! ```text
 //! Querying --t answers of voting peers--> BelowFloor --floor passed--> RecordingFloor --synced--> Recovered
 //!     |                                       |
-//!     +---- stall, with t-1 answers and a log that is not lost ----> Resumed
+//!     +---- stall, with t-1 answers and a log that is neither lost nor a copy ----> Resumed
 //! ```
 //!
 //! - **First path.** With P the highest view among the answers, the floor is P+3, and no vote of rules 2 to 4
 //!   is cast up to it. `journal/restart-floor.md` has the argument, and the counterexample to P+2.
-//! - **Second path.** The validator trusts its log. If that log is old, the validator counts among the f.
+//! - **Second path.** The validator trusts its log. If that log is old, the validator counts among the f until its
+//!   root has reached P+3. It then records that view as a floor, without a pause in its votes.
+//!
+//! On either path, the log is *confirmed* once the floor is durable, and the validator stops counting among the f.
 //!
 //! A floor binds only once it is passed. Otherwise one restart and f silent validators would halt the chain.
 
-use tiercert_types::View;
+use tiercert_types::{DurableState, View};
 
 /// The distance from the highest answered view to the floor.
 pub const FLOOR_DISTANCE: u64 = 3;
@@ -49,11 +52,29 @@ pub struct Recovery {
     recorded_floor: View,
     /// Whether the log is missing, damaged or shown to be old.
     is_log_lost: bool,
+    /// Whether the log is a copy, which may be old. Until a peer shows that, it is checked like any other.
+    is_log_copy: bool,
+    confirmation: Confirmation,
+}
+
+/// The progress of the floor of this start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Confirmation {
+    Pending,
+    Syncing,
+    Durable,
 }
 
 impl Recovery {
-    pub(crate) fn new(threshold: usize, recorded_floor: View, is_log_lost: bool) -> Self {
-        Self { phase: Phase::Querying, threshold, recorded_floor, is_log_lost }
+    pub(crate) fn new(threshold: usize, log: &DurableState) -> Self {
+        Self {
+            phase: Phase::Querying,
+            threshold,
+            recorded_floor: log.floor,
+            is_log_lost: log.is_lost,
+            is_log_copy: log.is_copy,
+            confirmation: Confirmation::Pending,
+        }
     }
 
     pub fn get_phase(&self) -> Phase {
@@ -62,6 +83,16 @@ impl Recovery {
 
     pub fn is_log_lost(&self) -> bool {
         self.is_log_lost
+    }
+
+    /// Whether the log qualifies for the second path.
+    pub fn can_resume(&self) -> bool {
+        !self.is_log_lost && !self.is_log_copy
+    }
+
+    /// Whether this start has made a floor durable, above which the log holds every vote of this validator.
+    pub fn is_log_confirmed(&self) -> bool {
+        self.confirmation == Confirmation::Durable
     }
 
     /// The view up to which the log may lack votes without being old.
@@ -85,23 +116,36 @@ impl Recovery {
         }
     }
 
-    /// Returns the floor to record if `highest_view` has reached it.
-    pub(crate) fn pass_floor(&mut self, highest_view: View) -> Option<View> {
-        let Phase::BelowFloor(floor) = self.phase else { return None };
-        (highest_view >= floor).then(|| {
-            (self.phase, self.recorded_floor, self.is_log_lost) = (Phase::RecordingFloor, floor, false);
-            floor
-        })
+    /// Returns the floor of this start, if the tree has reached it and it is not recorded yet.
+    pub(crate) fn find_passed_floor(&self, highest_view: View, root_view: View) -> Option<View> {
+        let (floor, reached_view) = match self.phase {
+            Phase::BelowFloor(floor) => (floor, highest_view),
+            // No vote is cast up to the root's view, so this floor forbids none.
+            Phase::Resumed(view) => (self.recorded_floor.max(view + FLOOR_DISTANCE), root_view),
+            _ => return None,
+        };
+        (reached_view >= floor && self.confirmation == Confirmation::Pending).then_some(floor)
+    }
+
+    pub(crate) fn start_recording(&mut self, floor: View) {
+        (self.recorded_floor, self.confirmation) = (floor, Confirmation::Syncing);
+        (self.is_log_lost, self.is_log_copy) = (false, false);
+        if let Phase::BelowFloor(_) = self.phase {
+            self.phase = Phase::RecordingFloor;
+        }
     }
 
     pub(crate) fn finish_recording(&mut self) {
-        self.phase = Phase::Recovered;
+        self.confirmation = Confirmation::Durable;
+        if self.phase == Phase::RecordingFloor {
+            self.phase = Phase::Recovered;
+        }
     }
 
     /// An old log may lack a skip vote in a view that has ended, so no vote is cast up to `highest_view`.
     pub(crate) fn resume(&mut self, peer_count: usize, highest_view: View) {
         let is_recovering = matches!(self.phase, Phase::Querying | Phase::BelowFloor(_));
-        if is_recovering && !self.is_log_lost && peer_count + 1 >= self.threshold {
+        if is_recovering && self.can_resume() && peer_count + 1 >= self.threshold {
             self.phase = Phase::Resumed(highest_view);
         }
     }

@@ -57,7 +57,8 @@ pub enum Event {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Append the records, sync the log, and answer with [`Event::Synced`].
+    /// Append the records, sync the log, and answer with [`Event::Synced`]. [`Record::StateLost`] revokes the earlier
+    /// permits for which [`can_conflict`] holds.
     Persist(Vec<Record>),
     Propose(ProposalPermit),
     SignVote(VotePermit),
@@ -81,6 +82,8 @@ pub struct Voter {
     /// would erase the evidence that a slower peer still brings.
     horizon: (View, Height),
     unsynced: VecDeque<Unsynced>,
+    /// How many entries at the front of `unsynced` precede the discovery that the log is old.
+    revoked_count: usize,
     proposed_view: View,
     /// A bound on the store votes that the log accounts for.
     stored_height: Height,
@@ -93,13 +96,15 @@ pub struct Voter {
 }
 
 impl Voter {
-    /// Also returns the permits of the logged votes, which may never have arrived.
+    /// Also returns the permits of the logged votes, which may never have arrived. A vote that can conflict gets none
+    /// if the log may be old, or if it was before its floor: that vote may have been withheld.
     pub fn restore(threshold: usize, log: &DurableState, tree: &BlockTree) -> (Self, Vec<Action>) {
         let voter = Self {
-            recovery: Recovery::new(threshold, log.floor, log.is_lost),
+            recovery: Recovery::new(threshold, log),
             votes: log.votes.clone(),
             horizon: (tree.get_root().header.get_view(), tree.get_root_height()),
             unsynced: VecDeque::new(),
+            revoked_count: 0,
             proposed_view: View::ZERO,
             stored_height: log.get_tip_height(),
             floor_height: bound_height(log.floor, &tree.get_root().header),
@@ -109,7 +114,11 @@ impl Voter {
                 _ => Height::ZERO,
             },
         };
-        let statements = log.votes.iter().filter_map(|&vote| get_statement(vote, tree));
+        let is_trusted = voter.recovery.can_resume();
+        let statements = log.votes.iter().filter_map(|&vote| {
+            get_statement(vote, tree)
+                .filter(|statement| (is_trusted && vote.view > log.floor) || !can_conflict(statement, tree))
+        });
         (voter, statements.flat_map(permit_vote).collect())
     }
 
@@ -246,10 +255,11 @@ impl Voter {
     }
 
     fn release(&mut self, tree: &BlockTree) -> Vec<Action> {
+        let is_revoked = self.revoked_count > 0;
+        self.revoked_count -= usize::from(is_revoked);
         match self.unsynced.pop_front() {
             // The log that allowed it was found old during its sync.
-            Some(Unsynced::Vote(statement))
-                if self.recovery.is_log_lost() && can_conflict(&statement, tree) => {}
+            Some(Unsynced::Vote(statement)) if is_revoked && can_conflict(&statement, tree) => {}
             Some(Unsynced::Vote(statement)) => {
                 if let Statement::Store { height } = statement {
                     self.stored_height = self.stored_height.max(height);
@@ -271,14 +281,15 @@ impl Voter {
             RecoveryEvent::Stalled { .. } if tree.get_final_height() > tree.get_root_height() => {}
             RecoveryEvent::Stalled { peer_count } => self.recovery.resume(peer_count, highest_view),
             // The log must justify a whole view, or disk faults in sequence could erase a proof from all disks.
-            RecoveryEvent::TreeChanged if matches!(self.recovery.get_phase(), Phase::BelowFloor(_)) => {
+            RecoveryEvent::TreeChanged => {
+                let floor =
+                    self.recovery.find_passed_floor(highest_view, tree.get_root().header.get_view())?;
                 let parent_hash = find_parent(tree, tree.get_view(), None).ok()?.hash;
-                let floor = self.recovery.pass_floor(highest_view)?;
+                self.recovery.start_recording(floor);
                 let mut records = tree.take_unlogged_records(parent_hash);
                 records.push(Record::Floor(floor));
                 return Some(self.persist(records, Unsynced::Floor));
             }
-            RecoveryEvent::TreeChanged => {}
         }
         None
     }
@@ -327,6 +338,7 @@ impl Voter {
 
     fn record_loss(&mut self) -> Action {
         self.recovery.mark_log_lost();
+        self.revoked_count = self.unsynced.len();
         self.persist(vec![Record::StateLost], Unsynced::Loss)
     }
 }
@@ -336,12 +348,13 @@ fn is_first_release(FinalBlock { block, preliminary, .. }: &FinalBlock) -> bool 
         == Some(MetadataVersion::V1)
 }
 
-/// Whether only one of rules 2 to 4 allows a vote for `statement`.
-fn can_conflict(statement: &Statement, tree: &BlockTree) -> bool {
+/// Whether only one of rules 2 to 4 is known to allow a vote for `statement`. Below the root, the tree does not tell
+/// which block is final.
+pub fn can_conflict(statement: &Statement, tree: &BlockTree) -> bool {
     match *statement {
         Statement::Prepare { .. } | Statement::Skip { .. } => true,
         Statement::Commit { height, block_hash } => {
-            height > tree.get_root_height() && tree.get_final_hash(height) != Some(block_hash)
+            block_hash != tree.get_root().hash && tree.get_final_hash(height) != Some(block_hash)
         }
         Statement::Store { .. } => false,
     }

@@ -55,11 +55,14 @@ pub fn run(config_path: &Path) -> Result<()> {
     allocator::configure_allocator()?;
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
     let (index, scheme) = (ValidatorIndex(config.index), Arc::new(scheme));
-    let (writer, reader, durable_state) = tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
+    let (mut writer, reader, durable_state) =
+        tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
     if durable_state.is_lost {
         tracing::warn!(
             "the vote log is missing or damaged: this validator votes once t running peers have answered"
         );
+    } else if durable_state.is_copy {
+        tracing::warn!("the vote log is a copy: this validator votes once t running peers have answered");
     }
     let (transaction_index, unindexed_heights) = history::rebuild_transaction_index(&genesis, &reader)?;
     let transaction_index = Arc::new(RwLock::new(transaction_index));
@@ -78,6 +81,8 @@ pub fn run(config_path: &Path) -> Result<()> {
         shaping: config.development.shaping,
         use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
     })?;
+    // No backup from before this start can pass for the new file. A start that fails above adds no segment.
+    writer.start_segment()?;
     tracing::info!(%index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
 
     let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);

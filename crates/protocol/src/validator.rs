@@ -58,6 +58,8 @@ pub struct Validator {
     fetcher: Fetcher,
     surveys: Surveys,
     readiness: Readiness,
+    /// That of `readiness`, with the state of the vote log.
+    health: Health,
     traces: Traces,
     handover: Option<Handover>,
     deadline_us: u64,
@@ -99,6 +101,7 @@ impl Validator {
         let (mut rng, mut log) = (ChaCha8Rng::seed_from_u64(seed), Log::new(chain.get_full_height()));
         let mut context = Context::new(config.clone(), rng.random());
         context.set_time(now);
+        let readiness = Readiness::new();
         Self {
             agreement: Agreement::restore(config.clone(), verifier.clone(), &durable_state, &chain, &mut log),
             overlay: Overlay::new(config.clone(), signer.clone(), verifier.clone()),
@@ -108,7 +111,8 @@ impl Validator {
             transactions: Transactions::new(config.clone()),
             fetcher: Fetcher::default(),
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
-            readiness: Readiness::new(),
+            health: readiness.get_health().clone(),
+            readiness,
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
             awaited_at_us: None,
@@ -263,7 +267,7 @@ impl Validator {
 
     /// As of the last time that [`Validator::advance`] returned `false`.
     pub fn get_health(&self) -> &Health {
-        self.readiness.get_health()
+        &self.health
     }
 
     pub fn get_state(&self) -> State {
@@ -494,5 +498,7 @@ impl Validator {
             &self.context,
             &mut self.outbox.timers,
         );
+        let vote_log = self.agreement.update_vote_log_state(&self.chain, &self.log);
+        self.health = Health { vote_log, ..self.readiness.get_health().clone() };
     }
 }

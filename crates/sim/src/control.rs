@@ -163,7 +163,8 @@ impl Simulation {
         self.crash(process);
         let Process { index, disk, backup, .. } = &mut self.processes[process];
         self.checker.record_disk_fault(*index, fault, disk.get_synced_height());
-        *disk = if fault == DiskFault::Old { backup.clone() } else { Disk::new_empty() };
+        *disk = if fault == DiskFault::Empty { Disk::new_empty() } else { backup.clone() };
+        disk.state.is_copy |= fault == DiskFault::Copy;
     }
 
     /// Makes the stored block at `height` fail its checksum.

@@ -6,8 +6,11 @@ use tiercert_types::{DurableState, FinalBlock, Genesis, Height, Record, Transact
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
-    /// The copy of the last [`Simulation::back_up_disk`](crate::Simulation::back_up_disk), or the log written at setup.
+    /// A rollback to the last [`Simulation::back_up_disk`](crate::Simulation::back_up_disk), or to the log written at
+    /// setup.
     Old,
+    /// The same log, which the validator knows to be a copy.
+    Copy,
     Empty,
 }
 

@@ -20,6 +20,8 @@ const BYZANTINE: ChainModel = ChainModel {
 const RESTART: ChainModel = ChainModel { restarts: 1, deadlock: true, ..BYZANTINE };
 const LOST_DISK: ChainModel = ChainModel { disk_faults: 1, ..BYZANTINE };
 const LOST_DISK_THREE_VIEWS: ChainModel = ChainModel { views: 3, single_payload: true, ..LOST_DISK };
+const TWO_RESTORES: ChainModel =
+    ChainModel { views: 1, byzantine: false, restarts: 1, disk_faults: 2, ..BYZANTINE };
 
 const DISK_FAULTS: WindowModel = WindowModel {
     validators: 4,
@@ -67,6 +69,7 @@ test_searches! {
         WindowModel { conflict: Conflict::CommitAndSkip, ..EMPTY_DISKS };
     rules_hold_with_an_old_or_empty_disk_on_both_paths:
         ChainModel { byzantine: false, deadlock: true, single_payload: true, ..LOST_DISK };
+    rules_hold_with_two_restores_and_a_crash_before_the_first_vote: TWO_RESTORES;
     rules_hold_with_any_number_of_disk_faults_in_sequence:
         DISK_FAULTS, DISK_FAULTS_WITH_COMMITS, DISK_FAULTS_WITH_DECISIONS;
     rules_hold_in_a_wider_window: WindowModel { views_below: 6, views_above: 3, ..DISK_FAULTS };
@@ -96,6 +99,7 @@ test_weakenings! {
     no_restart_rule_breaks_p1: NoRestartRule, LOST_DISK, AGREEMENT;
     floor_p_plus_1_breaks_p1: FloorPlusOne, LOST_DISK_THREE_VIEWS, AGREEMENT;
     resumed_old_log_counts_among_the_f: ExceedFaultBound, LOST_DISK, AGREEMENT;
+    restore_after_a_resumed_log_breaks_p1: ConfirmOnResume, TWO_RESTORES, AGREEMENT;
     vote_without_durable_proofs_deadlocks: VolatileProofs, RESTART, DEADLOCK_FREEDOM;
     permanent_floor_of_an_intact_log_deadlocks: PermanentFloor, RESTART, DEADLOCK_FREEDOM;
 
@@ -104,6 +108,8 @@ test_weakenings! {
     commit_in_past_views_conflicts_with_a_skip_proof: ResumeInPastViews, DISK_FAULTS_WITH_COMMITS, NO_CONFLICT;
     commit_in_past_views_decides_twice: ResumeInPastViews, DISK_FAULTS_WITH_DECISIONS, NO_CONFLICT;
     answers_of_restarted_peers_prepare_two_blocks: UnconfirmedAnswers, TWO_FAULTY, NO_CONFLICT;
+    restore_after_a_resumed_log_prepares_two_blocks: ConfirmOnResume, WindowModel { deadlock: false, ..DISK_FAULTS }, NO_CONFLICT;
+    resumed_copies_prepare_two_blocks: ResumeCopy, EMPTY_DISKS, NO_CONFLICT;
     floor_without_justification_deadlocks: PassWithoutJustification, DISK_FAULTS, DEADLOCK_FREEDOM;
 
     real_voter_does_not_commit_after_skip: CommitAfterSkip, VOTER, CONFORMANCE;
@@ -111,6 +117,8 @@ test_weakenings! {
     real_floor_is_not_p_plus_2: FloorPlusTwo, VOTER, CONFORMANCE;
     real_voter_does_not_take_t_minus_1_answers: FewerAnswers, VOTER, CONFORMANCE;
     real_voter_does_not_resume_in_past_views: ResumeInPastViews, VOTER, CONFORMANCE;
+    real_voter_does_not_confirm_a_log_on_resuming: ConfirmOnResume, VOTER, CONFORMANCE;
+    real_voter_does_not_resume_a_copy: ResumeCopy, VOTER, CONFORMANCE;
     real_floor_is_not_permanent: PermanentFloor, VOTER, CONFORMANCE;
 }
 
@@ -129,8 +137,24 @@ fn format_action(action: impl Debug) -> String {
     format!("{name} {}", argument.strip_suffix(')').unwrap())
 }
 
-/// Replays three disk faults in sequence, with every choice of validator for each action. Returns whether they
-/// break P1, or else the first action that is not enabled.
+/// Replays each action of `trace` its number of times, with every choice of validator. Returns whether they break P1,
+/// or else the first action that is not enabled.
+fn replay_trace(model: ChainModel, trace: &[(&'static str, usize)]) -> Result<bool, &'static str> {
+    let mut states: HashSet<_> = model.init_states().into_iter().collect();
+    for expected in trace.iter().flat_map(|&(action, count)| std::iter::repeat_n(action, count)) {
+        let steps = states.iter().flat_map(|state| model.next_steps(state));
+        states = steps
+            .filter(|(action, _)| format_action(action).starts_with(expected))
+            .map(|(_, state)| state)
+            .collect();
+        if states.is_empty() {
+            return Err(expected);
+        }
+    }
+    Ok(states.iter().any(|state| !(model.property(AGREEMENT).condition)(&model, state)))
+}
+
+/// Replays three disk faults in sequence.
 fn replay_sequential_disk_faults(weakening: Option<Weakening>) -> Result<bool, &'static str> {
     // The check for deadlock keeps the model within the fault bound.
     let model =
@@ -153,18 +177,28 @@ fn replay_sequential_disk_faults(weakening: Option<Weakening>) -> Result<bool, &
         ("Cast Prepare(-BA)", 3),
         ("Cast Commit(-BA)", 3),
     ];
-    let mut states: HashSet<_> = model.init_states().into_iter().collect();
-    for expected in trace.into_iter().flat_map(|(action, count)| std::iter::repeat_n(action, count)) {
-        let steps = states.iter().flat_map(|state| model.next_steps(state));
-        states = steps
-            .filter(|(action, _)| format_action(action).starts_with(expected))
-            .map(|(_, state)| state)
-            .collect();
-        if states.is_empty() {
-            return Err(expected);
-        }
-    }
-    Ok(states.iter().any(|state| !(model.property(AGREEMENT).condition)(&model, state)))
+    replay_trace(model, &trace)
+}
+
+/// The first restored validator learns of view 1 on resuming, and forgets it in a crash before its first vote.
+#[test]
+fn crash_after_resuming_breaks_p1_only_if_the_next_restore_may_begin() {
+    let trace = [
+        ("Cast Prepare(A)", 3),
+        ("Cast Commit(A)", 3),
+        ("Restart Old", 1),
+        ("Resume 1", 1),
+        ("Restart Intact", 1),
+        ("Restart Old", 1),
+        ("Resume 0", 2),
+        ("Cast Skip(1)", 3),
+        ("Cast Prepare(-A)", 3),
+        ("Cast Commit(-A)", 3),
+    ];
+    let replay =
+        |weakening| replay_trace(ChainModel { views: 2, deadlock: true, weakening, ..TWO_RESTORES }, &trace);
+    assert_eq!(replay(Some(Weakening::ConfirmOnResume)), Ok(true));
+    assert_eq!(replay(None), Err("Resume 0"));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use crate::{
     error::Result,
     file::NamedFile,
     format::{Entry, Extent, Identity, SegmentHeader},
+    origin::Origin,
     reader::Reader,
 };
 
@@ -38,6 +39,7 @@ impl Checkpoint {
             checkpoint_end: 0,
             tip_height: state.get_tip_height(),
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
+            origin: Origin::read(&file, state)?,
         };
         let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;

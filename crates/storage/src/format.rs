@@ -11,6 +11,7 @@ use crate::{
     FORMAT_VERSION, MAX_PAYLOAD_BYTES,
     error::{Error, Result},
     file::NamedFile,
+    origin::Origin,
 };
 
 pub const FRAME_HEADER_BYTES: usize = 64;
@@ -69,6 +70,7 @@ pub struct SegmentHeader {
     /// The tip at the creation of the segment. The index file covers every height up to it.
     pub tip_height: Height,
     pub tip_view: View,
+    pub origin: Origin,
 }
 
 impl SegmentHeader {

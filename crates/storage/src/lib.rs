@@ -11,8 +11,10 @@ mod checkpoint;
 mod directory;
 mod error;
 mod file;
+mod first_log;
 mod format;
 mod index;
+mod origin;
 mod reader;
 mod recovery;
 mod scan;
@@ -20,8 +22,9 @@ mod sealed;
 mod writer;
 
 pub use error::{Error, Result};
+pub use first_log::{initialize, initialize_without_sync};
 pub use reader::Reader;
-pub use recovery::{initialize, initialize_without_sync, open, open_with_limits};
+pub use recovery::{open, open_with_limits};
 pub use writer::{Limits, Writer};
 
 pub const FORMAT_VERSION: u32 = 1;

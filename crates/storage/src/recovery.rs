@@ -1,4 +1,4 @@
-//! Creates a log, and recovers its state at every start.
+//! Recovers the state of a log at every start.
 
 use std::{fs::File, path::Path, sync::Arc};
 
@@ -8,9 +8,10 @@ use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, Vali
 use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
-    directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_quarantine_name, get_sealed_name},
-    error::{Error, IoContext, Result},
+    directory::{ACTIVE_NAME, Directory, NEXT_NAME, get_sealed_name},
+    error::{Error, Result},
     file::NamedFile,
+    first_log::activate_first_log,
     format::{Entry, Extent, Identity, SegmentHeader},
     index::HeightIndex,
     reader::{Reader, Shared},
@@ -19,38 +20,10 @@ use crate::{
     writer::{Limits, Writer},
 };
 
-/// Writes the first log of a new validator. Fails if `data_directory` holds any part of a log.
-pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: ValidatorIndex) -> Result<()> {
-    let directory = Directory::lock(data_directory)?;
-    let index_path = directory.path.join(INDEX_NAME);
-    let has_index = directory.contains(INDEX_NAME)?
-        && NamedFile::open(index_path, File::options().read(true))?.get_length()? > 0;
-    let has_active =
-        directory.contains(ACTIVE_NAME)? || directory.contains(&get_quarantine_name(ACTIVE_NAME, 1))?;
-    if has_index || has_active || !directory.list_sealed_segments()?.is_empty() {
-        return Err(Error::AlreadyInitialized { path: directory.path.clone() });
-    }
-    let identity = Identity { chain_id, validator_index };
-    let reader = create_reader(&directory, identity, Height::ZERO)?;
-    Checkpoint::default().start_segment(&directory, &reader, identity, 1).map(drop)
-}
-
-/// As [`initialize`], in a `data_directory` that must not exist. The caller syncs the file system before the validator
-/// starts.
-pub fn initialize_without_sync(
-    data_directory: &Path,
-    chain_id: Hash,
-    validator_index: ValidatorIndex,
-) -> Result<()> {
-    std::fs::create_dir(data_directory).add_context("create the directory", data_directory)?;
-    NamedFile::create(data_directory.join(INDEX_NAME))?;
-    let file = NamedFile::create(data_directory.join(ACTIVE_NAME))?;
-    Checkpoint::default().write_segment(file, Identity { chain_id, validator_index }, 1).map(drop)
-}
-
 /// Locks `data_directory` and recovers its log. All that the returned state holds is durable.
 ///
-/// If a vote that was sent may be missing, the state has `is_lost` set, until a [`Record::Floor`].
+/// If a vote that was sent may be missing, the state has `is_lost` set, and if the log is a copy `is_copy`, until a
+/// [`Record::Floor`].
 ///
 /// A read error in a segment that the recovery needs fails it. The error may be transient, whereas a loss that more
 /// than f validators record halts the chain.
@@ -79,6 +52,7 @@ pub fn open_with_limits(
 fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
     sync_sealed_segments(directory, identity)?;
     directory.sync_ancestors()?;
+    activate_first_log(directory, identity)?;
     match find_active_segment(directory, identity)? {
         Some((file, header)) => recover_active(directory, file, header),
         None => recover_sealed(directory, identity),
@@ -119,8 +93,10 @@ fn recover_active(
     file.disable_readahead();
     let scan = scan_segment(&file, &header)?;
     let path = file.path.clone();
-    reader.0.catalog.lock().active = Some((header.number, Arc::new(file)));
+    let file = Arc::new(file);
+    reader.0.catalog.lock().active = Some((header.number, file.clone()));
     let (mut checkpoint, is_intact) = replay_segment(&reader, &header, &scan)?;
+    checkpoint.state.is_copy = header.origin.is_copy(&file, &checkpoint.state)?;
     let open_segment = || NamedFile::open(path.clone(), File::options().read(true).write(true));
     if is_intact && !scan.has_lost_frames {
         // The previous process may have ended between a rename and its sync.

@@ -64,6 +64,18 @@ impl Writer {
         self.run_or_poison(|writer| writer.appender.sync())
     }
 
+    /// Syncs the log, and continues it in a new file. An earlier copy that is written over that file then differs from
+    /// it in its origin.
+    pub fn start_segment(&mut self) -> Result<()> {
+        self.run_or_poison(Self::change_segment)
+    }
+
+    /// Durably sets or clears `is_copy` of the state.
+    pub fn set_copy(&mut self, is_copy: bool) -> Result<()> {
+        self.checkpoint.state.is_copy = is_copy;
+        self.start_segment()
+    }
+
     /// The number of bytes by which records have extended the log since it was opened.
     pub fn get_bytes_written(&self) -> u64 {
         self.bytes_written
@@ -93,19 +105,27 @@ impl Writer {
             Record::Final(final_block) => self.append_final(final_block)?,
         }
         self.bytes_written += u64::from(self.appender.get_end() - start);
+        let was_copy = self.checkpoint.state.is_copy;
         self.checkpoint.apply(record);
         self.appender.flush_if_full()?;
         // A new segment costs several syncs, so it starts after a final block, when no vote is waiting.
-        if self.exceeds_limits(if matches!(record, Record::Final(_)) { 1 } else { 2 }) {
-            self.appender.seal()?;
-            let SegmentHeader { identity, number, .. } = self.appender.header;
-            self.appender = self.checkpoint.start_segment(
-                &self.directory,
-                &self.reader,
-                identity,
-                number.saturating_add(1),
-            )?;
+        let is_full = self.exceeds_limits(if matches!(record, Record::Final(_)) { 1 } else { 2 });
+        // Only a segment header records that the log has stopped being a copy.
+        if is_full || was_copy != self.checkpoint.state.is_copy {
+            self.change_segment()?;
         }
+        Ok(())
+    }
+
+    fn change_segment(&mut self) -> Result<()> {
+        self.appender.seal()?;
+        let SegmentHeader { identity, number, .. } = self.appender.header;
+        self.appender = self.checkpoint.start_segment(
+            &self.directory,
+            &self.reader,
+            identity,
+            number.saturating_add(1),
+        )?;
         Ok(())
     }
 

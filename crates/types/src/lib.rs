@@ -31,7 +31,7 @@ pub use genesis::{Genesis, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fa
 pub use identifiers::{EPOCH, Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
-pub use status::{Health, NotReadyReason, Refusal, State, Status};
+pub use status::{Health, NotReadyReason, Refusal, State, Status, VoteLogState};
 pub use transaction::{
     ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
     compute_transaction_id,

@@ -30,7 +30,7 @@ pub enum Record {
     Vote(Vote),
     /// A quorum certificate that allowed a vote.
     Proof(Certificate),
-    /// No vote may be cast up to this view. It also clears `StateLost`.
+    /// No vote may be cast up to this view. It also clears `StateLost` and `DurableState::is_copy`.
     Floor(View),
     /// The log is known to lack votes that this validator sent.
     StateLost,
@@ -44,6 +44,8 @@ pub enum Record {
 pub struct DurableState {
     /// Whether the log was missing, damaged or shown to be old, with no floor recorded since.
     pub is_lost: bool,
+    /// Whether the log was copied or marked as restored, with no floor recorded since. It may or may not lack votes.
+    pub is_copy: bool,
     pub floor: View,
     pub tip: Option<FinalBlock>,
     pub saved: Option<SavedCertificate>,
@@ -62,7 +64,9 @@ impl DurableState {
             Record::Block(block) => drop(self.blocks.insert(block.hash, block.clone())),
             Record::Vote(vote) => drop(self.votes.insert(*vote)),
             Record::Proof(proof) => drop(self.proofs.insert(proof.statement, proof.clone())),
-            Record::Floor(view) => (self.floor, self.is_lost) = (self.floor.max(*view), false),
+            Record::Floor(view) => {
+                (self.floor, self.is_lost, self.is_copy) = (self.floor.max(*view), false, false)
+            }
             Record::StateLost => self.is_lost = true,
             Record::Saved(saved) => self.saved = Some(saved.clone()),
             Record::Final(tip) if tip.block.header.get_height() > self.get_tip_height() => {

@@ -50,12 +50,29 @@ impl NotReadyReason {
     }
 }
 
+/// What a validator knows of its vote log. Unless that is `confirmed`, a restored validator counts among the f.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum VoteLogState {
+    /// Since this start, the validator has synced the proofs and blocks that make up for any earlier loss.
+    Confirmed,
+    /// Nothing shows that the log is old, and a rollback of the disk would not show.
+    #[default]
+    Unconfirmed,
+    /// The log was copied or marked as restored.
+    Copy,
+    /// The log is missing or damaged, or lacks a vote that a peer has shown.
+    Lost,
+}
+
 /// The protocol's assessment of its validator and of the others.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// `None` if the validator is ready.
     pub not_ready_reason: Option<NotReadyReason>,
     pub is_voting: bool,
+    pub vote_log: VoteLogState,
     pub down_validators: Vec<ValidatorIndex>,
     /// The number of validators that are up, minus t. It is negative without a quorum.
     pub quorum_margin: i64,
@@ -96,6 +113,8 @@ pub struct Status {
     /// Positive if the validator's clock is ahead, and 0 within the tolerance.
     #[serde(default)]
     pub clock_error_ms: i64,
+    /// The next validator may be restored only once this is `confirmed`.
+    pub vote_log: Option<VoteLogState>,
 }
 
 /// Why a validator does not accept a transaction.

@@ -15,6 +15,7 @@ mod peer_identity;
 mod probes;
 mod readiness;
 mod recovery;
+mod restores;
 mod secrets;
 mod settings;
 mod setup;

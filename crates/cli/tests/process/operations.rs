@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tiercert_config::{load_validator, read_genesis};
 use tiercert_devnet::PortRange;
-use tiercert_types::{Genesis, Level, TransactionProof};
+use tiercert_types::{Genesis, Level, TransactionProof, VoteLogState};
 
 use crate::support::{
     ClusterSlot, EXECUTABLE, Process, Workspace, assert_retained, finalize_transaction, wait_for_status,
@@ -17,6 +17,7 @@ const VALIDATOR_COUNT: usize = 4;
 const SHELL_PRELUDE: &str = r#"set -e
 tiercert() { "$0" "$@"; }
 chown() { :; }
+runuser() { shift 3; "$@"; }
 systemctl() { echo "systemctl $*"; }
 "#;
 
@@ -154,6 +155,25 @@ fn the_procedure_for_a_changed_address_works_as_written() {
     TcpStream::connect(new_address).expect("validator 3 listens at its new address");
     operators.stop_node(0);
     operators.save_transaction(3, "after");
+}
+
+#[test]
+fn the_procedures_for_a_restore_and_for_a_halted_chain_work_as_written() {
+    let (mut operators, _) = Operators::set_up();
+    let proof = operators.save_transaction(3, "before");
+    (1..VALIDATOR_COUNT).for_each(|index| operators.stop_node(index));
+    for (index, heading) in
+        [(3, "## Backup and restore"), (2, "## Backup and restore"), (2, "### Resume a halted chain")]
+    {
+        operators.run_commands(index, &find_commands(heading));
+    }
+    for index in 1..VALIDATOR_COUNT {
+        operators.nodes[index] = operators.spawn_node(index);
+    }
+    wait_for_status(&operators.get_api_url(3), |status| status.vote_log == Some(VoteLogState::Confirmed));
+    let is_copy = |index: usize| operators.nodes[index].read_stderr().contains("the vote log is a copy");
+    assert_eq!([is_copy(2), is_copy(3)], [false, true]);
+    assert_retained(&operators.get_api_url(3), &proof);
 }
 
 #[test]

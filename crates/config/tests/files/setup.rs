@@ -1,7 +1,10 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use serde_json::json;
-use tiercert_config::{InitOptions, generate_keys, initialize_validator, load_validator, read_genesis};
+use tiercert_config::{
+    InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current, mark_log_restored,
+    read_genesis,
+};
 use tiercert_types::ValidatorIndex;
 
 use crate::{Ceremony, assert_refused, edit_json, edit_text};
@@ -14,12 +17,16 @@ pub fn initialize_one() -> (Ceremony, PathBuf) {
     (ceremony, config_path)
 }
 
+/// Whether the log is lost or a copy.
 fn is_log_lost(config_path: &std::path::Path) -> bool {
     let setup = load_validator(config_path).unwrap();
-    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, ValidatorIndex(setup.config.index))
-        .unwrap()
-        .2
-        .is_lost
+    let (.., state) = tiercert_storage::open(
+        &setup.config.data_dir,
+        setup.genesis.chain_id,
+        ValidatorIndex(setup.config.index),
+    )
+    .unwrap();
+    state.is_lost || state.is_copy
 }
 
 #[test]
@@ -66,6 +73,30 @@ fn a_second_init_never_writes_another_first_log() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::remove_file(&config_path).unwrap();
     assert!(!initialize_validator(&InitOptions { share, ..options }).unwrap().is_first_log_written);
+    assert!(is_log_lost(&config_path));
+}
+
+#[test]
+fn init_completes_a_run_that_was_killed_after_it_wrote_the_first_log() {
+    let (ceremony, config_path) = initialize_one();
+    for name in ["1/config.toml", "1/share.key"] {
+        fs::remove_file(ceremony.get_path(name)).unwrap();
+    }
+    assert!(initialize_validator(&ceremony.get_init_options(1)).unwrap().is_first_log_written);
+    assert!(!is_log_lost(&config_path));
+}
+
+#[test]
+fn a_copied_first_log_is_marked_current_only_for_a_validator_that_never_started() {
+    let (ceremony, config_path) = initialize_one();
+    let [path, copy_path] = ["1/data/first.log", "copy"].map(|name| ceremony.get_path(name));
+    fs::copy(&path, &copy_path).unwrap();
+    fs::rename(copy_path, path).unwrap();
+    assert_refused(mark_log_current(&config_path, false), "--never-started");
+    assert!(is_log_lost(&config_path));
+    mark_log_current(&config_path, true).unwrap();
+    assert!(!is_log_lost(&config_path));
+    mark_log_restored(&config_path).unwrap();
     assert!(is_log_lost(&config_path));
 }
 

@@ -108,6 +108,23 @@ impl Node {
         statements
     }
 
+    /// Appends the records that `event` causes, and leaves their sync outstanding.
+    pub fn start_sync(&mut self, event: Event) {
+        for action in self.voter.handle(event, &mut self.tree) {
+            let Action::Persist(records) = action else { panic!("unexpected {action:?}") };
+            records.iter().for_each(|record| self.log.apply(record));
+        }
+    }
+
+    /// Lists the votes that a start from `log` sends again.
+    pub fn list_repeated_votes(log: &DurableState) -> Vec<Statement> {
+        let get_vote = |action| match action {
+            Action::SignVote(permit) => Some(permit.get_statement()),
+            _ => None,
+        };
+        Voter::restore(3, log, &Self::restart(log.clone()).tree).1.into_iter().filter_map(get_vote).collect()
+    }
+
     pub fn validate(&self, block: &Arc<Block>) -> Result<ValidBlock, ProposalError> {
         let validation = Validation {
             epoch: EPOCH,

@@ -166,3 +166,86 @@ fn vote_is_withheld_if_the_log_is_found_old_during_its_sync() {
         assert_eq!(node.handle(Event::Synced), Vec::from_iter((!is_old).then(|| build_skip(1))));
     }
 }
+
+/// Casts a skip vote, and finds the log old before the sync of that vote ends.
+fn find_log_old_during_sync() -> Node {
+    let mut node = Node::start_voting();
+    for event in [Event::Timeout(View(1)), Event::OwnVote(build_skip(2))] {
+        node.start_sync(event);
+    }
+    node
+}
+
+#[test]
+fn withheld_vote_is_not_sent_after_a_restart_before_or_after_the_floor() {
+    let mut log = find_log_old_during_sync().log;
+    assert_eq!((log.votes.len(), Node::list_repeated_votes(&log)), (1, vec![]));
+    log.apply(&Record::Floor(View(3)));
+    assert_eq!(Node::list_repeated_votes(&log), []);
+    assert_eq!(Node::list_repeated_votes(&DurableState { floor: View::ZERO, ..log }), [build_skip(1)]);
+}
+
+#[test]
+fn vote_is_withheld_if_the_floor_is_passed_during_its_sync() {
+    let mut node = find_log_old_during_sync();
+    node.start_sync(Event::Recovery(VotersAnswered { peer_count: 3 }));
+    (1..=3).for_each(|view| node.insert_certificate(build_skip(view)));
+    node.start_sync(Event::Recovery(TreeChanged));
+    assert_eq!(node.voter.get_recovery().get_phase(), Phase::RecordingFloor);
+    assert_eq!(node.handle(Event::Synced), []);
+}
+
+#[test]
+fn commit_vote_of_a_lost_log_at_the_root_is_sent_only_for_the_final_block() {
+    let [voted, other] = [1, 2].map(|view| build_child(&build_genesis(), view, &[]));
+    for final_block in [&voted, &other] {
+        let mut node = Node::start_voting();
+        node.insert_prepared(&voted);
+        node.start_sync(Event::Prepared(View(1)));
+        node.start_sync(Event::OwnVote(build_skip(1)));
+        node.advance_root(final_block);
+        let expected = Vec::from_iter((final_block == &voted).then(|| build_commit(&voted)));
+        assert_eq!(node.handle(Event::Synced), expected);
+    }
+}
+
+#[test]
+fn copy_takes_only_the_first_path_and_repeats_no_vote_that_can_conflict() {
+    let mut original = Node::start_voting();
+    original.handle(Event::Timeout(View(1)));
+    let copy = DurableState { is_copy: true, ..original.log };
+    assert_eq!(Node::list_repeated_votes(&copy), []);
+    let mut node = Node::restart(copy);
+    assert_eq!(node.recover(Stalled { peer_count: 3 }), Phase::Querying);
+    node.recover(VotersAnswered { peer_count: 3 });
+    assert_eq!(node.recover(Stalled { peer_count: 3 }), Phase::BelowFloor(View(3)));
+    (1..=3).for_each(|view| node.insert_certificate(build_skip(view)));
+    assert_eq!(node.recover(TreeChanged), Phase::Recovered);
+    assert!(node.voter.get_recovery().is_log_confirmed() && !node.log.is_copy);
+}
+
+#[test]
+fn copy_that_lacks_a_vote_is_lost() {
+    let mut node = Node::restart(DurableState { is_copy: true, ..DurableState::default() });
+    node.handle(Event::OwnVote(build_skip(1)));
+    assert!(node.log.is_lost);
+}
+
+#[test]
+fn resumed_log_is_confirmed_once_a_root_at_p_plus_3_is_durable() {
+    let (mut node, mut block) = (Node::start_voting(), build_genesis());
+    for view in 1..=3 {
+        assert_eq!((node.recover(TreeChanged), node.log.floor), (Phase::Resumed(View::ZERO), View::ZERO));
+        block = build_child(&block, view, &[]);
+        node.advance_root(&block);
+    }
+    node.start_sync(Event::Recovery(TreeChanged));
+    let recovery = node.voter.get_recovery();
+    assert!(!recovery.is_log_confirmed() && recovery.allows_vote(View(4)));
+    node.handle(Event::Synced);
+    assert!(node.voter.get_recovery().is_log_confirmed());
+
+    let restarted = Node::restart(node.log);
+    assert_eq!((restarted.log.floor, restarted.tree.get_highest_view()), (View(3), View(3)));
+    assert!(!restarted.voter.get_recovery().is_log_confirmed());
+}

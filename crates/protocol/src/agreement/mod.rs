@@ -13,7 +13,9 @@ use tiercert_consensus::{
     Action, CLOCK_SKEW_MS, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit,
     ValidBlock, Validation, VotePermit, Voter, find_parent,
 };
-use tiercert_types::{Block, Certificate, DurableState, Hash, Height, Record, Slot, Statement, View};
+use tiercert_types::{
+    Block, Certificate, DurableState, Hash, Height, Record, Slot, Statement, View, VoteLogState,
+};
 
 use self::{equivocation::Equivocation, pacemaker::Pacemaker};
 use crate::{
@@ -62,6 +64,10 @@ pub struct Agreement {
     /// The highest height for which a store vote was cast.
     store_vote_height: Height,
     was_voting: bool,
+    /// The height of the latest prepared block when the log was confirmed. No lost disk held a higher one.
+    recovery_height: Option<Height>,
+    /// Whether the blocks up to `recovery_height` have been synced, with none known to be damaged.
+    has_recovered_blocks: bool,
 }
 
 impl Agreement {
@@ -87,6 +93,8 @@ impl Agreement {
             own_slot: None,
             store_vote_height,
             was_voting: false,
+            recovery_height: None,
+            has_recovered_blocks: false,
         };
         agreement.execute(actions, log);
         agreement
@@ -99,6 +107,26 @@ impl Agreement {
     /// Whether the validator has recovered and caught up, and so votes in the current view.
     pub fn is_voting(&self, chain: &Chain) -> bool {
         self.voter.get_recovery().allows_vote(chain.get_view()) && !chain.get_windows().is_far_behind()
+    }
+
+    /// A restored validator also counts among the f until it again stores the blocks of its earlier store votes.
+    pub fn update_vote_log_state(&mut self, chain: &Chain, log: &Log) -> VoteLogState {
+        let recovery = self.voter.get_recovery();
+        if recovery.is_log_confirmed() && !self.has_recovered_blocks {
+            let latest_height = chain.get_tree().get_latest_block().header.get_height();
+            self.has_recovered_blocks = log.get_synced_height()
+                >= *self.recovery_height.get_or_insert(latest_height)
+                && chain.damage.get_heights().is_empty();
+        }
+        if self.has_recovered_blocks {
+            VoteLogState::Confirmed
+        } else if recovery.is_log_lost() {
+            VoteLogState::Lost
+        } else if recovery.can_resume() {
+            VoteLogState::Unconfirmed
+        } else {
+            VoteLogState::Copy
+        }
     }
 
     /// The current view's block, if it has been found valid.

@@ -9,6 +9,7 @@ mod environment;
 mod gatherer;
 mod gathering;
 mod groups;
+mod halt_warning;
 mod nonce;
 mod pings;
 mod requester;
@@ -24,8 +25,8 @@ use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex};
 
 pub use self::{clock::ClusterClock, requester::ClusterStatus, witnesses::send_evidence};
 use self::{
-    clock::Reading, environment::Environment, gatherer::Gatherer, nonce::NonceKey, pings::Pings,
-    requester::Requester, tree::Level,
+    clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning, nonce::NonceKey,
+    pings::Pings, requester::Requester, tree::Level,
 };
 use crate::{
     budget::{Account, Budget},
@@ -49,6 +50,7 @@ pub struct Surveys {
     gatherer: Gatherer,
     requester: Requester,
     pings: Pings,
+    halt_warning: HaltWarning,
 }
 
 impl Surveys {
@@ -61,6 +63,7 @@ impl Surveys {
             gatherer: Gatherer::new(rng.random()),
             requester: Requester::new(config, rng.random()),
             pings: Pings::new(config, NonceKey(rng.random())),
+            halt_warning: HaltWarning::default(),
         }
     }
 
@@ -140,7 +143,7 @@ impl Surveys {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let Self { signer, verifier, key, gatherer, requester, pings } = self;
+        let Self { signer, verifier, key, gatherer, requester, pings, .. } = self;
         let (config, now) = (&context.config, context.now);
         let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
         match step {
@@ -207,6 +210,7 @@ impl Surveys {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<RecoveryEvent> {
+        self.halt_warning.poll(recovery, cluster.has_recent_progress, context, &mut outbox.timers);
         let Self { verifier, gatherer, requester, pings, .. } = self;
         let root = &chain.get_tree().get_root().header;
         if root.height > 0 {

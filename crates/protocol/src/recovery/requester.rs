@@ -201,7 +201,7 @@ impl Requester {
         self.update_phase(recovery, now.monotonic_us);
         let height = environment.chain.get_preliminary_height();
         let is_over = self.phase != Phase::Querying
-            || recovery.is_log_lost()
+            || !recovery.can_resume()
             || self.requests.is_late()
             || height >= *self.first_height.get_or_insert(height) + RUNNING_BLOCK_COUNT
             || self.restart.as_ref().is_some_and(Restart::has_answers);
@@ -213,7 +213,7 @@ impl Requester {
         let needs_answers = match self.phase {
             Phase::Querying => true,
             // Only later answers can show that the cluster has stalled below the floor.
-            Phase::BelowFloor(_) => is_stalled && !recovery.is_log_lost(),
+            Phase::BelowFloor(_) => is_stalled && recovery.can_resume(),
             _ => false,
         };
         if needs_answers != self.restart.is_some() {

@@ -76,7 +76,7 @@ impl Restart {
             return Some(event);
         }
         let peer_count = self.answers.count_simultaneous(filter);
-        if peer_count + 1 < config.threshold || recovery.is_log_lost() {
+        if peer_count + 1 < config.threshold || !recovery.can_resume() {
             return None;
         }
         let since_us = *self.answered_since_us.get_or_insert(context.now.monotonic_us);

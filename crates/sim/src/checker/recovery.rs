@@ -126,7 +126,7 @@ impl Checker {
     }
 
     pub fn record_start(&mut self, index: ValidatorIndex, log: &DurableState) {
-        self.survey_log.record_start(index, self.now_us);
+        self.survey_log.record_start(index, log, self.now_us);
         let last_vote = self.decisions.range((index, View::ZERO)..=(index, View::MAX)).next_back();
         let last_voted_view = last_vote.map_or(View::ZERO, |((_, view), _)| *view);
         self.starts.insert(index, Start { last_voted_view, log: log.clone(), ..Start::default() });

@@ -1,9 +1,9 @@
 //! Checks that a validator votes only after enough peers have signed an answer since its start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_protocol::{AnswerGroup, Condition, Fact, SurveyStep};
-use tiercert_types::{Bitmap, Hash, Record, ValidatorIndex, Vote, VoteKind};
+use tiercert_types::{Bitmap, DurableState, Hash, Record, ValidatorIndex, Vote, VoteKind};
 
 use super::{Checker, Property};
 
@@ -22,11 +22,15 @@ pub(super) struct SurveyLog {
     surveys: BTreeMap<Hash, Survey>,
     /// The time of each validator's latest start, and whether it has voted since.
     starts: BTreeMap<ValidatorIndex, (u64, bool)>,
+    /// The validators whose log has been neither lost nor a copy since their latest start.
+    resumable: BTreeSet<ValidatorIndex>,
 }
 
 impl SurveyLog {
-    pub fn record_start(&mut self, index: ValidatorIndex, now_us: u64) {
+    pub fn record_start(&mut self, index: ValidatorIndex, log: &DurableState, now_us: u64) {
         self.starts.insert(index, (now_us, false));
+        self.resumable.remove(&index);
+        self.resumable.extend((!log.is_lost && !log.is_copy).then_some(index));
     }
 }
 
@@ -73,8 +77,12 @@ impl Checker {
         }
     }
 
-    /// A floor needs t fresh answers of voters. A vote of rule 2 or 4 needs those, or t-1 fresh answers with one root.
+    /// A floor or a vote of rule 2 or 4 needs t fresh answers of voters. With a log that is neither lost nor a copy, t-1
+    /// fresh answers with one root suffice for a vote, and for a floor that a final block has reached.
     pub fn check_answers(&mut self, index: ValidatorIndex, record: &Record) {
+        if *record == Record::StateLost {
+            self.survey_log.resumable.remove(&index);
+        }
         let Some((started_at_us, has_voted)) = self.survey_log.starts.get_mut(&index) else { return };
         let is_floor = matches!(record, Record::Floor(_));
         let is_vote =
@@ -89,7 +97,11 @@ impl Checker {
             simultaneous_count = count_peers(&survey.signers).max(simultaneous_count);
         }
         let voter_count = count_peers(&voters);
-        if voter_count < self.threshold && (is_floor || simultaneous_count + 1 < self.threshold) {
+        let final_view = self.chain.last().map(|block| block.header.get_view());
+        let allows_second_path = self.survey_log.resumable.contains(&index)
+            && simultaneous_count + 1 >= self.threshold
+            && !matches!(record, Record::Floor(floor) if Some(*floor) > final_view);
+        if voter_count < self.threshold && !allows_second_path {
             let detail = format!(
                 "validator {index} wrote {record:?} after {voter_count} answers of voters and {simultaneous_count} simultaneous ones"
             );

@@ -43,10 +43,13 @@ pub struct ChainModel {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Validator {
     replica: Replica,
-    /// The log before the last vote, if that vote left before the sync.
+    /// The log that a restart finds, if the last vote left before its sync, or no vote has followed the recovery of an
+    /// old log.
     synced_log: Option<Log>,
     /// Whether it counts among the f: it had an old or empty disk, and has passed no floor since.
     is_faulty: bool,
+    /// The floor that ends the fault, if it has resumed from an old log.
+    confirmation_view: Option<u8>,
     /// Its votes in the network that are not part of a certificate.
     sent: VoteSet,
     /// The proofs on its disk. Only a check for deadlock fills this.
@@ -113,7 +116,7 @@ impl ChainModel {
     }
 
     fn list_recovery_actions(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
-        let Validator { replica, is_faulty, .. } = &state.validators[index];
+        let Validator { replica, is_faulty, confirmation_view, .. } = &state.validators[index];
         let highest_view = state.certificates.get_highest_view();
         let get_lowest_answer = |path| {
             if !replica.permits_path(path) {
@@ -130,7 +133,10 @@ impl ChainModel {
             let last_view = if self.deadlock { highest_view } else { lowest_view };
             actions.extend((lowest_view..=last_view).map(|view| Action::SetFloor(index, view)));
         }
-        actions.extend(replica.get_passable_floor(highest_view).map(|floor| Action::PassFloor(index, floor)));
+        let floor = replica
+            .get_passable_floor(highest_view)
+            .or(confirmation_view.filter(|&view| view <= highest_view));
+        actions.extend(floor.map(|floor| Action::PassFloor(index, floor)));
         if !is_faulty || self.count_faults(state) <= 1 || self.is_weakened(Weakening::ExceedFaultBound) {
             actions.extend(get_lowest_answer(Path::Resume).map(|view| Action::Resume(index, view)));
         }
@@ -208,9 +214,7 @@ impl ChainModel {
             Vote::Skip(view) => self.store_entry_proof(state, index, view - 1),
         }
         let Validator { replica, synced_log, .. } = &mut state.validators[index];
-        if self.is_weakened(Weakening::VoteBeforeSync) {
-            *synced_log = Some(replica.log);
-        }
+        *synced_log = self.is_weakened(Weakening::VoteBeforeSync).then_some(replica.log);
         self.get_rules().record_vote(&mut replica.log, vote.get_kind(), vote.get_view());
         state.validators[index].sent.insert(vote);
         let vote_count = state.validators.iter().filter(|peer| peer.sent.contains(vote)).count();
@@ -250,6 +254,7 @@ impl ChainModel {
         if disk == Disk::Intact {
             state.remaining_restarts -= 1;
             validator.replica.log = validator.synced_log.take().unwrap_or(validator.replica.log);
+            validator.confirmation_view = None;
         } else {
             state.remaining_disk_faults -= 1;
             *validator = Validator { is_faulty: true, sent: validator.sent.clone(), ..Validator::default() };
@@ -271,11 +276,21 @@ impl ChainModel {
                 let proposal = state.certificates.iter_proposals(floor + 1).next();
                 self.store_proofs(validator, proposal.into_iter().flat_map(Chain::iter_justification));
                 validator.replica.pass_floor(floor);
-                validator.is_faulty = false;
+                (validator.is_faulty, validator.confirmation_view, validator.synced_log) =
+                    (false, None, None);
             }
             Action::Resume(index, view) => {
                 self.store_entry_proof(state, index, view);
-                rules.resume(&mut state.validators[index].replica, view);
+                let validator = &mut state.validators[index];
+                if validator.is_faulty {
+                    if state.remaining_restarts > 0 {
+                        validator.synced_log.get_or_insert(validator.replica.log);
+                    }
+                    let confirmation_view = rules.get_confirmation_view(view);
+                    validator.is_faulty = confirmation_view > view;
+                    validator.confirmation_view = validator.is_faulty.then_some(confirmation_view);
+                }
+                rules.resume(&mut validator.replica, view);
             }
         }
     }

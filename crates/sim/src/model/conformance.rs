@@ -54,6 +54,8 @@ pub enum Action {
     SkipAhead(u8),
     /// Rule 5, after the preliminary certificate of this block. The genesis stands for no certificate.
     Finalize(Chain),
+    /// The root advances to this block, which may confirm a resumed log.
+    AdvanceRoot(Chain),
 }
 
 /// The real block for every [`Chain`].
@@ -279,9 +281,11 @@ impl Step<'_> {
         self.synced_log = self.replica.log;
         self.process = Process::start(match disk {
             Disk::Intact => std::mem::take(&mut self.process.log),
-            Disk::Old | Disk::Empty => {
-                DurableState { is_lost: disk == Disk::Empty, ..DurableState::default() }
-            }
+            _ => DurableState {
+                is_lost: disk == Disk::Empty,
+                is_copy: disk == Disk::Copy,
+                ..DurableState::default()
+            },
         });
         true
     }
@@ -336,11 +340,29 @@ impl Step<'_> {
             && statements.into_iter().eq(expected)
     }
 
+    /// Whether a resumed log is confirmed exactly if the models end its fault, and then proves the view of `block`.
+    fn advance_root(&mut self, block: Chain) -> bool {
+        let process = &mut self.process;
+        let consensus::Phase::Resumed(answered_view) = process.voter.get_recovery().get_phase() else {
+            return process.voter.get_recovery().is_log_confirmed() == (self.replica.phase == Phase::Voting);
+        };
+        process.insert_proofs(self.history, block.get_view());
+        for ancestor in block.iter_ancestry() {
+            process.tree.insert_certificate(certify_statement(get_statement(Vote::Commit(ancestor))));
+        }
+        while process.tree.advance_root().is_some() {}
+        process.handle_event(Event::Recovery(RecoveryEvent::TreeChanged));
+        let is_confirmed = process.voter.get_recovery().is_log_confirmed();
+        let logged_view = Process::start(process.log.clone()).tree.get_highest_view();
+        is_confirmed == (block.get_view() >= self.rules.get_confirmation_view(answered_view.0 as u8))
+            && (!is_confirmed || logged_view >= View(block.get_view().into()))
+    }
+
     fn has_equal_states(&self) -> bool {
         let Self { replica, process, .. } = self;
         process.get_phase() == Some(replica.phase)
             && process.tree.get_highest_view() == View(replica.log.proof_view.into())
-            && process.voter.get_recovery().is_log_lost() == replica.log.is_lost
+            && process.voter.get_recovery().can_resume() != replica.log.is_lost
     }
 }
 
@@ -419,7 +441,7 @@ impl Model for ConformanceModel {
                 actions.push(Action::CastEarly(vote));
             }
         }
-        actions.extend([Disk::Intact, Disk::Old, Disk::Empty].map(Action::Restart));
+        actions.extend([Disk::Intact, Disk::Old, Disk::Copy, Disk::Empty].map(Action::Restart));
         for view in proof_view..=self.views {
             for peer_count in THRESHOLD - 2..=THRESHOLD {
                 actions.extend([Path::Floor, Path::Resume].map(|path| Action::Query(path, view, peer_count)));
@@ -428,6 +450,7 @@ impl Model for ConformanceModel {
         }
         actions.push(Action::SkipAhead(proof_view + 3));
         actions.extend(history.iter_parents().map(Action::Finalize));
+        actions.extend(history.iter_parents().map(Action::AdvanceRoot));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -447,7 +470,10 @@ impl Model for ConformanceModel {
             Action::CastEarly(vote) if step.process.request_vote(vote).is_empty() => return None,
             Action::SkipAhead(view) if step.skip_ahead(view) => return None,
             Action::Finalize(block) if step.finalize_block(block) => return None,
-            Action::CastEarly(_) | Action::SkipAhead(_) | Action::Finalize(_) => false,
+            Action::AdvanceRoot(block) if step.advance_root(block) => return None,
+            Action::CastEarly(_) | Action::SkipAhead(_) | Action::Finalize(_) | Action::AdvanceRoot(_) => {
+                false
+            }
         };
         let is_different = !(is_equal && step.has_equal_states());
         let Step { replica, synced_log, process, .. } = step;

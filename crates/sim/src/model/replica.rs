@@ -1,8 +1,9 @@
 //! The voting and restart decisions of one validator, in a form that is small enough for a search.
 //!
 //! `conformance` checks them against `tiercert-consensus`. They differ in one point: here the proofs that a
-//! recovery obtains are durable at once, and there only with the next vote. That hides no execution, because a
-//! recovery that no vote follows can be left out of it.
+//! recovery obtains are durable at once, and there only with the next vote or floor. For a current log that hides no
+//! execution, because a recovery that no vote follows can be left out of it. For an old log, each model has a crash
+//! that discards those proofs.
 
 /// A rule that is removed or relaxed, to show that the check can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -31,6 +32,10 @@ pub enum Weakening {
     UnconfirmedAnswers,
     /// A floor is passed with only the highest proof in the log. Only in the window model.
     PassWithoutJustification,
+    /// An old log stops counting among the f as soon as it is resumed.
+    ConfirmOnResume,
+    /// A log that is known to be a copy takes the second path.
+    ResumeCopy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,8 +48,11 @@ pub enum VoteKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
     Intact,
-    /// The log written at setup. It permits every vote that a later copy permits, and answers lower.
+    /// A rollback to the log written at setup, which the validator cannot detect. That log permits every vote that a
+    /// later one permits, and answers lower.
     Old,
+    /// The same log, in a file that is known to be a copy.
+    Copy,
     /// A missing log, or an old one that peers have exposed.
     Empty,
 }
@@ -68,6 +76,7 @@ pub struct Log {
     pub closed_views: u16,
     /// A floor that was recorded before it was passed, which only [`Weakening::PermanentFloor`] does.
     pub floor: u8,
+    /// Whether it is lost or a copy, which closes the second path.
     pub is_lost: bool,
 }
 
@@ -193,6 +202,11 @@ impl Rules {
         }
     }
 
+    /// Returns the view whose proof confirms a log that was resumed on answers up to `answered_view`.
+    pub fn get_confirmation_view(self, answered_view: u8) -> u8 {
+        if self.is_weakened(Weakening::ConfirmOnResume) { 0 } else { answered_view + 3 }
+    }
+
     /// Logs a vote together with the proof that allows it.
     pub fn record_vote(self, log: &mut Log, kind: VoteKind, view: u8) {
         log.insert_proof(view - u8::from(kind != VoteKind::Commit));
@@ -205,7 +219,9 @@ impl Rules {
 
     pub fn restart(self, replica: &mut Replica, disk: Disk) {
         if disk != Disk::Intact {
-            replica.log = Log { is_lost: disk == Disk::Empty, ..Log::default() };
+            let is_lost =
+                disk == Disk::Empty || (disk == Disk::Copy && !self.is_weakened(Weakening::ResumeCopy));
+            replica.log = Log { is_lost, ..Log::default() };
         }
         replica.phase =
             if self.is_weakened(Weakening::NoRestartRule) { Phase::Voting } else { Phase::Querying };

@@ -15,7 +15,7 @@
 use stateright::{Model, Property};
 
 use super::{
-    replica::{Disk, Path, Phase, Replica, Rules, VoteKind, Weakening},
+    replica::{Disk, Log, Path, Phase, Replica, Rules, VoteKind, Weakening},
     search::{DEADLOCK_FREEDOM, NO_CONFLICT},
 };
 
@@ -55,7 +55,7 @@ pub struct WindowModel {
     /// Add restarts with an intact disk, of up to this many correct validators at a time.
     #[arg(long, default_value_t = 0)]
     pub restarts: u8,
-    /// Exceed the fault bound: any number of disks are empty at once, and none is old.
+    /// Exceed the fault bound: any number of disks are empty or known to be copies at once, and none is rolled back.
     #[arg(long, conflicts_with = "deadlock")]
     pub empty_disks: bool,
     /// Also check deadlock freedom.
@@ -78,8 +78,12 @@ struct Query {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Validator {
     replica: Replica,
-    /// Whether it counts among the f.
+    /// Whether its log may lack a vote.
     is_faulty: bool,
+    /// Whether it is faulty and does not count among the f, which only [`Weakening::ConfirmOnResume`] allows.
+    is_confirmed_early: bool,
+    /// Whether it has resumed from the log written at setup, and has logged nothing since.
+    has_unsynced_resume: bool,
     /// The view whose proof ends the fault, if it has resumed from an old log.
     fault_end_view: Option<u8>,
     query: Option<Query>,
@@ -105,6 +109,8 @@ pub enum Step {
     /// A vote in a view, with its index in `sent_votes` if it can conflict with another.
     Vote(VoteKind, u8, Option<usize>),
     Restart(Disk),
+    /// A restart between the second path and the first vote, which discards the proofs of the answers.
+    CrashBeforeVote,
     /// A query whose highest answer is this view.
     Query(Path, u8),
     PassFloor(u8),
@@ -121,6 +127,10 @@ pub enum Action {
 }
 
 impl Validator {
+    fn counts_among_faulty(&self) -> bool {
+        self.is_faulty && !self.is_confirmed_early
+    }
+
     /// A faulty validator ends its query at once, so for the second path it answers as if it had not.
     fn get_answer(&self, path: Path) -> Option<u8> {
         if self.is_faulty && path == Path::Resume { Some(0) } else { self.replica.get_answer(path) }
@@ -191,12 +201,17 @@ impl WindowModel {
         {
             push_step(Step::Restart(Disk::Intact));
         }
+        if validator.has_unsynced_resume {
+            push_step(Step::CrashBeforeVote);
+        }
         let rules = self.get_rules();
         let fault_bound =
             rules.get_fault_bound() + usize::from(rules.is_weakened(Weakening::ExceedFaultBound));
         if self.empty_disks {
             push_step(Step::Restart(Disk::Empty));
-        } else if validator.is_faulty || self.count_with_byzantine(state, |peer| peer.is_faulty) < fault_bound
+            push_step(Step::Restart(Disk::Copy));
+        } else if validator.counts_among_faulty()
+            || self.count_with_byzantine(state, Validator::counts_among_faulty) < fault_bound
         {
             push_step(Step::Restart(Disk::Old));
             // An old log permits every step that an empty one does, so only progress can suffer more.
@@ -246,9 +261,14 @@ impl WindowModel {
         match path {
             Path::Floor => rules.set_floor(&mut validator.replica, view, round_down(rules.get_floor(view))),
             Path::Resume => {
+                // Without a proof among the answers, that crash is an ordinary restart.
+                validator.has_unsynced_resume =
+                    validator.is_faulty && view > 0 && validator.replica.log == Log::default();
                 rules.resume(&mut validator.replica, view);
-                let end_view = round_down(Rules { weakening: None, ..rules }.get_floor(view));
-                validator.fault_end_view = validator.is_faulty.then_some(end_view);
+                let end_view = rules.get_confirmation_view(view);
+                validator.is_confirmed_early = validator.is_faulty && end_view <= view;
+                let end_view = round_down(end_view);
+                validator.fault_end_view = validator.counts_among_faulty().then_some(end_view);
             }
         }
     }
@@ -257,6 +277,7 @@ impl WindowModel {
     fn end_fault(&self, validator: &mut Validator, proof_view: u8) {
         validator.replica.log.insert_proof(proof_view);
         (validator.is_faulty, validator.fault_end_view, validator.query) = (false, None, None);
+        (validator.is_confirmed_early, validator.has_unsynced_resume) = (false, false);
         validator.has_tracked_proof |= self.deadlock
             && proof_view >= self.get_tracked_view()
             && !self.get_rules().is_weakened(Weakening::PassWithoutJustification);
@@ -271,14 +292,22 @@ impl WindowModel {
             Step::Vote(kind, view, side) => {
                 rules.record_vote(&mut validator.replica.log, kind, view);
                 validator.has_voted |= view > state.proof_view;
+                validator.has_unsynced_resume = false;
                 side.into_iter().for_each(|side| validator.sent_votes[side] = true);
             }
             Step::Restart(disk) => {
                 rules.restart(&mut validator.replica, disk);
-                (validator.query, validator.fault_end_view) = (None, None);
+                (validator.query, validator.fault_end_view, validator.has_unsynced_resume) =
+                    (None, None, false);
                 if disk != Disk::Intact {
                     (validator.is_faulty, validator.has_tracked_proof) = (true, false);
+                    validator.is_confirmed_early = false;
                 }
+            }
+            Step::CrashBeforeVote => {
+                rules.restart(&mut validator.replica, Disk::Old);
+                (validator.fault_end_view, validator.has_unsynced_resume) = (None, false);
+                validator.has_tracked_proof = false;
             }
             // The log of a correct validator is complete, so it may get any answers at any time.
             Step::Query(path, view) if !validator.is_faulty => self.end_query(validator, path, view),

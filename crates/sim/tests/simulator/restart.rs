@@ -2,7 +2,7 @@
 
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic};
-use tiercert_types::{Height, Level, Statement, View};
+use tiercert_types::{Height, Level, Statement, View, VoteLogState};
 
 use crate::support::*;
 
@@ -14,7 +14,7 @@ fn is_voting(simulation: &Simulation, process: usize) -> bool {
 
 #[test]
 fn restarted_validator_casts_no_vote_up_to_p_plus_3() -> TestResult {
-    for fault in [None, Some(DiskFault::Old), Some(DiskFault::Empty)] {
+    for fault in [None, Some(DiskFault::Old), Some(DiskFault::Copy), Some(DiskFault::Empty)] {
         let mut simulation = start_cluster(Config {
             block_interval_ms: 1000,
             delays_ms: vec![vec![1; 3]; 3],
@@ -251,5 +251,68 @@ fn old_log_that_a_saved_certificate_exposes_is_not_resumed() -> TestResult {
         simulation.wait_for_new_block(&ALL, Level::Saved, 20 * SECOND)?;
     }
     assert!(exposed_count >= 4, "only {exposed_count} saved certificates list the restored validator");
+    Ok(())
+}
+
+fn is_confirmed(simulation: &Simulation, process: usize) -> bool {
+    simulation
+        .get_validator(process)
+        .is_some_and(|validator| validator.get_health().vote_log == VoteLogState::Confirmed)
+}
+
+/// Validator 3 is partitioned during each restore, which is awaited as the manual says. All then restart at once.
+#[test]
+fn restores_in_turn_continue_the_original_chain_once_the_partition_heals() -> TestResult {
+    for fault in [DiskFault::Old, DiskFault::Copy, DiskFault::Empty] {
+        let mut simulation = start_cluster(Config::new(4))?;
+        for victim in 0..3 {
+            simulation.back_up_disk(victim);
+            simulation.run_for(victim as u64 * 300 * MILLISECOND)?;
+            simulation.partition(&[3], false, 20 * SECOND);
+            simulation.replace_disk(victim, fault);
+            simulation.start(victim);
+            simulation.run_for(19 * SECOND)?;
+            assert!(fault == DiskFault::Old || !is_voting(&simulation, victim), "{fault:?}");
+            simulation.wait_until("the log is confirmed", 60 * SECOND, |simulation| {
+                is_confirmed(simulation, victim)
+            })?;
+            ALL.into_iter().for_each(|process| simulation.crash(process));
+            ALL.into_iter().for_each(|process| simulation.start(process));
+            simulation.wait_for_new_block(&ALL, Level::Saved, 20 * SECOND)?;
+            simulation
+                .wait_until("the fault ends", 20 * SECOND, |simulation| !simulation.is_faulty(victim))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn resumed_log_is_unconfirmed_across_restarts_until_three_views_are_final() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    assert!(ALL.into_iter().all(|process| is_confirmed(&simulation, process)));
+    drop_traffic(&mut simulation, &ALL, &ALL, &[Traffic::Proposals]);
+    for _ in 0..2 {
+        ALL.into_iter().for_each(|process| simulation.crash(process));
+        ALL.into_iter().for_each(|process| simulation.start(process));
+        simulation.run_for(10 * SECOND)?;
+        assert!(
+            ALL.into_iter()
+                .all(|process| is_voting(&simulation, process) && !is_confirmed(&simulation, process))
+        );
+    }
+    simulation.network.drop_rules.clear();
+    simulation
+        .wait_until("the log is confirmed", 30 * SECOND, |simulation| is_confirmed(simulation, 0))
+        .map(drop)
+}
+
+#[test]
+fn copies_beyond_the_fault_bound_halt_the_chain() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.crash(3);
+    (0..3).for_each(|process| simulation.replace_disk(process, DiskFault::Copy));
+    (0..3).for_each(|process| simulation.start(process));
+    simulation.run_for(60 * SECOND)?;
+    assert!((0..3).all(|process| simulation.get_height(process, Level::Preliminary) == Height::ZERO));
     Ok(())
 }

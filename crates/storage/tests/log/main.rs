@@ -1,5 +1,6 @@
 //! Tests of the log through its public API and its files.
 
+mod copies;
 mod crashes;
 mod damage;
 mod fixtures;

@@ -17,6 +17,8 @@ pub const SMALL_SEGMENT_FRAMES: usize = 12;
 
 pub struct TestLog {
     pub directory: TempDir,
+    /// A hard link to each segment of a snapshot, named by its header.
+    originals: TempDir,
     pub limits: Limits,
     pub model: DurableState,
 }
@@ -24,10 +26,13 @@ pub struct TestLog {
 impl TestLog {
     pub fn create(max_segment_frames: usize) -> Self {
         // The exhaustive tests open a log thousands of times, and none depends on a real disk.
-        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let [directory, originals] =
+            [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap());
         initialize(directory.path(), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+        open_with_limits(directory.path(), CHAIN_ID, VALIDATOR_INDEX, Limits::default()).unwrap();
         Self {
             directory,
+            originals,
             limits: Limits { max_segment_frames, ..Limits::default() },
             model: DurableState::default(),
         }
@@ -80,12 +85,25 @@ impl TestLog {
             entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
         names.retain(|name| name != LOCK);
         names.sort();
+        for name in names.iter().filter(|name| name.ends_with(".log")) {
+            let _ = fs::hard_link(self.get_path(name), self.get_original_path(&self.read_file(name)));
+        }
         names.into_iter().map(|name| (name.clone(), self.read_file(&name))).collect()
     }
 
+    fn get_original_path(&self, segment: &[u8]) -> PathBuf {
+        self.originals.path().join(crc32fast::hash(&segment[..segment.len().min(500)]).to_string())
+    }
+
+    /// Like a crash or a rollback, it leaves an unsealed segment in the file that it was written to.
     pub fn restore_snapshot(&self, snapshot: &[(String, Vec<u8>)]) {
         self.take_snapshot().iter().for_each(|(name, _)| self.remove_file(name));
-        snapshot.iter().for_each(|(name, bytes)| self.write_file(name, bytes));
+        for (name, bytes) in snapshot {
+            if name == ACTIVE || name == "next.tmp" {
+                let _ = fs::hard_link(self.get_original_path(bytes), self.get_path(name));
+            }
+            self.write_file(name, bytes);
+        }
     }
 
     /// Asserts that the log opens with the state of the model, and that every height is readable.

@@ -1,0 +1,117 @@
+//! Restores and moves of data directories, as `docs/operations.md` describes them.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use tiercert_types::VoteLogState;
+
+use crate::support::{TestCluster, assert_retained, wait_for, wait_for_status};
+
+const ALL: [u32; 4] = [0, 1, 2, 3];
+
+fn get_data_directory(cluster: &TestCluster, index: u32) -> PathBuf {
+    cluster.processes.get_layout().validators[&index].data_dir.clone()
+}
+
+fn create_backup(cluster: &TestCluster, index: u32) {
+    let path = get_data_directory(cluster, index);
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(&path)
+            .arg(path.with_extension("backup"))
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn restore_backup(cluster: &TestCluster, index: u32) {
+    let path = get_data_directory(cluster, index);
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(path.with_extension("backup"), path).unwrap();
+}
+
+fn format_command(cluster: &TestCluster, command: &str, index: u32) -> String {
+    format!("{command} --config {}", cluster.processes.get_layout().validators[&index].config.display())
+}
+
+#[track_caller]
+fn wait_for_vote_log(cluster: &TestCluster, index: u32, expected: VoteLogState) {
+    wait_for_status(&cluster.get_api_url(index), |status| status.vote_log == Some(expected));
+}
+
+/// Waits for the warning of validator `index` about a halt, and checks that it still does not vote.
+#[track_caller]
+fn assert_halted(cluster: &TestCluster, index: u32, expected_advice: &str) {
+    wait_for("the warning about a halt", || {
+        let log = cluster.read_log(index);
+        log.lines()
+            .any(|line| line.contains("finality is halted") && line.contains(expected_advice))
+            .then_some(())
+    });
+    assert!(!wait_for_status(&cluster.get_api_url(index), |_| true).voting);
+}
+
+/// The backups are current, so no peer can show that they are old.
+#[test]
+fn restores_in_turn_wait_during_a_halt_and_then_continue_the_original_chain() {
+    let mut cluster = TestCluster::start(4);
+    let proof = cluster.save_transaction(0, "before");
+    cluster.processes.kill(&ALL);
+    [0, 1].into_iter().for_each(|index| create_backup(&cluster, index));
+
+    restore_backup(&cluster, 0);
+    cluster.restart(&[0, 1, 2]);
+    assert_halted(&cluster, 0, "tiercert mark-current");
+    wait_for_vote_log(&cluster, 0, VoteLogState::Copy);
+    let status = wait_for_status(&cluster.get_api_url(1), |status| status.voting);
+    assert_eq!(status.vote_log, Some(VoteLogState::Unconfirmed));
+    cluster.restart(&[3]);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+
+    cluster.processes.kill(&[1]);
+    restore_backup(&cluster, 1);
+    cluster.restart(&[1]);
+    ALL.into_iter().for_each(|index| wait_for_vote_log(&cluster, index, VoteLogState::Confirmed));
+
+    // After a power cut, every certificate needs both restored validators.
+    cluster.processes.kill(&ALL);
+    cluster.restart(&[0, 1, 2]);
+    cluster.save_transaction(0, "after");
+    (0..3).for_each(|index| assert_retained(&cluster.get_api_url(index), &proof));
+}
+
+#[test]
+fn chain_whose_directories_are_all_moved_halts_until_they_are_marked_current() {
+    let mut cluster = TestCluster::start(4);
+    let proof = cluster.save_transaction(0, "before");
+    cluster.processes.kill(&ALL);
+    for index in ALL {
+        create_backup(&cluster, index);
+        restore_backup(&cluster, index);
+    }
+    cluster.restart(&ALL);
+    ALL.into_iter().for_each(|index| assert_halted(&cluster, index, "tiercert mark-current"));
+    for index in 0..3 {
+        cluster.processes.kill(&[index]);
+        cluster.workspace.run(&format_command(&cluster, "mark-current", index));
+        cluster.restart(&[index]);
+    }
+    cluster.save_transaction(3, "after");
+    ALL.into_iter().for_each(|index| assert_retained(&cluster.get_api_url(index), &proof));
+}
+
+#[test]
+fn log_that_is_marked_restored_or_lost_never_resumes_and_says_so() {
+    let mut cluster = TestCluster::start(4);
+    cluster.workspace.spawn(&format_command(&cluster, "mark-restored", 0)).assert_exit(1, "locked");
+    cluster.processes.kill(&ALL);
+    cluster.workspace.run(&format_command(&cluster, "mark-restored", 0));
+    fs::remove_file(get_data_directory(&cluster, 1).join("active.log")).unwrap();
+    cluster.workspace.spawn(&format_command(&cluster, "mark-current", 1)).assert_exit(2, "it is not current");
+    cluster.restart(&ALL);
+    assert_halted(&cluster, 0, "tiercert mark-current");
+    assert_halted(&cluster, 1, "the vote log is lost");
+    wait_for_vote_log(&cluster, 0, VoteLogState::Copy);
+    wait_for_vote_log(&cluster, 1, VoteLogState::Lost);
+}

@@ -1,0 +1,54 @@
+//! An operator's statement on the vote log of a stopped validator: that it is restored, or that it is current.
+
+use std::{os::unix::fs::MetadataExt, path::Path};
+
+use tiercert_storage::Writer;
+use tiercert_types::{DurableState, Height, ValidatorIndex};
+
+use crate::{Error, NodeConfig, Result};
+
+/// Marks the log as a copy, from which the validator never resumes. A missing log needs no mark.
+pub fn mark_log_restored(config_path: &Path) -> Result<()> {
+    match open_log(&NodeConfig::read(config_path)?)? {
+        Some((mut writer, _)) => Ok(writer.set_copy(true)?),
+        None => Ok(()),
+    }
+}
+
+/// Removes the mark of a copy, and returns the stored height. `has_never_started` confirms a log without a vote, which
+/// every backup of the keys may hold.
+pub fn mark_log_current(config_path: &Path, has_never_started: bool) -> Result<Height> {
+    let config = NodeConfig::read(config_path)?;
+    let reject_log = |cause| Err(Error::reject_file(&config.data_dir, cause));
+    let Some((mut writer, state)) = open_log(&config)?.filter(|(_, state)| !state.is_lost) else {
+        return reject_log(
+            "the vote log is missing, damaged or lacks a vote that a peer has shown, so it is not current",
+        );
+    };
+    if state == (DurableState { is_copy: true, ..DurableState::default() }) && !has_never_started {
+        return reject_log(
+            "the vote log holds no vote, like a backup from before the first start. Pass --never-started only if this \
+             validator has never run on any other data directory",
+        );
+    }
+    writer.set_copy(false)?;
+    Ok(state.get_tip_height())
+}
+
+/// Returns `None` if the data directory does not exist.
+fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
+    let path = &config.data_dir;
+    let owner = match path.metadata() {
+        Ok(metadata) => metadata.uid(),
+        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        Err(cause) => return Err(Error::Read { path: path.clone(), cause }),
+    };
+    if owner != 0 && rustix::process::geteuid().is_root() {
+        let cause = format!(
+            "run this command as the directory's owner, user {owner}, who could not write a log of root"
+        );
+        return Err(Error::reject_file(path, cause));
+    }
+    let (writer, _, state) = tiercert_storage::open(path, config.chain_id, ValidatorIndex(config.index))?;
+    Ok(Some((writer, state)))
+}
