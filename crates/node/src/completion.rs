@@ -1,4 +1,4 @@
-//! What the `combine` and `history` threads report to the event loop.
+//! What the `combine`, `history` and `scrub` threads report to the event loop.
 
 use bytes::Bytes;
 use tiercert_protocol::Input;

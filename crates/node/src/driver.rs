@@ -18,7 +18,7 @@ use tokio::{signal::unix::Signal, sync::mpsc};
 
 use crate::{
     clock::Clock, completion::Completion, history::History, log_writer::LogWriter, notifier::Notifier,
-    worker::Worker,
+    scrub::DamageMonitor, worker::Worker,
 };
 
 /// The most network events, and the most items of each channel, that are handled before the protocol advances.
@@ -28,7 +28,7 @@ const MAX_BATCH_LENGTH: usize = 64;
 pub struct Channels {
     pub commands: mpsc::Receiver<Command>,
     pub completions: mpsc::Receiver<Completion>,
-    /// SIGINT and SIGTERM. The runtime of the `http` thread delivers them.
+    /// SIGINT and SIGTERM. The runtime of the `watchdog` thread delivers them.
     pub stop_signals: [Signal; 2],
 }
 
@@ -43,6 +43,7 @@ pub struct Driver {
     pub log: LogWriter,
     pub worker: Worker,
     pub history: History,
+    pub damage: DamageMonitor,
 }
 
 /// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
@@ -115,6 +116,10 @@ impl Driver {
     }
 
     fn advance(&mut self) {
+        // Every store vote is cast and released below, so it follows all damage that any thread has found.
+        if let Some(input) = self.damage.take_input() {
+            self.handle_input(input);
+        }
         while self.validator.advance(self.clock.read()) {
             self.execute_outputs();
         }

@@ -1,24 +1,18 @@
-//! Reads stored blocks: for peers that catch up, for the transaction index, and to find damage.
+//! Reads stored blocks: for peers that catch up, and for the transaction index.
 
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
-use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
+use tiercert_protocol::{MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{Error, Reader};
 use tiercert_types::{Genesis, Height, TransactionIndex, ValidatorIndex};
 use tokio::sync::mpsc;
 
 use crate::completion::Completion;
 
-const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
-const SCRUB_BYTES: u64 = 2 << 20;
-/// The pause between two passes over the history. The first pass begins at the start.
-const SCRUB_PAUSE: Duration = Duration::from_secs(24 * 3600);
+/// How often an idle thread checks whether the driver has stopped.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Indexes the blocks within the horizon of the tip. Also returns the damaged ones among them.
 pub fn rebuild_transaction_index(
@@ -100,36 +94,9 @@ fn serve_requests(
     requests: &RequestQueue,
     completions: &mpsc::Sender<Completion>,
 ) -> Option<()> {
-    let (mut scrub_height, mut scrub_at) = (Height(1), Instant::now() + SCRUB_INTERVAL);
-    // A pass ends at the tip of its start. It would never reach that of a chain which grows faster than it reads.
-    let mut last_scrub_height = Some(reader.get_tip_height());
-    let mut had_damage = true;
     while !completions.is_closed() {
-        if let Some(request) = requests.pop(SCRUB_INTERVAL) {
+        if let Some(request) = requests.pop(IDLE_TIMEOUT) {
             send_blocks(reader, &request, completions)?;
-        }
-        if Instant::now() >= scrub_at {
-            let next_height = reader.scrub(scrub_height, SCRUB_BYTES);
-            let next_height = next_height
-                .inspect_err(|error| tracing::warn!(%error, "the scrub failed"))
-                .unwrap_or(scrub_height);
-            last_scrub_height.get_or_insert_with(|| reader.get_tip_height());
-            let is_pass_complete =
-                last_scrub_height.take_if(|last_height| next_height > *last_height).is_some();
-            scrub_height = if is_pass_complete { Height(1) } else { next_height };
-            scrub_at = Instant::now() + if is_pass_complete { SCRUB_PAUSE } else { SCRUB_INTERVAL };
-        }
-        let heights = reader.get_damaged_heights();
-        let has_damage = !heights.is_empty();
-        if has_damage {
-            tracing::warn!(
-                count = heights.len(),
-                first = heights[0].0,
-                "stored blocks are damaged: repairing them from peers"
-            );
-        }
-        if std::mem::replace(&mut had_damage, has_damage) || has_damage {
-            completions.blocking_send(Completion::Input(Input::DamagedHeights(heights))).ok()?;
         }
     }
     None

@@ -4,7 +4,9 @@
 //! |---|---|
 //! | main | the network and the protocol, so that a vote crosses no thread on its way |
 //! | `log` | appends and syncs |
-//! | `history` | reads stored blocks for peers, and scrubs them |
+//! | `history` | reads stored blocks for peers |
+//! | `scrub` | looks for damage |
+//! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
 //! | `http` | the client API |
 //! | `allocator` | returns freed memory to the kernel |
@@ -17,7 +19,9 @@ mod driver;
 mod history;
 mod log_writer;
 mod notifier;
+mod scrub;
 mod threads;
+mod watchdog;
 mod worker;
 
 use std::{net::TcpListener, path::Path, sync::Arc};
@@ -28,11 +32,10 @@ use tiercert_api::Ledger;
 use tiercert_config::{ValidatorSetup, load_validator};
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Network, NetworkConfig};
-use tiercert_protocol::{Input, Message, NodeIdentity, Setup, Validator};
+use tiercert_protocol::{Message, NodeIdentity, Setup, Validator};
 use tiercert_types::ValidatorIndex;
 use tokio::{
     runtime::Builder,
-    signal::unix::{SignalKind, signal},
     sync::{mpsc, oneshot},
 };
 
@@ -41,7 +44,9 @@ use crate::{
     driver::{Channels, Driver},
     log_writer::LogWriter,
     notifier::Notifier,
+    scrub::DamageMonitor,
     threads::spawn_thread,
+    watchdog::Watchdog,
 };
 
 /// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
@@ -83,6 +88,11 @@ pub fn run(config_path: &Path) -> Result<()> {
     })?;
     // No backup from before this start can pass for the new file. A start that fails above adds no segment.
     writer.start_segment()?;
+    let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
+    scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
+    let notifier = Notifier::new(network.get_waker());
+    let log = LogWriter::start(writer, notifier.clone().into())?;
+    let (watchdog, stop_signals) = Watchdog::start(log.get_activity())?;
     tracing::info!(%index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
 
     let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
@@ -91,12 +101,6 @@ pub fn run(config_path: &Path) -> Result<()> {
         tiercert_api::serve(api_listener, ledger.clone(), command_sender, config.api.limits, api_stopped);
     let api_runtime =
         Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
-    let stop_signals = api_runtime.block_on(async {
-        anyhow::Ok([
-            signal(SignalKind::interrupt()).context("cannot handle SIGINT")?,
-            signal(SignalKind::terminate()).context("cannot handle SIGTERM")?,
-        ])
-    })?;
     let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
 
     let clock = Clock::new();
@@ -109,10 +113,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         unindexed_heights,
         seed: rand::random(),
     };
-    let mut validator = Validator::new(setup, clock.read());
-    validator.handle(Input::DamagedHeights(reader.get_damaged_heights()), clock.read());
-    let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
-    let notifier = Notifier::new(network.get_waker());
+    let validator = Validator::new(setup, clock.read());
     let mut driver = Driver {
         index,
         validator,
@@ -122,14 +123,15 @@ pub fn run(config_path: &Path) -> Result<()> {
         faults: genesis
             .development
             .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
-        log: LogWriter::start(writer, notifier.clone().into())?,
+        log,
         worker: worker::Worker::start(scheme, completion_sender.clone())?,
+        damage: DamageMonitor::new(reader.clone()),
         history: history::History::start(reader, completion_sender)?,
     };
     driver.set_faults(config.development.faults);
 
     let result = driver.run(Channels { commands, completions, stop_signals }, notifier);
-    drop(api_stop);
+    drop((api_stop, watchdog));
     let log_result = driver.log.close();
     api_thread.join().expect("a panic aborts the process").context("the HTTP server failed")?;
     log_result.and(result)

@@ -7,20 +7,23 @@ use std::{
             AtomicBool, AtomicU64,
             Ordering::{Acquire, Relaxed, Release},
         },
-        mpsc::{Receiver, SyncSender, sync_channel},
+        mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
     },
     task::Waker,
     thread::JoinHandle,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use tiercert_protocol::SyncId;
 use tiercert_storage::Writer;
 use tiercert_types::{Record, development::Statistics};
 
 /// With a full queue the protocol thread blocks, since it must not run ahead of its disk without bound.
 const QUEUE_LENGTH: usize = 16;
+/// A sync replaces a damaged or deleted active segment, which a stalled chain needs too.
+const IDLE_SYNC_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Batch {
@@ -35,6 +38,7 @@ struct Progress {
     bytes_written: AtomicU64,
     syncs: AtomicU64,
     sync_wait_us: AtomicU64,
+    busy_since: Mutex<Option<Instant>>,
 }
 
 pub struct LogWriter {
@@ -45,13 +49,34 @@ pub struct LogWriter {
     thread: JoinHandle<tiercert_storage::Result<()>>,
 }
 
+/// Lets another thread see whether the `log` thread waits for the disk.
+pub struct DiskActivity(Arc<Progress>);
+
+impl DiskActivity {
+    /// Returns how long the current append or sync has taken.
+    pub fn get_busy_time(&self) -> Option<Duration> {
+        self.0.busy_since.lock().map(|time| time.elapsed())
+    }
+}
+
 fn write_batches(
     mut writer: Writer,
     batches: &Receiver<Batch>,
     waker: &Waker,
     progress: &Progress,
 ) -> tiercert_storage::Result<()> {
-    while let Ok(mut batch) = batches.recv() {
+    loop {
+        *progress.busy_since.lock() = None;
+        let received = batches.recv_timeout(IDLE_SYNC_INTERVAL);
+        *progress.busy_since.lock() = Some(Instant::now());
+        let mut batch = match received {
+            Ok(batch) => batch,
+            Err(RecvTimeoutError::Timeout) => {
+                writer.sync()?;
+                continue;
+            }
+            Err(RecvTimeoutError::Disconnected) => return writer.sync(),
+        };
         for mut next in batches.try_iter().take(QUEUE_LENGTH) {
             batch.records.append(&mut next.records);
             batch.sync_id = batch.sync_id.max(next.sync_id);
@@ -67,7 +92,6 @@ fn write_batches(
             progress.sync_wait_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
         }
     }
-    writer.sync()
 }
 
 impl LogWriter {
@@ -78,6 +102,7 @@ impl LogWriter {
         let thread_progress = progress.clone();
         let thread = crate::threads::spawn_thread("log", move || {
             let result = write_batches(writer, &receiver, &waker, &thread_progress);
+            *thread_progress.busy_since.lock() = None;
             thread_progress.has_stopped.store(true, Release);
             waker.wake();
             result
@@ -111,6 +136,10 @@ impl LogWriter {
         ensure!(!self.progress.has_stopped.load(Acquire), "the log thread stopped");
         let sync_id = self.progress.completed_sync.load(Acquire);
         Ok((std::mem::replace(&mut self.reported_sync, sync_id) != sync_id).then_some(sync_id))
+    }
+
+    pub fn get_activity(&self) -> DiskActivity {
+        DiskActivity(self.progress.clone())
     }
 
     pub fn fill_statistics(&self, statistics: &mut Statistics) {

@@ -45,7 +45,7 @@ pub enum Input {
         peer: ValidatorIndex,
         is_reachable: bool,
     },
-    /// The stored heights that fail their checksum. They are fetched again, and store votes pause meanwhile.
+    /// Further stored heights that are unreadable. They are fetched again, and store votes pause meanwhile.
     DamagedHeights(Vec<Height>),
     /// One block of an [`Output::SendFinalBlocks`] was sent. It counts against the budget of `recipient`.
     FinalBlockSent {

@@ -152,7 +152,7 @@ impl Validator {
             Input::Reachability { peer, is_reachable } => {
                 self.context.failures.set_reachable(peer, is_reachable)
             }
-            Input::DamagedHeights(heights) => self.chain.damage.set_heights(heights),
+            Input::DamagedHeights(heights) => self.chain.damage.insert_heights(heights),
             Input::FinalBlockSent { recipient, byte_count } => {
                 self.budget.charge_work(
                     Account::Transfers,

@@ -43,6 +43,10 @@ pub struct Appender {
     reserved_offset: usize,
 }
 
+fn end_direct_io(file: &NamedFile) -> Result<()> {
+    fcntl_setfl(&file.file, OFlags::empty()).map_err(Into::into).add_context("end direct I/O on", &file.path)
+}
+
 impl Appender {
     fn new(file: NamedFile, header: SegmentHeader, buffer_offset: usize, bytes: &[u8]) -> Result<Self> {
         if let Err(cause) = fcntl_setfl(&file.file, OFlags::DIRECT) {
@@ -92,6 +96,10 @@ impl Appender {
         (self.buffer_offset + self.buffer.get_length()) as u32
     }
 
+    pub fn get_synced_offset(&self) -> u32 {
+        self.synced_offset
+    }
+
     /// Buffers a frame, and returns the extent of its payload.
     pub fn push(&mut self, entry: Entry, payload: &impl BorshSerialize) -> Result<Extent> {
         let (offset, start) = (self.get_end(), self.buffer.get_length());
@@ -126,6 +134,13 @@ impl Appender {
         }
     }
 
+    /// Writes the header of a damaged segment again, since a sealed segment without one is not read.
+    pub fn rewrite_header(&mut self) -> Result<()> {
+        end_direct_io(&self.file)?;
+        self.file.write_at(0, &self.header.encode())?;
+        self.file.sync()
+    }
+
     /// Syncs a segment that gets no further frame, and releases its reserved space.
     pub fn seal(&mut self) -> Result<()> {
         self.sync()?;
@@ -156,8 +171,7 @@ impl Appender {
         let (offset, bytes) = (self.buffer_offset as u64, self.buffer.get_bytes());
         match self.file.write_at(offset, bytes) {
             Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::InvalidInput => {
-                let result = fcntl_setfl(&self.file.file, OFlags::empty());
-                result.map_err(Into::into).add_context("end direct I/O on", &self.file.path)?;
+                end_direct_io(&self.file)?;
                 self.file.write_at(offset, bytes)
             }
             result => result,

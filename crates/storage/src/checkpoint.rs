@@ -74,6 +74,7 @@ impl Checkpoint {
         identity: Identity,
         number: u32,
     ) -> Result<Appender> {
+        directory.ensure_attached()?;
         let (recent, previous) = {
             let catalog = reader.0.catalog.lock();
             (catalog.recent.clone(), catalog.active.clone())
@@ -85,9 +86,15 @@ impl Checkpoint {
         let mut appender =
             self.write_segment(NamedFile::create(directory.path.join(NEXT_NAME))?, identity, number)?;
         appender.sync()?;
-        if let Some((previous_number, _)) = previous {
+        if let Some((previous_number, previous_file)) = previous {
+            let sealed_name = get_sealed_name(previous_number);
             directory.sync()?;
-            directory.rename(ACTIVE_NAME, &get_sealed_name(previous_number))?;
+            if previous_file.is_detached() {
+                directory.quarantine_file(&sealed_name)?;
+                previous_file.copy_to(&NamedFile::create(directory.path.join(sealed_name))?)?;
+            } else {
+                directory.rename(ACTIVE_NAME, &sealed_name)?;
+            }
         }
         directory.rename(NEXT_NAME, ACTIVE_NAME)?;
         appender.file.path.set_file_name(ACTIVE_NAME);

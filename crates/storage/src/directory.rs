@@ -9,7 +9,7 @@ use std::{
 
 use crate::{
     error::{Error, IoContext, Result},
-    file::NamedFile,
+    file::{NamedFile, is_detached},
 };
 
 /// The segment that receives appends. Its fixed name makes its absence detectable.
@@ -137,17 +137,29 @@ impl Directory {
         self.quarantine_file(NEXT_NAME)
     }
 
-    /// Returns the numbers in the names that [`get_sealed_name`] can give, ascending. Its cost grows with history.
     pub fn list_sealed_segments(&self) -> Result<Vec<u32>> {
-        let mut segments = Vec::new();
-        for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
-            let name = entry.add_context("list", &self.path)?.file_name();
-            let number = name.to_str().and_then(|name| name.strip_suffix(".log")?.parse::<u32>().ok());
-            segments.extend(number.filter(|&number| name == *get_sealed_name(number)));
-        }
-        segments.sort_unstable();
-        Ok(segments)
+        list_sealed_segments(&self.path)
     }
+
+    /// Fails if `path` has come to name another directory than the locked one, or none.
+    pub fn ensure_attached(&self) -> Result<()> {
+        if is_detached(&self.handle, &self.path) {
+            return Err(Error::DirectoryReplaced { path: self.path.clone() });
+        }
+        Ok(())
+    }
+}
+
+/// Returns the numbers in the names that [`get_sealed_name`] can give, ascending. Its cost grows with history.
+pub fn list_sealed_segments(directory: &Path) -> Result<Vec<u32>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(directory).add_context("list", directory)? {
+        let name = entry.add_context("list", directory)?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(".log")?.parse::<u32>().ok());
+        segments.extend(number.filter(|&number| name == *get_sealed_name(number)));
+    }
+    segments.sort_unstable();
+    Ok(segments)
 }
 
 impl Drop for Directory {

@@ -23,6 +23,8 @@ pub enum Error {
     UnreadableSegment { path: PathBuf, cause: io::Error },
     #[error("the data directory {path} is locked by another process")]
     Locked { path: PathBuf },
+    #[error("the data directory {path} was deleted, moved or replaced while it was in use")]
+    DirectoryReplaced { path: PathBuf },
     #[error("the data directory {path} already holds a log")]
     AlreadyInitialized { path: PathBuf },
     #[error("{path} belongs to another chain: its chain id is {found}, expected {expected}")]

@@ -4,8 +4,8 @@ use std::{
     fs::{File, OpenOptions},
     io::ErrorKind,
     ops::Range,
-    os::unix::fs::FileExt,
-    path::PathBuf,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
 };
 
 use rustix::{
@@ -14,6 +14,16 @@ use rustix::{
 };
 
 use crate::error::{Error, IoContext, Result};
+
+const COPY_BYTES: usize = 1 << 20;
+
+/// Whether `path` is known to lead to no file, or to another one than `file`.
+pub fn is_detached(file: &File, path: &Path) -> bool {
+    match (file.metadata(), path.metadata()) {
+        (Ok(opened), Ok(named)) => (opened.dev(), opened.ino()) != (named.dev(), named.ino()),
+        (_, named) => named.is_err_and(|error| error.kind() == ErrorKind::NotFound),
+    }
+}
 
 pub struct NamedFile {
     pub file: File,
@@ -41,6 +51,25 @@ impl NamedFile {
     /// Keeps reads of frame headers from fetching the block bodies between them. It is only a hint.
     pub fn disable_readahead(&self) {
         let _ = fadvise(&self.file, 0, None, Advice::Random);
+    }
+
+    /// Makes the next reads come from the disk. It is only a hint.
+    pub fn evict_cache(&self) {
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+    }
+
+    /// Whether the file was deleted or renamed, or another one has taken its path.
+    pub fn is_detached(&self) -> bool {
+        is_detached(&self.file, &self.path)
+    }
+
+    /// Writes the content to `target` durably.
+    pub fn copy_to(&self, target: &Self) -> Result<()> {
+        let length = self.get_length()?;
+        for offset in (0..length).step_by(COPY_BYTES) {
+            target.write_at(offset, &self.read_at(offset, COPY_BYTES.min((length - offset) as usize))?)?;
+        }
+        target.sync()
     }
 
     /// Reads `length` bytes. Bytes past the end of the file are zero, like those that were never written.

@@ -10,13 +10,13 @@ use tiercert_types::{FinalBlock, Finality, Height};
 use crate::{
     error::{Error, Result},
     file::NamedFile,
-    format::{Extent, FinalPayload, Identity},
+    format::{Extent, FinalPayload, Identity, SegmentHeader},
     index::HeightIndex,
     sealed::find_sealed_segment,
 };
 
 /// The least that a scrub counts for one height, so that `max_bytes` bounds its number of reads.
-const MIN_SCRUB_BYTES: u64 = 4096;
+pub const MIN_SCRUB_BYTES: u64 = 4096;
 
 /// What the writer publishes to the readers.
 #[derive(Default)]
@@ -28,6 +28,12 @@ pub struct Catalog {
     pub recent: BTreeMap<Height, Extent>,
     /// The damaged heights. Damage comes in runs, such as a missing segment, so ranges need no size limit.
     pub damaged: RangeSet<u64>,
+    /// The damaged heights that [`Reader::take_new_damage`] has not yet returned.
+    pub unreported: RangeSet<u64>,
+    /// The header of the active segment, and the offset up to which that is synced.
+    pub synced: Option<(SegmentHeader, u32)>,
+    /// The number of an active segment in which the scrub found a damaged header.
+    pub damaged_segment: Option<u32>,
 }
 
 pub struct Shared {
@@ -64,6 +70,12 @@ impl Reader {
             .collect()
     }
 
+    /// The heights that were found damaged since the last call. It does no I/O.
+    pub fn take_new_damage(&self) -> Vec<Height> {
+        let ranges = std::mem::take(&mut self.0.catalog.lock().unreported);
+        ranges.into_iter().flatten().map(Height).collect()
+    }
+
     pub fn get_damaged_count(&self) -> u64 {
         self.0.catalog.lock().damaged.iter().map(|range| range.end - range.start).sum()
     }
@@ -94,8 +106,17 @@ impl Reader {
     ///
     /// Returns the height to continue from, which is above the tip once the pass is complete.
     pub fn scrub(&self, from_height: Height, max_bytes: u64) -> Result<Height> {
-        let (mut height, mut byte_count) = (from_height.max(Height(1)), 0);
-        while byte_count < max_bytes {
+        Ok(self.scrub_range(from_height..=Height::MAX, max_bytes)?.0)
+    }
+
+    /// As [`Self::scrub`], within `heights`. It also returns the number of bytes that it counted.
+    pub(crate) fn scrub_range(
+        &self,
+        heights: RangeInclusive<Height>,
+        max_bytes: u64,
+    ) -> Result<(Height, u64)> {
+        let (mut height, mut byte_count) = (Height(1).max(*heights.start()), 0);
+        while byte_count < max_bytes && height <= *heights.end() {
             let length = match self.read_final_encoded(height) {
                 Ok(Some(bytes)) => bytes.len() as u64,
                 Ok(None) => break,
@@ -105,7 +126,7 @@ impl Reader {
             byte_count += length.max(MIN_SCRUB_BYTES);
             height += 1;
         }
-        Ok(height)
+        Ok((height, byte_count))
     }
 
     /// Adds `height` to the damaged heights if its read failed, whatever is wrong with the file.
@@ -114,7 +135,11 @@ impl Reader {
             if error.is_resource_shortage() {
                 return error;
             }
-            self.0.catalog.lock().damaged.insert(height.0..height.0 + 1);
+            let mut catalog = self.0.catalog.lock();
+            if !catalog.damaged.contains(&height.0) {
+                catalog.damaged.insert(height.0..height.0 + 1);
+                catalog.unreported.insert(height.0..height.0 + 1);
+            }
             Error::Damaged { height }
         })
     }

@@ -68,6 +68,13 @@ fn read_headers(file: &NamedFile, segment: &SegmentHeader) -> Result<Headers> {
     Ok(Headers { frames, gaps })
 }
 
+/// Whether both copies of the segment header, and all frame headers before `synced_offset`, are intact. The writer
+/// may append meanwhile.
+pub fn has_intact_headers(file: &NamedFile, segment: &SegmentHeader, synced_offset: u32) -> Result<bool> {
+    Ok(file.read_at(0, FIRST_FRAME_OFFSET as usize)? == segment.encode()
+        && read_headers(file, segment)?.gaps.iter().all(|gap| gap.offset >= synced_offset))
+}
+
 pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {
     let Headers { frames, gaps } = read_headers(file, segment)?;
     let synced_offset =

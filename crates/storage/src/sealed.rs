@@ -1,9 +1,9 @@
 //! Identifies sealed segments by their headers, since any program can create a file with such a name.
 
-use std::path::Path;
+use std::{ops::Range, path::Path};
 
 use crate::{
-    directory::{Directory, get_sealed_name},
+    directory::{Directory, get_sealed_name, list_sealed_segments},
     error::{Result, tolerate_corruption},
     file::NamedFile,
     format::{Identity, SegmentHeader},
@@ -58,4 +58,23 @@ pub fn sync_sealed_segments(directory: &Directory, identity: Identity) -> Result
         file.sync()?;
     }
     Ok(())
+}
+
+/// Returns the heights that were stored in missing segments before the one of `active`, whether or not they have been
+/// repaired since. Among the newest segments, one without a usable header counts as missing.
+pub fn find_missing_heights(directory: &Path, active: &SegmentHeader) -> Result<Vec<Range<u64>>> {
+    let get_tip_height = |number: u32| match number {
+        0 => Some(0),
+        _ if number == active.number => Some(active.tip_height.0),
+        _ => Some(find_sealed_segment(directory, number, active.identity).ok()??.1.tip_height.0),
+    };
+    let mut numbers = [vec![0], list_sealed_segments(directory)?].concat();
+    numbers.retain(|&number| {
+        number < active.number
+            && ((active.number - number) as usize > CHECKED_SEGMENT_COUNT || get_tip_height(number).is_some())
+    });
+    numbers.push(active.number);
+    let gaps = numbers.windows(2).filter(|pair| pair[0] + 1 < pair[1]);
+    let ranges = gaps.filter_map(|pair| Some(get_tip_height(pair[0])? + 1..get_tip_height(pair[1])? + 1));
+    Ok(ranges.filter(|range| !range.is_empty()).collect())
 }

@@ -6,7 +6,7 @@ use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
     directory::Directory,
-    error::{Error, Result},
+    error::{Error, Result, tolerate_corruption},
     format::{Entry, FinalPayload, SegmentHeader},
     reader::Reader,
 };
@@ -51,7 +51,10 @@ impl Writer {
         limits.max_segment_bytes = limits.max_segment_bytes.min(256 << 20);
         limits.max_segment_bytes -= limits.max_segment_bytes / 256 * reduction;
         limits.max_segment_frames -= limits.max_segment_frames / 256 * reduction as usize;
-        Self { appender, checkpoint, reader, limits, bytes_written: 0, failure: None, directory }
+        let writer =
+            Self { appender, checkpoint, reader, limits, bytes_written: 0, failure: None, directory };
+        writer.publish_synced_offset();
+        writer
     }
 
     /// Appends `records`. Final blocks are readable on return, but nothing is durable before [`Self::sync`].
@@ -59,9 +62,17 @@ impl Writer {
         self.run_or_poison(|writer| records.iter().try_for_each(|record| writer.append_record(record)))
     }
 
-    /// Makes every appended record durable, with one `fdatasync`.
+    /// Makes every appended record durable, with one `fdatasync`. If the active segment was deleted or replaced, or the
+    /// scrub found it damaged, the log continues in a new one.
     pub fn sync(&mut self) -> Result<()> {
-        self.run_or_poison(|writer| writer.appender.sync())
+        self.run_or_poison(|writer| {
+            writer.appender.sync()?;
+            let damaged_segment = writer.reader.0.catalog.lock().damaged_segment.take();
+            if damaged_segment == Some(writer.appender.header.number) || writer.appender.file.is_detached() {
+                writer.replace_damaged_segment()?;
+            }
+            Ok(())
+        })
     }
 
     /// Syncs the log, and continues it in a new file. An earlier copy that is written over that file then differs from
@@ -85,7 +96,30 @@ impl Writer {
         if let Some(cause) = &self.failure {
             return Err(Error::Poisoned { cause: cause.clone() });
         }
-        operation(self).inspect_err(|error| self.failure = Some(error.to_string()))
+        operation(self).inspect_err(|error| self.failure = Some(error.to_string()))?;
+        self.publish_synced_offset();
+        Ok(())
+    }
+
+    fn publish_synced_offset(&self) {
+        self.reader.0.catalog.lock().synced = Some((self.appender.header, self.appender.get_synced_offset()));
+    }
+
+    /// Writes the votes and the blocks that are not final from memory, so that a restart needs nothing of the old file.
+    fn replace_damaged_segment(&mut self) -> Result<()> {
+        tolerate_corruption(self.appender.rewrite_header())?;
+        self.change_segment()?;
+        for (hash, block) in &self.checkpoint.state.blocks {
+            let extent = self.appender.push(Entry::Block { view: block.header.get_view() }, block)?;
+            self.checkpoint.block_extents.insert(*hash, extent);
+            self.appender.flush_if_full()?;
+        }
+        self.appender.sync()?;
+        tracing::warn!(
+            "{} is damaged, deleted or replaced: the log is continued in a new file",
+            self.appender.file.path.display()
+        );
+        Ok(())
     }
 
     fn append_record(&mut self, record: &Record) -> Result<()> {

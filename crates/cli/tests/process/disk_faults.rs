@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
+    os::unix::fs::FileExt,
     path::PathBuf,
     process::Command,
 };
@@ -23,6 +24,16 @@ const FIRST_FRAME_OFFSET: usize = 1024;
 const FRAME_HEADER_BYTES: usize = 64;
 const ENTRY_TAG_OFFSET: usize = 16;
 const VOTE_TAG: u8 = 0;
+const FINAL_TAG: u8 = 8;
+/// A library whose `fdatasync` hangs once the working directory has a file named `hang`.
+const HANGING_SYNC_SOURCE: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int descriptor) {
+    while (access("hang", F_OK) == 0) sleep(1);
+    return syscall(SYS_fdatasync, descriptor);
+}
+"#;
 
 fn get_data_directory(cluster: &TestCluster, index: u32) -> PathBuf {
     cluster.processes.get_layout().validators[&index].data_dir.clone()
@@ -182,6 +193,64 @@ fn a_final_transaction_in_a_damaged_block_is_never_expired_missing_or_pooled_aga
     assert!(cluster.read_log(0).contains("recent blocks are damaged"));
     cluster.processes.kill(&[3]);
     cluster.save_transaction(0, "after");
+}
+
+/// Flips one bit at `offset` of the first `Final` frame in `active.log` of a running validator.
+fn flip_final_frame_bit(cluster: &TestCluster, index: u32, offset: usize) {
+    let path = get_data_directory(cluster, index).join("active.log");
+    let log = fs::read(&path).unwrap();
+    let is_final = |frame_offset: &usize| log[frame_offset + ENTRY_TAG_OFFSET] == FINAL_TAG;
+    let offset = list_frame_offsets(&log).0.into_iter().find(is_final).unwrap() + offset;
+    File::options().write(true).open(path).unwrap().write_all_at(&[log[offset] ^ 1], offset as u64).unwrap();
+}
+
+/// Every copy is damaged, so no repair ends the pause.
+#[test]
+fn store_votes_pause_from_the_detection_of_damage_until_the_block_is_readable_again() {
+    let cluster = TestCluster::start(4);
+    let api_urls = [0, 1, 2, 3].map(|index| cluster.get_api_url(index));
+    let flip_bits = || (0..4).for_each(|index| flip_final_frame_bit(&cluster, index, FRAME_HEADER_BYTES + 6));
+    api_urls.iter().for_each(|api_url| drop(wait_for_status(api_url, |status| status.saved_height > 25)));
+    flip_bits();
+    api_urls
+        .iter()
+        .for_each(|api_url| assert_eq!(send_request(&format!("{api_url}/v1/blocks/1"), None).0, 503));
+    let heights = api_urls.iter().map(|api_url| wait_for_status(api_url, |_| true).preliminary_height);
+    let height = heights.max().unwrap();
+    assert!(wait_for_status(&api_urls[0], |status| status.full_height > height + 10).saved_height <= height);
+
+    flip_bits();
+    cluster.save_transaction(0, "after");
+}
+
+#[test]
+fn damage_to_every_active_log_is_found_in_time_for_a_restart_of_all() {
+    let (mut cluster, indices) = (TestCluster::start(4), [0, 1, 2, 3]);
+    let proof = cluster.save_transaction(0, "before");
+    cluster.wait_for_blocks(0, 20);
+    (0..2).for_each(|index| flip_final_frame_bit(&cluster, index, ENTRY_TAG_OFFSET + 1));
+    (2..4).for_each(|index| fs::remove_file(get_data_directory(&cluster, index).join("active.log")).unwrap());
+    for index in indices {
+        wait_for("the new segment", || {
+            cluster.read_log(index).contains("continued in a new file").then_some(())
+        });
+    }
+    cluster.processes.kill(&indices);
+    cluster.restart(&indices);
+    cluster.save_transaction(1, "after");
+    indices.iter().for_each(|&index| assert_retained(&cluster.get_api_url(index), &proof));
+}
+
+#[test]
+fn a_hung_disk_is_logged_and_does_not_prevent_the_exit() {
+    let mut cluster = TestCluster::start(4);
+    fs::write(cluster.workspace.get_path("hang.c"), HANGING_SYNC_SOURCE).unwrap();
+    let mut process =
+        cluster.restart_in_shell(0, "cc -shared -fPIC -o hang.so hang.c && export LD_PRELOAD=./hang.so");
+    fs::write(cluster.workspace.get_path("hang"), "").unwrap();
+    wait_for("the warning", || process.read_stderr().contains("the disk does not respond").then_some(()));
+    process.send_signal(Signal::TERM);
+    process.assert_exit(1, "");
 }
 
 /// Restarts validator 0 with a full pipe as its standard error. The pipe lasts as long as the returned file.

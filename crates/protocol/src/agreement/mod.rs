@@ -213,6 +213,9 @@ impl Agreement {
         while self.sync_ids.pop_front_if(|sync_id| log.is_synced(*sync_id)).is_some() {
             self.dispatch(Event::Synced, chain, log);
         }
+        if !chain.damage.get_heights().is_empty() {
+            self.withhold_store_votes();
+        }
         let (view, now_us, is_voting) = (chain.get_view(), context.now.monotonic_us, self.is_voting(chain));
         if self.pacemaker.enter_view(proposals, chain, context) {
             self.view_state = ViewState::default();
@@ -343,6 +346,16 @@ impl Agreement {
             self.pacemaker.record_skip(is_rejected, proposals, chain, context);
             self.dispatch(Event::Timeout(view), chain, log);
         }
+    }
+
+    /// Drops the store votes during whose sync damage was found. They are cast again after the repair.
+    fn withhold_store_votes(&mut self) {
+        self.permits.retain(|permit| {
+            let Permit::Vote(permit) = permit else { return true };
+            let Statement::Store { height } = permit.get_statement() else { return true };
+            self.store_vote_height = self.store_vote_height.min(height.saturating_sub(1));
+            false
+        });
     }
 
     /// A validator that is catching up votes only near the top, since a saved certificate covers all lower heights.

@@ -16,8 +16,8 @@ impl Damage {
         Self { unindexed_heights: heights.clone(), heights }
     }
 
-    pub fn set_heights(&mut self, heights: Vec<Height>) {
-        self.heights = heights.into_iter().chain(self.unindexed_heights.iter().copied()).collect();
+    pub fn insert_heights(&mut self, heights: Vec<Height>) {
+        self.heights.extend(heights);
     }
 
     pub fn get_heights(&self) -> &BTreeSet<Height> {

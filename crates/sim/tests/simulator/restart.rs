@@ -199,10 +199,27 @@ fn store_vote_is_cast_for_every_height() -> TestResult {
 
 #[test]
 fn damaged_block_is_repaired_from_peers_before_the_next_store_vote() -> TestResult {
+    let simulation = start_cluster(Config::new(4))?;
+    let height = simulation.get_height(0, Level::Full);
+    check_store_votes_pause(simulation, height)
+}
+
+#[test]
+fn store_vote_is_withheld_if_damage_is_found_during_its_sync() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
+    // All syncs are slow, so that no saved certificate makes the vote obsolete.
+    (0..4).for_each(|process| simulation.processes[process].max_sync_us = 100 * MILLISECOND);
+    let height = simulation.get_height(0, Level::Full);
+    while simulation.get_height(0, Level::Full) == height {
+        simulation.run_for(MILLISECOND)?;
+    }
+    check_store_votes_pause(simulation, height)
+}
+
+/// Damages a block of process 0, which must then cast no store vote above `height` until the repair.
+fn check_store_votes_pause(mut simulation: Simulation, height: Height) -> TestResult {
     drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::Blocks]);
     simulation.damage_block(0, Height(2));
-    let height = simulation.get_height(0, Level::Full);
     let store_votes = record_messages(&mut simulation, move |sender, message| {
         let statement = match message {
             Message::Vote { statement, .. } if sender == 0 => statement,

@@ -8,6 +8,7 @@ mod foreign_files;
 mod impossible_values;
 mod operation;
 mod read_errors;
+mod scrub;
 mod space;
 mod syncs;
 mod test_log;

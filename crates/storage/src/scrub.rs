@@ -1,0 +1,183 @@
+//! Reads the whole log in steps, so that damage is found while peers can still repair it.
+
+use std::{fs, ops::Range, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rangemap::RangeSet;
+use tiercert_types::Height;
+
+use crate::{
+    directory::{get_sealed_name, list_sealed_segments},
+    error::Result,
+    file::NamedFile,
+    reader::{MIN_SCRUB_BYTES, Reader},
+    scan::has_intact_headers,
+    sealed::find_missing_heights,
+};
+
+/// The time from one [`Scrubber::run_step`] to the next.
+pub const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
+/// From the start of one pass to that of the next.
+const PERIOD_STEPS: u64 = 24 * 3600 / SCRUB_INTERVAL.as_secs();
+/// A pass aims to take this long, which leaves time for blocks that overshoot a step and for slow reads.
+const PASS_STEPS: u64 = PERIOD_STEPS * 5 / 6;
+const MIN_STEP_BYTES: u64 = 2 << 20;
+/// 32 MiB a second, in reads that follow one another, so that a sync waits behind at most one.
+const MAX_STEP_BYTES: u64 = 64 << 20;
+const ACTIVE_CHECK_STEPS: u64 = 5;
+/// These checks of the active segment bypass the page cache.
+const UNCACHED_CHECK_STEPS: u64 = 12 * ACTIVE_CHECK_STEPS;
+const PROGRESS_NAME: &str = "scrub.progress";
+
+/// What outlasts a restart. It is never synced, since its loss only repeats work.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Progress {
+    /// The height at which an unfinished pass continues, or zero.
+    next_height: Height,
+    /// The heights that are damaged or suspected.
+    suspects: Vec<Range<u64>>,
+}
+
+struct Pass {
+    next_height: Height,
+    /// The tip at the start. A pass would never reach that of a chain which grows faster than it reads.
+    last_height: Height,
+    step_bytes: u64,
+}
+
+pub struct Scrubber {
+    reader: Reader,
+    step: u64,
+    pass: Option<Pass>,
+    next_pass_step: u64,
+    /// The heights that are read before the pass, at the highest rate.
+    suspects: RangeSet<u64>,
+    stored_progress: Progress,
+}
+
+/// Returns the bytes that each step reads, for a pass over `history_bytes`.
+fn compute_step_bytes(history_bytes: u64) -> u64 {
+    history_bytes.div_ceil(PASS_STEPS).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES)
+}
+
+fn read_progress(reader: &Reader) -> Option<Progress> {
+    let bytes = fs::read(reader.0.directory.join(PROGRESS_NAME)).ok()?;
+    let (checksum, content) = bytes.split_first_chunk()?;
+    (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| borsh::from_slice(content).ok())?
+}
+
+impl Scrubber {
+    /// Resumes the scrub. It first reads the heights of missing segments, and those that were damaged before the
+    /// restart, so that the damage is known before any store vote.
+    pub fn start(reader: Reader) -> Result<Self> {
+        let stored_progress = read_progress(&reader).unwrap_or_default();
+        let active = reader.0.catalog.lock().synced.map(|(header, _)| header);
+        let missing = active.map(|header| find_missing_heights(&reader.0.directory, &header)).transpose()?;
+        let suspects = stored_progress.suspects.iter().cloned().chain(missing.into_iter().flatten());
+        let suspects = suspects.filter(|range| !range.is_empty()).collect();
+        let mut scrubber = Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, stored_progress };
+        scrubber.check_suspects()?;
+        Ok(scrubber)
+    }
+
+    /// Adds what it finds to the damaged heights of the reader. After an error, the next step repeats what failed.
+    pub fn run_step(&mut self) -> Result<()> {
+        self.step += 1;
+        if self.step % ACTIVE_CHECK_STEPS == 1 {
+            self.check_active_segment();
+        }
+        let result = self.check_suspects().and_then(|()| self.continue_pass());
+        self.store_progress().and(result)
+    }
+
+    /// Has the writer leave a segment from which a restart could not recover the votes.
+    fn check_active_segment(&mut self) {
+        let catalog = self.reader.0.catalog.lock();
+        let (Some((number, file)), Some((header, synced_offset))) = (catalog.active.clone(), catalog.synced)
+        else {
+            return;
+        };
+        let heights = Vec::from_iter(catalog.recent.keys().map(|height| height.0..height.0 + 1));
+        drop(catalog);
+        if self.step % UNCACHED_CHECK_STEPS == 1 {
+            file.evict_cache();
+        }
+        // The numbers differ during a change of segment.
+        if number == header.number
+            && !has_intact_headers(&file, &header, synced_offset)
+                .unwrap_or_else(|error| error.is_resource_shortage())
+        {
+            self.reader.0.catalog.lock().damaged_segment = Some(number);
+            self.suspects.extend(heights);
+        }
+    }
+
+    fn check_suspects(&mut self) -> Result<()> {
+        self.suspects.remove(self.reader.get_tip_height().0 + 1..u64::MAX);
+        let mut remaining_bytes = MAX_STEP_BYTES;
+        while let Some(range) = self.suspects.first().cloned().filter(|_| remaining_bytes > 0) {
+            let heights = Height(range.start)..=Height(range.end - 1);
+            let (next_height, byte_count) = self.reader.scrub_range(heights, remaining_bytes)?;
+            self.suspects.remove(range.start..next_height.0.max(range.start + 1));
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+        }
+        Ok(())
+    }
+
+    fn start_pass(&mut self) -> Result<Pass> {
+        let (directory, last_height) = (&self.reader.0.directory, self.reader.get_tip_height());
+        let files = list_sealed_segments(directory)?
+            .into_iter()
+            .map(|number| directory.join(get_sealed_name(number)));
+        let file_bytes: u64 = files.filter_map(|path| Some(path.metadata().ok()?.len())).sum();
+        let step_bytes = compute_step_bytes(file_bytes + last_height.0 * MIN_SCRUB_BYTES);
+        // Another pass follows a resumed one at once, since the time at which that began is unknown.
+        let next_height =
+            if self.next_pass_step == 0 { self.stored_progress.next_height } else { Height::ZERO };
+        self.next_pass_step = self.step + if next_height > Height::ZERO { 0 } else { PERIOD_STEPS };
+        Ok(Pass { next_height, last_height, step_bytes })
+    }
+
+    fn continue_pass(&mut self) -> Result<()> {
+        if self.pass.is_none() && self.step >= self.next_pass_step {
+            self.pass = Some(self.start_pass()?);
+        }
+        if let Some(pass) = &mut self.pass {
+            pass.next_height =
+                self.reader.scrub_range(pass.next_height..=pass.last_height, pass.step_bytes)?.0;
+        }
+        self.pass.take_if(|pass| pass.next_height > pass.last_height);
+        Ok(())
+    }
+
+    fn store_progress(&mut self) -> Result<()> {
+        let mut suspects = self.reader.0.catalog.lock().damaged.clone();
+        suspects.extend(self.suspects.iter().cloned());
+        let next_height = self.pass.as_ref().map_or(Height::ZERO, |pass| pass.next_height);
+        let progress = Progress { next_height, suspects: suspects.into_iter().collect() };
+        if progress != self.stored_progress {
+            let content = borsh::to_vec(&progress).expect("a Vec accepts any write");
+            let bytes = [&crc32fast::hash(&content).to_le_bytes()[..], &content].concat();
+            // A rename or a truncation to zero would make ext4 flush the file.
+            let path = self.reader.0.directory.join(PROGRESS_NAME);
+            let file = NamedFile::open(path, fs::File::options().write(true).create(true))?;
+            file.write_at(0, &bytes)?;
+            file.set_length(bytes.len() as u64)?;
+            self.stored_progress = progress;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_takes_at_most_a_day_up_to_the_highest_rate() {
+        for history_bytes in [0, 22 << 30, 30 * (22 << 30), 2 << 40] {
+            assert!(history_bytes / compute_step_bytes(history_bytes) <= PASS_STEPS, "{history_bytes}");
+        }
+        assert_eq!(compute_step_bytes(8 << 40), MAX_STEP_BYTES);
+    }
+}

@@ -1,0 +1,130 @@
+//! The scrub, and what the writer does about damage to the active segment.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use tiercert_storage::{Error, Scrubber, Writer};
+use tiercert_types::{Height, Record};
+
+use crate::test_log::*;
+
+/// A step reads 512 of these small blocks.
+const LONG_HEIGHT_COUNT: u64 = 1500;
+
+/// Returns a log whose index covers `LONG_HEIGHT_COUNT` heights.
+fn create_long_log() -> TestLog {
+    let mut log = TestLog::create(500);
+    log.commit(&Vec::from_iter(
+        (1..=LONG_HEIGHT_COUNT + 500).map(|height| Record::Final(CHAIN.build_final(height))),
+    ));
+    log
+}
+
+fn flip_bit(log: &TestLog, name: &str, offset: u64) {
+    let file = fs::File::options().write(true).open(log.get_path(name)).unwrap();
+    file.write_all_at(&[log.read_file(name)[offset as usize] ^ 1], offset).unwrap();
+}
+
+fn damage_height(log: &TestLog, height: u64) {
+    flip_bit(log, INDEX, height * 16 - 1);
+}
+
+/// Starts the log, and returns the damage that is known after `step_count` steps.
+fn run_steps(log: &TestLog, step_count: usize) -> Vec<Height> {
+    let (_writer, reader, _) = log.open();
+    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    (0..step_count).for_each(|_| scrubber.run_step().unwrap());
+    let heights = reader.take_new_damage();
+    assert_eq!((&heights, reader.take_new_damage()), (&reader.get_damaged_heights(), vec![]));
+    heights
+}
+
+#[test]
+fn pass_resumes_after_a_restart_and_known_damage_outlasts_one() {
+    let log = create_long_log();
+    damage_height(&log, LONG_HEIGHT_COUNT);
+    assert_eq!(
+        [1, 1, 1].map(|count| run_steps(&log, count)),
+        [vec![], vec![], vec![Height(LONG_HEIGHT_COUNT)]]
+    );
+    assert_eq!(run_steps(&log, 0), [Height(LONG_HEIGHT_COUNT)]);
+    damage_height(&log, LONG_HEIGHT_COUNT);
+    assert_eq!(run_steps(&log, 0), []);
+}
+
+#[test]
+fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_start() {
+    let log = create_long_log();
+    run_steps(&log, 3);
+    damage_height(&log, 1);
+    let (_writer, reader, _) = log.open();
+    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    (0..2).for_each(|_| scrubber.run_step().unwrap());
+    assert_eq!(reader.take_new_damage(), [Height(1)]);
+    damage_height(&log, 2);
+    let step_count = (1..50_000).find(|_| {
+        scrubber.run_step().unwrap();
+        !reader.take_new_damage().is_empty()
+    });
+    assert_eq!(step_count, Some(24 * 3600 / 2));
+}
+
+#[test]
+fn missing_or_empty_segment_is_known_at_the_start() {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 11);
+    log.remove_file(&get_sealed_name(1));
+    log.write_file(&get_sealed_name(4), &[]);
+    assert_eq!(run_steps(&log, 0), [1, 2, 7, 8].map(Height));
+}
+
+/// Returns a log with two final blocks and one that has votes, all in the active segment.
+fn open_running_log() -> (TestLog, Writer, Scrubber) {
+    let log = TestLog::create_with_heights(usize::MAX, 2);
+    let (writer, reader, _) = log.open();
+    (log, writer, Scrubber::start(reader).unwrap())
+}
+
+#[test]
+fn damaged_header_in_the_active_segment_is_found_before_it_costs_the_votes() {
+    for offsets in [&[1024 + 64 + 20][..], &[20, 512 + 20]] {
+        let (log, mut writer, mut scrubber) = open_running_log();
+        offsets.iter().for_each(|&offset| flip_bit(&log, ACTIVE, offset));
+        scrubber.run_step().unwrap();
+        writer.sync().unwrap();
+        drop(writer);
+        log.assert_intact();
+    }
+}
+
+#[test]
+fn intact_active_segment_is_not_replaced() {
+    let (log, mut writer, mut scrubber) = open_running_log();
+    for batch in (3..9).flat_map(|height| CHAIN.build_batches(height)) {
+        writer.append(&batch).unwrap();
+        scrubber.run_step().unwrap();
+        writer.sync().unwrap();
+    }
+    assert!(!log.get_path(&get_sealed_name(1)).exists());
+}
+
+#[test]
+fn deleted_or_replaced_active_segment_is_restored_by_the_next_sync() {
+    for replacement in [None, Some(b"a backup")] {
+        let (mut log, mut writer, _) = open_running_log();
+        log.remove_file(ACTIVE);
+        replacement.inspect(|bytes| log.write_file(ACTIVE, *bytes));
+        let records = CHAIN.build_batches(3)[2..].concat();
+        writer.append(&records).and_then(|()| writer.sync()).unwrap();
+        records.iter().for_each(|record| log.model.apply(record));
+        drop(writer);
+        log.assert_intact();
+        assert_eq!(log.get_path("active.log.quarantine-1").exists(), replacement.is_some());
+    }
+}
+
+#[test]
+fn replaced_directory_fails_the_next_sync_and_is_not_written() {
+    let (log, mut writer, _) = open_running_log();
+    fs::remove_dir_all(log.directory.path()).and_then(|()| fs::create_dir(log.directory.path())).unwrap();
+    assert!(matches!(writer.sync(), Err(Error::DirectoryReplaced { .. })));
+    assert!(log.take_snapshot().is_empty());
+}
