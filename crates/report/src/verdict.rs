@@ -197,6 +197,9 @@ pub fn decide_verdict(groups: &mut [Group], failures: &[Failure], criteria: Crit
             get_mode_name(failure.mode)
         ));
     }
+    if !failures.iter().all(|failure| is_required(&failure)) {
+        reasons.push("A run of another size or mode failed, and has no results.".into());
+    }
     for group in groups.iter().skip(1).filter(|group| judge_group(group, criteria).0 == Answer::No) {
         reasons.push(format!("Setup {} ({}) misses the target.", group.number, group.get_label()));
     }

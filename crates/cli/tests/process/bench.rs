@@ -384,8 +384,10 @@ fn audit_that_finds_a_loss_fails_the_check_and_outdates_the_summary() {
     }
     bench.workspace.run("bench audit out");
     bench.workspace.spawn("bench check out").assert_exit(1, "a promise is broken");
-    let verdict = bench.workspace.run("bench report out --out report --current-validators 2");
-    assert!(verdict.contains("failed, and has no results"), "{verdict}");
+    bench
+        .workspace
+        .spawn("bench report out --out report")
+        .assert_exit(2, "no summary covers out/history-0-1");
     bench.workspace.spawn("bench merge out --out out").assert_exit(1, "a promise is broken");
     bench.workspace.spawn("bench report out --out report").assert_exit(1, "a promise is broken");
 }
@@ -418,4 +420,16 @@ fn required_disk_space_covers_reservations_and_backups() {
     assert!(required_mb - 4.0 * chain_mb >= 4.0 * 16.8, "{required_mb}");
     let rollback = r#"--set faults=[{kind="rollback_disk",target.count=1,at_s=9,duration_s=1}]"#;
     assert!(read_required_mb(rollback) - required_mb >= chain_mb - 1.0);
+}
+
+#[test]
+fn history_of_a_run_without_a_summary_is_a_failed_run() {
+    let bench = Bench::new("");
+    bench.run("--set duration_s=0.5");
+    let history_path =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../bench/tests/histories/history-v0.1.0.jsonl.gz");
+    let read_failures = || tiercert_bench::read_run_set(&[bench.workspace.get_path("")]).unwrap().failures;
+    assert_eq!(read_failures(), []);
+    fs::copy(history_path, bench.workspace.get_path("history-0-0.jsonl.gz")).unwrap();
+    assert!(read_failures()[0].message.contains("no summary covers"));
 }

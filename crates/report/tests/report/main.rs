@@ -186,6 +186,9 @@ fn a_crash_or_a_failed_run_prevents_a_yes() {
     report.verdict = build_report(report.directory.path());
     report.assert_verdict(Answer::Inconclusive, "failed");
     report.assert_page_contains("the run failed: no quorum");
+    Failure { mode: Serial, ..failure }.write(&report.directory.path().join("failed")).unwrap();
+    report.verdict = build_report(report.directory.path());
+    report.assert_verdict(Answer::Yes, "A run of another size or mode failed");
 }
 
 #[test]
