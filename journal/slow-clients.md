@@ -12,7 +12,7 @@ behind a reverse proxy. None of these was built.
 - An upload counts only the bytes that have arrived. At the limit, those that have stalled longest are discarded.
 - glibc kept the freed memory, so a thread returns it to the kernel.
 
-The cost is CPU time: readers of more distinct large blocks than the cache holds cause repeated serialization.
+The cost is CPU time: readers of more distinct large blocks than the cache holds cause repeated serialization, [of one part at a time](bug-block-cache-thrash.md).
 
 `crates/cli/tests/process/api.rs` checks both on real processes, and both tests fail against the first release.
 

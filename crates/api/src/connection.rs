@@ -2,9 +2,9 @@
 //!
 //! A request's body is read in full before it is routed, and until then the connection counts as idle. Every
 //! chunk of a response carries a guard that lives until the chunk is written, which reveals a client that does
-//! not read, whether it stalls TCP or withholds HTTP/2 flow-control credit.
+//! not read, whether it stalls TCP or withholds HTTP/2 flow-control credit. The latter ends only its own stream.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -13,6 +13,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures::future::AbortHandle;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use parking_lot::Mutex;
@@ -26,12 +27,13 @@ use crate::{
     browser::RequestKind,
     budget::{Reservation, attach_guard},
     error::{ApiError, ErrorCode, Result},
+    http2::{SequentialBody, get_stream_handle},
     memory::{Account, Charge},
     socket::{EndedRequests, MeteredSocket},
     state::ApiState,
 };
 
-/// A transfer that has lasted this long is stalled: at a limit, its connection is closed for other clients.
+/// A transfer that has lasted this long is stalled: at a limit, it is ended for other clients.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a connection must be idle before it can be evicted, before and after its first request.
@@ -58,20 +60,22 @@ struct Activity {
     exchange_count: usize,
     has_received_header: bool,
     idleness: Idleness,
-    /// By [`TransferKind`], the start and the sequence number of each transfer in progress.
-    transfers: [BTreeSet<(Instant, u64)>; 2],
+    /// By [`TransferKind`], the start and the sequence number of each transfer in progress, and its HTTP/2 stream.
+    transfers: [BTreeMap<(Instant, u64), Option<AbortHandle>>; 2],
     transfer_count: u64,
 }
 
 impl Activity {
-    /// Returns the start of the oldest transfer of `kind`, if it has lasted longer than `duration`.
-    fn find_transfer_older_than(
+    /// Iterates over the start and the stream of each transfer of `kind` that has lasted longer than `duration`.
+    fn iter_transfers_older_than(
         &self,
         kind: TransferKind,
         duration: Duration,
         now: Instant,
-    ) -> Option<Instant> {
-        self.transfers[kind as usize].first().map(|(start, _)| *start).filter(|start| now - *start > duration)
+    ) -> impl Iterator<Item = (Instant, Option<&AbortHandle>)> {
+        let transfers =
+            self.transfers[kind as usize].iter().map(|((start, _), stream)| (*start, stream.as_ref()));
+        transfers.take_while(move |(start, _)| now - *start > duration)
     }
 }
 
@@ -85,15 +89,14 @@ pub(crate) struct Connection {
 /// Accounts for a request from the arrival of its header until the end of its response.
 pub(crate) struct RequestGuard {
     _charge: Charge,
-    /// `None` if the HTTP/2 library keeps the stream after the response.
-    ended_requests: Option<Arc<EndedRequests>>,
+    ended_requests: Arc<EndedRequests>,
+    /// Whether the HTTP/2 library resets the stream after the response.
+    is_reset: bool,
 }
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        if let Some(ended_requests) = &self.ended_requests {
-            ended_requests.add_request();
-        }
+        self.ended_requests.end_request(self.is_reset);
     }
 }
 
@@ -117,8 +120,9 @@ impl Connection {
     }
 
     pub fn begin_request(&self, request: &mut Request<Incoming>) -> RequestGuard {
-        let ended_requests = Some(self.ended_requests.clone());
-        RequestGuard { _charge: self.account.charge_request(request), ended_requests }
+        let ended_requests = self.ended_requests.clone();
+        ended_requests.begin_request();
+        RequestGuard { _charge: self.account.charge_request(request), ended_requests, is_reset: false }
     }
 
     /// The tasks of HTTP/2 requests can run before that of their closed connection has ended.
@@ -142,8 +146,11 @@ impl Connection {
     /// Returns `None` unless the connection may be evicted.
     pub fn get_idleness(&self, now: Instant) -> Option<Idleness> {
         let activity = self.activity.lock();
-        if let Some(since) =
-            activity.find_transfer_older_than(TransferKind::ResponseChunk, MIN_STALL_DURATION, now)
+        // An HTTP/2 response has one chunk in progress, so this spares a connection that serves any other request.
+        let mut stalled =
+            activity.iter_transfers_older_than(TransferKind::ResponseChunk, MIN_STALL_DURATION, now);
+        if let Some((since, stream)) = stalled.next()
+            && (stream.is_none() || 1 + stalled.count() >= activity.exchange_count)
         {
             return Some(Idleness { has_served: false, since });
         }
@@ -153,21 +160,36 @@ impl Connection {
         is_evictable.then_some(activity.idleness)
     }
 
-    pub fn is_stalled(&self, now: Instant) -> bool {
-        let activity = self.activity.lock();
-        [TransferKind::RequestBody, TransferKind::ResponseChunk]
-            .into_iter()
-            .any(|kind| activity.find_transfer_older_than(kind, MIN_STALL_DURATION, now).is_some())
+    /// Resets the HTTP/2 streams of overdue transfers. Returns whether only closing the connection ends them all.
+    fn end_transfers_older_than(&self, kind: TransferKind, duration: Duration, now: Instant) -> bool {
+        let is_socket_stalled = self.ended_requests.get_blocked_duration(now) > duration;
+        self.activity.lock().iter_transfers_older_than(kind, duration, now).any(|(_, stream)| {
+            stream.inspect(|stream| stream.abort());
+            stream.is_none() || is_socket_stalled
+        })
     }
 
-    pub fn has_timed_out(&self, now: Instant) -> bool {
-        let (activity, limits) = (self.activity.lock(), &self.api.limits);
+    /// Returns whether the connection must be closed for that.
+    pub fn end_stalled_transfers(&self, now: Instant) -> bool {
+        [TransferKind::RequestBody, TransferKind::ResponseChunk]
+            .into_iter()
+            .any(|kind| self.end_transfers_older_than(kind, MIN_STALL_DURATION, now))
+    }
+
+    /// Returns whether the connection must be closed.
+    pub fn apply_timeouts(&self, now: Instant) -> bool {
+        let limits = &self.api.limits;
+        if self.end_transfers_older_than(
+            TransferKind::ResponseChunk,
+            Duration::from_millis(limits.io_timeout_ms),
+            now,
+        ) {
+            return true;
+        }
+        let activity = self.activity.lock();
         let timeout_ms =
             if activity.has_received_header { limits.idle_timeout_ms } else { limits.io_timeout_ms };
-        let io_timeout = Duration::from_millis(limits.io_timeout_ms);
-        let is_idle = activity.exchange_count == 0;
-        (is_idle && now - activity.idleness.since > Duration::from_millis(timeout_ms))
-            || activity.find_transfer_older_than(TransferKind::ResponseChunk, io_timeout, now).is_some()
+        activity.exchange_count == 0 && now - activity.idleness.since > Duration::from_millis(timeout_ms)
     }
 
     async fn admit_request(&self) -> Result<Reservation> {
@@ -192,7 +214,7 @@ impl Connection {
         let mut activity = self.activity.lock();
         activity.transfer_count += 1;
         let key = (Instant::now(), activity.transfer_count);
-        activity.transfers[kind as usize].insert(key);
+        activity.transfers[kind as usize].insert(key, get_stream_handle());
         Transfer { connection: self.clone(), kind, key }
     }
 }
@@ -251,6 +273,7 @@ pub(crate) async fn handle_request(
     connection.ensure_open()?;
     let api = connection.api.clone();
     let (kind, version) = (RequestKind::from_request(&request), request.version());
+    let is_liveness_check = request.uri().path() == "/health/live";
     let admission = async {
         match connection.admit_request().await {
             Ok(reservation) => io::Result::Ok((reservation, None)),
@@ -267,10 +290,12 @@ pub(crate) async fn handle_request(
     let is_body_unread =
         |error: &ApiError| matches!(error.get_code(), ErrorCode::TooLarge | ErrorCode::Timeout);
     if result.as_ref().map_or(true, |(_, request)| request.as_ref().is_err_and(is_body_unread)) {
-        guard.ended_requests = None;
+        guard.is_reset = true;
     }
     let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;
+    // A supervisor would restart a validator that refuses this.
+    let refusal = refusal.filter(|_| !is_liveness_check);
     let exchange = Exchange::begin(connection, (reservation, guard));
     let response = match (kind.build_unrouted_response(), refusal.map_or(request, Err)) {
         (Some(response), _) => response,
@@ -287,5 +312,10 @@ pub(crate) async fn handle_request(
     }
     let track_frame =
         move |frame: hyper::body::Frame<Bytes>| frame.map_data(|chunk| exchange.track_chunk(chunk));
-    Ok(response.map(|body| Body::new(body.map_frame(track_frame))))
+    let response = response.map(|body| Body::new(body.map_frame(track_frame)));
+    Ok(if version == Version::HTTP_2 {
+        response.map(|body| Body::new(SequentialBody::new(body)))
+    } else {
+        response
+    })
 }

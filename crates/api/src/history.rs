@@ -1,10 +1,10 @@
 //! Finality objects and audit paths by height, from memory or from storage.
 //!
 //! Callers check that the height is published. Storage reads and work on large blocks run on blocking threads,
-//! one block at a time, which bounds their memory. Certificates have a queue of their own, so that a stream's
-//! replay does not wait behind block reads.
+//! one block at a time, which bounds their memory. Certificates have a queue of their own, so that they do not wait
+//! behind block reads.
 
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tiercert_types::{Block, Finality, Hash, Height, Level, merkle};
@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use crate::{
     budget::Budget,
     error::{ErrorCode, Result},
-    jobs::JobQueue,
+    jobs::{JobQueue, MAX_READ_DELAY},
     ledger::{Ledger, require_stored},
 };
 
@@ -65,9 +65,9 @@ impl History {
         Self {
             ledger,
             queued_reads: Budget::new("queued storage reads", MAX_QUEUED_READS),
-            block_jobs: JobQueue::new(),
-            finality_jobs: JobQueue::new(),
-            tree_jobs: JobQueue::new(),
+            block_jobs: JobQueue::new("proof reads"),
+            finality_jobs: JobQueue::new("finality reads"),
+            tree_jobs: JobQueue::new("proof trees"),
             trees: Mutex::default(),
             direct_paths: Mutex::default(),
         }
@@ -77,29 +77,8 @@ impl History {
         if let Some(recent) = self.ledger.get_recent_finality(height) {
             return Ok(self.ledger.convert_to_level(recent.get_finality(), level));
         }
-        let _reservation = self.queued_reads.reserve(1)?;
-        Ok(self.read_finalities(height..=height, level).await?.remove(0))
-    }
-
-    /// Reads the longest readable prefix of the stored `heights`. Fails if that is empty.
-    pub async fn read_finalities(
-        &self,
-        heights: RangeInclusive<Height>,
-        level: Level,
-    ) -> Result<Vec<Finality>> {
-        let ledger = self.ledger.clone();
-        let job = move || {
-            let mut finalities = Vec::new();
-            for height in heights.start().iter_through(*heights.end()) {
-                match require_stored(height, ledger.reader.read_finality(height)) {
-                    Ok(finality) => finalities.push(ledger.convert_to_level(finality, level)),
-                    Err(error) if finalities.is_empty() => return Err(error),
-                    Err(_) => break,
-                }
-            }
-            Ok(finalities)
-        };
-        self.finality_jobs.run_job(job).await
+        let (_reservation, ledger) = (self.queued_reads.reserve(1)?, self.ledger.clone());
+        self.finality_jobs.run_job_within(MAX_READ_DELAY, move || read_finality(&ledger, height, level)).await
     }
 
     /// Returns the index and the audit path of `id` in the block at `height`.
@@ -159,8 +138,13 @@ impl History {
             None => {
                 let (_reservation, ledger) = (self.queued_reads.reserve(1)?, self.ledger.clone());
                 let job = move || Ok(ProofTree::new(&ledger.load_block(height)?.transaction_ids));
-                self.block_jobs.run_job(job).await
+                self.block_jobs.run_job_within(MAX_READ_DELAY, job).await
             }
         }
     }
+}
+
+/// Reads from storage a `height` that has reached `level`.
+pub(crate) fn read_finality(ledger: &Ledger, height: Height, level: Level) -> Result<Finality> {
+    Ok(ledger.convert_to_level(require_stored(height, ledger.reader.read_finality(height))?, level))
 }

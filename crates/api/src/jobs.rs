@@ -1,29 +1,129 @@
 //! Work that must not run on the HTTP thread.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::{Duration, Instant},
+};
 
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard, oneshot},
+    time::timeout,
+};
 
 use crate::error::{ErrorCode, Result};
 
+/// How long a read without a timeout of its own may be queued: half of the clients' shortest request timeout.
+pub(crate) const MAX_READ_DELAY: Duration = Duration::from_secs(2);
+/// The weight of the latest job in the mean duration is the inverse of this.
+const DURATION_SAMPLE_COUNT: u64 = 8;
+
+/// The channel to the thread, which the first job starts. A machine may run thousands of idle validators.
+type Worker = Option<mpsc::Sender<Box<dyn FnOnce() + Send>>>;
+
 /// Runs blocking jobs one at a time, in order of arrival, which bounds their memory and their share of the CPU.
-pub(crate) struct JobQueue(Arc<Semaphore>);
+pub(crate) struct JobQueue {
+    /// The name of the thread, and of the work in the message of a refusal.
+    name: &'static str,
+    /// Each queued or running job holds one more reference, and the running one holds the lock.
+    worker: Arc<Mutex<Worker>>,
+    mean_duration_us: Arc<AtomicU64>,
+}
 
 impl JobQueue {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(1)))
+    pub fn new(name: &'static str) -> Self {
+        Self { name, worker: Arc::default(), mean_duration_us: Arc::default() }
     }
 
+    /// For work whose admission has already bounded it.
     pub async fn run_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        // The job owns the permit, because it keeps running if its request is cancelled.
-        let permit = self.0.clone().acquire_owned().await;
-        let handle = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            job()
-        });
-        handle.await.map_err(|error| ErrorCode::Syncing.with_message(format!("the read failed: {error}")))?
+        self.start_job(self.worker.clone().lock_owned().await, job).await
+    }
+
+    /// Refuses a job that does not start within `max_delay`, and at once if the queue is expected to take longer.
+    pub async fn run_job_within<T: Send + 'static>(
+        &self,
+        max_delay: Duration,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let build_refusal = || {
+            let (name, max_delay_ms) = (self.name, max_delay.as_millis());
+            ErrorCode::Overloaded
+                .with_message(format!("the queue of {name} takes more than {max_delay_ms} ms"))
+        };
+        let job_count = Arc::strong_count(&self.worker) as u64 - 1;
+        if Duration::from_micros(job_count.saturating_mul(self.mean_duration_us.load(Relaxed))) > max_delay {
+            return Err(build_refusal());
+        }
+        let worker =
+            timeout(max_delay, self.worker.clone().lock_owned()).await.map_err(|_| build_refusal())?;
+        self.start_job(worker, job).await
+    }
+
+    async fn start_job<T: Send + 'static>(
+        &self,
+        mut worker: OwnedMutexGuard<Worker>,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let jobs = match &*worker {
+            Some(jobs) => jobs.clone(),
+            None => worker.insert(self.start_thread()?).clone(),
+        };
+        let ((sender, receiver), mean_duration_us) = (oneshot::channel(), self.mean_duration_us.clone());
+        // The job owns the lock, because it keeps running if its request is cancelled.
+        let _ = jobs.send(Box::new(move || {
+            let start = Instant::now();
+            let result = job();
+            let sum_us = mean_duration_us.load(Relaxed) * (DURATION_SAMPLE_COUNT - 1);
+            mean_duration_us
+                .store((sum_us + start.elapsed().as_micros() as u64) / DURATION_SAMPLE_COUNT, Relaxed);
+            drop(worker);
+            let _ = sender.send(result);
+        }));
+        receiver.await.expect("a panic of a job aborts the process")
+    }
+
+    /// The thread ends with the queue. Nothing joins it, so a hung read does not delay the exit.
+    fn start_thread(&self) -> Result<mpsc::Sender<Box<dyn FnOnce() + Send>>> {
+        let (sender, jobs) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let builder = thread::Builder::new().name(self.name.to_owned());
+        builder.spawn(move || jobs.into_iter().for_each(|job| job())).map_err(|error| {
+            ErrorCode::Overloaded.with_message(format!("cannot start the thread for {}: {error}", self.name))
+        })?;
+        Ok(sender)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::join_all};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_job_that_cannot_start_in_time_is_refused_and_the_others_complete() {
+        let (queue, duration) = (JobQueue::new("tests"), Duration::from_millis(50));
+        let run_job = |max_delay| {
+            queue.run_job_within(max_delay, move || {
+                thread::sleep(duration);
+                Ok(())
+            })
+        };
+        // Without a measured duration, the refusals come after `max_delay`.
+        let results = join_all((0..200).map(|_| run_job(4 * duration))).await;
+        assert!(results[0].is_ok());
+        assert_eq!(results[199].as_ref().unwrap_err().get_code(), ErrorCode::Overloaded);
+
+        let mut queued = Vec::from_iter((0..200).map(|_| Box::pin(run_job(Duration::from_secs(3600)))));
+        assert!(queued.iter_mut().all(|job| job.now_or_never().is_none()));
+        let refusal = run_job(Duration::from_secs(1)).now_or_never().expect("the refusal is immediate");
+        assert_eq!(refusal.unwrap_err().get_code(), ErrorCode::Overloaded);
     }
 }

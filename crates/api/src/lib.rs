@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod block_layout;
 mod browser;
 mod budget;
 mod clock;
@@ -14,12 +15,15 @@ mod documents;
 mod error;
 mod forwarded;
 mod history;
+mod http2;
 mod jobs;
+mod json;
 mod latencies;
 mod ledger;
 mod memory;
 mod metrics;
 mod progress;
+mod replay;
 mod routes;
 mod search;
 mod server;

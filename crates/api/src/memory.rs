@@ -1,7 +1,7 @@
 //! Accounts for the memory that the HTTP library holds for each connection, within `max_connection_bytes`.
 //!
 //! A charge never fails, since the memory is already allocated. Above the limit no socket is read, and the accept
-//! loop closes the connections that hold the most. See `journal/slow-clients.md`.
+//! loop ends stalled transfers, and then closes the connections that hold the most. See `journal/slow-clients.md`.
 
 use std::sync::{
     Arc,

@@ -173,7 +173,7 @@ fn register_http(registry: &mut Registry, api: &ApiState) {
     let errors =
         ErrorCode::TABLE.into_iter().zip(&api.error_counts).map(|((name, _), count)| (name, count.get()));
     registry.register("http_errors", "Error responses, refusals included", build_counters("code", errors));
-    let response_bytes = api.documents.get_cached_bytes() + api.replay_bytes.get_used();
+    let response_bytes = api.documents.get_cached_bytes() + api.replays.get_cached_bytes();
     let help = "Client connections closed for a timeout or at a limit";
     registry.register("http_evicted_connections", help, api.eviction_count.clone());
     let gauges = [

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tiercert_types::{Hash, Height, MAX_BLOCK_EXPIRY_MS};
+use tokio::time::Instant;
 
 use crate::{
     error::{ErrorCode, Result},
@@ -17,17 +18,19 @@ pub(crate) struct Search {
 
 impl Search {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, jobs: JobQueue::new() }
+        Self { ledger, jobs: JobQueue::new("searches") }
     }
 
     /// Returns `None` only if it has read every block up to the published `last_height` that can hold `id`.
     ///
     /// It reads a logarithmic number of headers, and the blocks of 125 s. Dropping the future ends the search.
+    /// It is queued for at most half of the time until `deadline`, or else all searches would start too late to finish.
     pub async fn find_height(
         &self,
         id: Hash,
         expires_at_ms: u64,
         last_height: Height,
+        deadline: Instant,
     ) -> Result<Option<Height>> {
         let request = Arc::new(());
         let (ledger, weak_request) = (self.ledger.clone(), Arc::downgrade(&request));
@@ -55,7 +58,7 @@ impl Search {
             }
             result
         };
-        self.jobs.run_job(job).await
+        self.jobs.run_job_within(deadline.saturating_duration_since(Instant::now()) / 2, job).await
     }
 }
 

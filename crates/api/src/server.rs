@@ -11,10 +11,7 @@ use std::{
 
 use futures::future::join_all;
 use hyper::service::service_fn;
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
+use hyper_util::{rt::TokioIo, server::conn::auto};
 use socket2::SockRef;
 use tiercert_types::ClientId;
 use tiercert_types::{Level, Limits};
@@ -29,6 +26,7 @@ use crate::{
     command::Command,
     connection::{Connection, handle_request},
     forwarded::find_forwarded_address,
+    http2::StreamExecutor,
     ledger::Ledger,
     routes::{LocalClient, build_router},
     state::ApiState,
@@ -44,8 +42,6 @@ const EVICTION_BATCH_DIVISOR: usize = 64;
 /// Bounds a request's header, and the response data that is buffered for a connection or an HTTP/2 stream.
 const BUFFER_BYTES: usize = 16 << 10;
 const MAX_HTTP2_STREAMS: u32 = 16_384;
-/// The malformed streams after which an HTTP/2 connection is closed. The library keeps each for some seconds.
-const MAX_HTTP2_STREAM_ERRORS: usize = 64;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Serves the API on `listener` until `shutdown` completes, then ends streams and waits with `syncing`.
@@ -91,7 +87,7 @@ async fn wait_for_exhaustion(api: &ApiState) {
 struct Server {
     api: Arc<ApiState>,
     router: axum::Router,
-    builder: Arc<auto::Builder<TokioExecutor>>,
+    builder: Arc<auto::Builder<StreamExecutor>>,
     /// One task for each open socket.
     tasks: JoinSet<()>,
     /// The connections that have not been told to close.
@@ -100,14 +96,15 @@ struct Server {
 
 impl Server {
     fn new(api: Arc<ApiState>) -> Self {
-        let mut builder = auto::Builder::new(TokioExecutor::new());
+        let mut builder = auto::Builder::new(StreamExecutor);
         // Vectored writes keep each chunk, and the guard attached to it, until the socket has taken it.
         builder.http1().writev(true).max_buf_size(BUFFER_BYTES);
         builder
             .http2()
             .max_concurrent_streams(MAX_HTTP2_STREAMS)
             .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
-            .max_local_error_reset_streams(MAX_HTTP2_STREAM_ERRORS)
+            // That limit counts over the life of a connection, which a proxy shares. The socket charges each reset.
+            .max_local_error_reset_streams(None)
             .max_send_buf_size(BUFFER_BYTES);
         let router = build_router(api.clone());
         Self { api, router, builder: Arc::new(builder), tasks: JoinSet::new(), connections: HashMap::new() }
@@ -137,13 +134,18 @@ impl Server {
                     self.close_connection(result.map_or_else(|error| error.id(), |(id, ())| id));
                 }
                 () = sleep(ACCEPT_RETRY_DELAY), if !can_accept => self.evict_idle_connections(),
-                () = api.connection_memory.exhausted.notified() => self.evict_largest_connections(),
+                () = api.connection_memory.exhausted.notified() => {
+                    // No socket is read meanwhile, and the streams that are reset release their memory.
+                    self.evict_matching_connections(Connection::end_stalled_transfers);
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    self.evict_largest_connections();
+                }
                 () = &mut exhaustion => {
-                    self.evict_matching_connections(Connection::is_stalled);
+                    self.evict_matching_connections(Connection::end_stalled_transfers);
                     exhaustion.set(wait_for_exhaustion(&api));
                 }
                 () = sleep_until(next_sweep), if !self.connections.is_empty() => {
-                    self.evict_matching_connections(Connection::has_timed_out);
+                    self.evict_matching_connections(Connection::apply_timeouts);
                     next_sweep = Instant::now() + sweep_interval;
                 }
             }

@@ -6,28 +6,31 @@
 use std::{
     io,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    time::Instant,
 };
 
 use crate::memory::{Account, Charge, HEADER_ENTRY_BYTES};
 
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
-const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
 const CONTINUATION_FRAME: u8 = 9;
+const END_HEADERS_FLAG: u8 = 4;
 /// The entries of one stream in the tables of streams, received frames and queued frames, which grow by doubling.
 const STREAM_BYTES: usize = 2560;
-const DATA_FRAME_BYTES: usize = 512;
+/// The entries of a queued frame, or of the reset that it causes.
+const FRAME_BYTES: usize = 1024;
+/// Longer than the 5 s for which the library keeps a stream that it has reset.
+const RESET_RETENTION: Duration = Duration::from_secs(6);
 /// The most that the library keeps of an incomplete header block, encoded and decoded.
 const MAX_HEADER_BLOCK_BYTES: usize = 256 << 10;
 
@@ -42,12 +45,14 @@ struct FrameCounter {
     stream_count: usize,
     /// The encoded size of the latest header block.
     header_block_bytes: usize,
+    /// If the latest frame is part of that block, whether it is the last part.
+    is_last_fragment: Option<bool>,
 }
 
 impl FrameCounter {
-    /// Returns the number of DATA frames whose header ends in `bytes`.
+    /// Returns the number of frames of a stream, other than those of header blocks, whose header ends in `bytes`.
     fn count_frames(&mut self, mut bytes: &[u8]) -> usize {
-        let mut data_frame_count = 0;
+        let mut frame_count = 0;
         while !self.is_http1 {
             let skipped_bytes = self.remaining_payload_bytes.min(bytes.len());
             self.remaining_payload_bytes -= skipped_bytes;
@@ -60,41 +65,69 @@ impl FrameCounter {
             self.header[self.header_length] = byte;
             self.header_length = (self.header_length + 1) % FRAME_HEADER_BYTES;
             if self.header_length == 0 {
-                let [high, middle, low, kind, ..] = self.header;
+                let [high, middle, low, kind, flags, stream_id @ ..] = self.header;
                 let length = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.remaining_payload_bytes = length;
+                let is_fragment = matches!(kind, HEADERS_FRAME | CONTINUATION_FRAME);
+                self.is_last_fragment = is_fragment.then_some(flags & END_HEADERS_FLAG != 0);
                 match kind {
-                    DATA_FRAME => data_frame_count += 1,
                     HEADERS_FRAME => {
                         (self.stream_count, self.header_block_bytes) = (self.stream_count + 1, length)
                     }
                     CONTINUATION_FRAME => self.header_block_bytes += length,
-                    _ => {}
+                    _ => frame_count += usize::from(stream_id != [0; 4]),
                 }
             }
         }
-        data_frame_count
+        frame_count
+    }
+
+    fn get_incomplete_block_bytes(&self) -> Option<usize> {
+        (!self.is_last_fragment? || self.remaining_payload_bytes > 0).then_some(self.header_block_bytes)
     }
 }
 
 /// The requests that have ended. The library holds their streams until it has written their last frames.
 #[derive(Default)]
-pub(crate) struct EndedRequests {
-    unwritten_count: AtomicUsize,
-    written_count: AtomicUsize,
-    is_write_pending: AtomicBool,
+pub(crate) struct EndedRequests(Mutex<RequestCounts>);
+
+#[derive(Default)]
+struct RequestCounts {
+    open_count: usize,
+    unwritten_count: usize,
+    written_count: usize,
+    /// Since when the socket has accepted no bytes.
+    blocked_at: Option<Instant>,
+    /// Whether a poll has ended since the last read with nothing left to write.
+    is_flushed: bool,
+    /// Set by a read of HTTP/2 frames. The requests then take their frames before more are read.
+    must_yield: bool,
 }
 
 impl EndedRequests {
-    pub fn add_request(&self) {
-        self.unwritten_count.fetch_add(1, Relaxed);
+    pub fn begin_request(&self) {
+        self.0.lock().open_count += 1;
+    }
+
+    /// The library keeps the stream for [`RESET_RETENTION`] if it `is_reset`.
+    pub fn end_request(&self, is_reset: bool) {
+        let mut counts = self.0.lock();
+        counts.open_count -= 1;
+        counts.unwritten_count += usize::from(!is_reset);
     }
 
     /// Call it after each poll of the connection, which writes until nothing is queued or the socket is full.
     pub fn finish_poll(&self) {
-        if !self.is_write_pending.load(Relaxed) {
-            self.written_count.fetch_add(self.unwritten_count.swap(0, Relaxed), Relaxed);
+        let mut counts = self.0.lock();
+        counts.must_yield = false;
+        if counts.blocked_at.is_none() {
+            counts.written_count += std::mem::take(&mut counts.unwritten_count);
+            counts.is_flushed = true;
         }
+    }
+
+    pub fn get_blocked_duration(&self, now: Instant) -> Duration {
+        self.0.lock().blocked_at.map_or(Duration::ZERO, |blocked_at| now - blocked_at)
     }
 }
 
@@ -103,16 +136,35 @@ pub(crate) struct MeteredSocket {
     account: Arc<Account>,
     frames: FrameCounter,
     ended: Arc<EndedRequests>,
+    /// The frames without a header block since the last flush. The library may queue each, or a reset in reply.
+    queued_frame_count: usize,
+    /// A time at which every reset was written, and the number of streams that had no open request then.
+    resets: (Instant, usize),
     /// The largest size that the tables have had.
     tables: Charge,
-    /// Set by a read that filled its buffer. The requests then take their frames before more are read.
-    must_yield: bool,
+    header_block: Option<Charge>,
 }
 
 impl MeteredSocket {
     pub fn new(socket: TcpStream, account: Arc<Account>, ended: Arc<EndedRequests>) -> Self {
-        let tables = account.charge_bytes(0);
-        Self { socket, account, frames: FrameCounter::default(), ended, tables, must_yield: false }
+        let (frames, tables, resets) =
+            (FrameCounter::default(), account.charge_bytes(0), (Instant::now(), 0));
+        Self { socket, account, frames, ended, queued_frame_count: 0, resets, tables, header_block: None }
+    }
+
+    /// Subtracts the streams and frames that the library has released.
+    fn release_streams(&mut self) {
+        let (mut counts, stream_count) = (self.ended.0.lock(), &mut self.frames.stream_count);
+        *stream_count = stream_count.saturating_sub(std::mem::take(&mut counts.written_count));
+        if !std::mem::take(&mut counts.is_flushed) {
+            return;
+        }
+        self.queued_frame_count = 0;
+        if self.resets.0.elapsed() > RESET_RETENTION {
+            let held_count = counts.open_count + counts.unwritten_count;
+            *stream_count = stream_count.saturating_sub(self.resets.1).max(held_count);
+            self.resets = (Instant::now(), *stream_count - held_count);
+        }
     }
 }
 
@@ -122,21 +174,22 @@ impl AsyncRead for MeteredSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if std::mem::take(&mut self.must_yield) || self.account.memory.is_exhausted() {
+        if self.ended.0.lock().must_yield || self.account.memory.is_exhausted() {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let offset = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        let data_frame_count = self.frames.count_frames(&buffer.filled()[offset..]);
-        let written_count = self.ended.written_count.swap(0, Relaxed);
-        self.frames.stream_count = self.frames.stream_count.saturating_sub(written_count);
-        // One byte of HPACK can name a whole header field.
-        let table_bytes = MAX_HEADER_BLOCK_BYTES.min(self.frames.header_block_bytes * HEADER_ENTRY_BYTES)
-            + self.frames.stream_count * STREAM_BYTES
-            + data_frame_count * DATA_FRAME_BYTES;
+        self.release_streams();
+        self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..]);
+        let table_bytes = self.frames.stream_count * STREAM_BYTES + self.queued_frame_count * FRAME_BYTES;
         self.tables.raise_to(table_bytes);
-        self.must_yield = buffer.remaining() == 0 && !self.frames.is_http1;
+        // One byte of HPACK can name a whole header field. A complete block is charged with its request.
+        let header_bytes = self.frames.get_incomplete_block_bytes().map(|bytes| bytes * HEADER_ENTRY_BYTES);
+        self.header_block = None;
+        self.header_block =
+            header_bytes.map(|bytes| self.account.charge_bytes(bytes.min(MAX_HEADER_BLOCK_BYTES)));
+        self.ended.0.lock().must_yield = !self.frames.is_http1;
         Poll::Ready(Ok(()))
     }
 }
@@ -152,7 +205,8 @@ impl AsyncWrite for MeteredSocket {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        self.ended.is_write_pending.store(result.is_pending(), Relaxed);
+        let blocked_at = &mut self.ended.0.lock().blocked_at;
+        *blocked_at = result.is_pending().then(|| blocked_at.unwrap_or_else(Instant::now));
         result
     }
 
@@ -176,7 +230,7 @@ mod tests {
     #[test]
     fn frame_counts_do_not_depend_on_the_read_size() {
         let mut bytes = HTTP2_PREFACE.to_vec();
-        for (kind, length) in [(4, 0), (1, 3), (0, 0), (0, 40), (1, 5), (9, 7)] {
+        for (kind, length) in [(1, 3), (0, 0), (0, 40), (1, 5), (9, 7)] {
             bytes.extend([0, 0, length, kind, 0, 0, 0, 0, 1]);
             bytes.extend(vec![1; length.into()]);
         }

@@ -14,12 +14,15 @@ use crate::{
     history::History,
     ledger::Ledger,
     memory::ConnectionMemory,
+    replay::Replays,
     uploads::Uploads,
     waits::Waits,
 };
 
-/// File descriptors that clients leave to peers and storage, unless that is more than half of the limit.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 1200;
+/// Clients leave two file descriptors for each validator, and these for storage and for refused connections.
+const BASE_DESCRIPTOR_COUNT: u64 = 128;
+/// The connections that keep the status and the metrics reachable under any descriptor limit.
+const MIN_CONNECTION_LIMIT: u64 = 64;
 /// Requests in progress beyond the limits on streams and waits. An unread response counts as in progress.
 const MAX_SHORT_REQUESTS: usize = 4096;
 /// Replay batches get this part of `max_response_bytes`, and documents the rest.
@@ -36,28 +39,32 @@ pub(crate) struct ApiState {
     pub connections: Arc<Budget>,
     pub connection_memory: Arc<ConnectionMemory>,
     pub requests: Arc<Budget>,
-    /// Asks the accept loop to close the stalled connections.
+    /// Asks the accept loop to end the stalled transfers.
     pub requests_exhausted: Notify,
     /// Requests that wait for `requests`, and responses to those that `connections` or `requests` refused.
     pub refusals: Arc<Budget>,
     pub streams: Arc<Budget>,
     pub open_waits: Arc<Budget>,
-    pub replay_bytes: Arc<Budget>,
+    pub replays: Arc<Replays>,
     /// Indexed by [`ErrorCode`].
     pub error_counts: [Counter; ErrorCode::TABLE.len()],
     pub eviction_count: Counter,
 }
 
-fn compute_connection_limit(max_connections: usize, descriptor_limit: u64) -> usize {
-    let available = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
+fn compute_connection_limit(max_connections: usize, descriptor_limit: u64, validator_count: usize) -> usize {
+    let reserved_count = 2 * validator_count as u64 + BASE_DESCRIPTOR_COUNT;
+    let available = descriptor_limit.saturating_sub(reserved_count).max(MIN_CONNECTION_LIMIT);
     max_connections.min(available.try_into().unwrap_or(usize::MAX))
 }
 
 impl ApiState {
     pub fn new(ledger: Arc<Ledger>, commands: mpsc::Sender<Command>, limits: Limits) -> Self {
         let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        let connection_limit =
-            compute_connection_limit(limits.max_connections, descriptor_limit.unwrap_or(u64::MAX));
+        let connection_limit = compute_connection_limit(
+            limits.max_connections,
+            descriptor_limit.unwrap_or(u64::MAX),
+            ledger.genesis.validators.len(),
+        );
         let request_limit =
             limits.max_streams.saturating_add(limits.max_waits).saturating_add(MAX_SHORT_REQUESTS);
         let max_replay_bytes = limits.max_response_bytes / REPLAY_BYTES_DIVISOR;
@@ -74,7 +81,7 @@ impl ApiState {
             refusals: Budget::new("unread refusals", MAX_SHORT_REQUESTS),
             streams: Budget::new("streams", limits.max_streams),
             open_waits: Budget::new("waits", limits.max_waits),
-            replay_bytes: Budget::new("bytes of replay batches", max_replay_bytes),
+            replays: Replays::new(ledger.clone(), max_replay_bytes),
             error_counts: Default::default(),
             eviction_count: Counter::default(),
             ledger,
@@ -89,8 +96,9 @@ mod tests {
 
     #[test]
     fn connection_limit_leaves_descriptors_for_peers() {
-        assert_eq!(compute_connection_limit(16_384, 1024), 512);
-        assert_eq!(compute_connection_limit(16_384, 4096), 2896);
-        assert_eq!(compute_connection_limit(16_384, u64::MAX), 16_384);
+        assert_eq!(compute_connection_limit(16_384, 1136, 4), 1000);
+        assert_eq!(compute_connection_limit(16_384, 4096, 1000), 1968);
+        assert_eq!(compute_connection_limit(16_384, 1024, 1000), 64);
+        assert_eq!(compute_connection_limit(16_384, u64::MAX, 4000), 16_384);
     }
 }

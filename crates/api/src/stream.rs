@@ -11,25 +11,23 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use tiercert_types::{Finality, Height, Level};
+use tiercert_types::{Height, Level};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{
-    budget::{Reservation, attach_guard},
-    documents::append_json,
+    budget::Reservation,
     error::{ApiError, Result},
+    json::{append_json, encode_event},
     ledger::ListenerGuard,
+    replay::ReplayCache,
     state::ApiState,
 };
 
 const HEARTBEAT: Bytes = Bytes::from_static(b": heartbeat\n\n");
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The heights per storage read of a replay, and the memory reserved for them.
-const REPLAY_BATCH_HEIGHTS: u64 = 32;
-const REPLAY_BATCH_BYTES: usize = 64 << 10;
 
 pub(crate) struct Subscriber {
     api: Arc<ApiState>,
@@ -38,18 +36,9 @@ pub(crate) struct Subscriber {
     /// Set once the validator is not ready: the last height to send, and the error that follows it.
     ending: Option<(Height, ApiError)>,
     next_heartbeat: Instant,
+    replay_cache: Option<Arc<ReplayCache>>,
     changes: watch::Receiver<()>,
     _guards: (Reservation, ListenerGuard),
-}
-
-fn encode_events(finalities: &[Finality]) -> Bytes {
-    let mut events = Vec::new();
-    for finality in finalities {
-        events.extend_from_slice(format!("id: {}\ndata: ", finality.header.get_height()).as_bytes());
-        append_json(&mut events, finality);
-        events.extend_from_slice(b"\n\n");
-    }
-    events.into()
 }
 
 pub(crate) fn build_stream_response(body: Body) -> Response {
@@ -76,7 +65,16 @@ impl Subscriber {
             progress.ensure_ready()?;
         }
         let next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
-        Ok(Self { api, level, next_height, ending: None, next_heartbeat, changes, _guards: guards })
+        Ok(Self {
+            api,
+            level,
+            next_height,
+            ending: None,
+            next_heartbeat,
+            replay_cache: None,
+            changes,
+            _guards: guards,
+        })
     }
 
     pub fn into_body(self) -> Body {
@@ -104,8 +102,13 @@ impl Subscriber {
                     self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
                     return Ok(HEARTBEAT);
                 }
-                _ if self.next_height <= latest_height => return self.load_events(latest_height).await,
-                _ => tokio::select! {
+                Some(_) => return self.load_events().await,
+                None if self.next_height <= latest_height => {
+                    if let Ok(events) = timeout_at(self.next_heartbeat, self.load_events()).await {
+                        return events;
+                    }
+                }
+                None => tokio::select! {
                     _ = self.changes.changed() => {}
                     () = sleep_until(self.next_heartbeat) => {}
                 },
@@ -113,20 +116,17 @@ impl Subscriber {
         }
     }
 
-    /// Returns one or more events from `next_height` on, and advances it.
-    async fn load_events(&mut self, latest_height: Height) -> Result<Bytes> {
-        let (ledger, level) = (&self.api.ledger, self.level);
+    /// Returns one or more events from `next_height` on, and advances it. It may be cancelled.
+    async fn load_events(&mut self) -> Result<Bytes> {
+        let (ledger, replays, level) = (&self.api.ledger, &self.api.replays, self.level);
         if let Some(recent) = ledger.get_recent_finality(self.next_height) {
-            let encode = || encode_events(&[ledger.convert_to_level(recent.get_finality(), level)]);
-            self.next_height += 1;
+            let encode = || encode_event(&ledger.convert_to_level(recent.get_finality(), level));
+            (self.next_height, self.replay_cache) = (self.next_height + 1, None);
             return Ok(recent.events[level as usize].get_or_init(encode).clone());
         }
-        // Without memory for a batch, the replay continues one height at a time.
-        let reservation = self.api.replay_bytes.reserve(REPLAY_BATCH_BYTES).ok();
-        let height_count = if reservation.is_some() { REPLAY_BATCH_HEIGHTS } else { 1 };
-        let heights = self.next_height..=latest_height.min(self.next_height + height_count - 1);
-        let finalities = self.api.history.read_finalities(heights, level).await?;
-        self.next_height += finalities.len() as u64;
-        Ok(attach_guard(encode_events(&finalities), reservation))
+        let cache = self.replay_cache.get_or_insert_with(|| replays.open_cache());
+        let (events, event_count) = replays.load_events(cache, level, self.next_height).await?;
+        self.next_height += event_count;
+        Ok(events)
     }
 }

@@ -8,10 +8,13 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tiercert_types::{Hash, Height, Level};
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use crate::{
-    error::Result,
+    error::{ApiError, Result},
     ledger::{Ledger, Lookup},
     search::Search,
 };
@@ -156,6 +159,7 @@ impl Waits {
         &self,
         id: Hash,
         expires_at_ms: Option<u64>,
+        deadline: Instant,
     ) -> Result<(Height, Option<usize>)> {
         let _listener = self.ledger.add_listener(Level::Preliminary);
         let registration = self.register_waiter(id, expires_at_ms);
@@ -166,7 +170,7 @@ impl Waits {
                 (Lookup::Found(height), _) => Some(height),
                 (Lookup::Evicted, Some(expires_at_ms)) => {
                     self.search
-                        .find_height(id, expires_at_ms, progress.get_height(Level::Preliminary))
+                        .find_height(id, expires_at_ms, progress.get_height(Level::Preliminary), deadline)
                         .await?
                 }
                 _ => None,
@@ -177,6 +181,12 @@ impl Waits {
             progress.ensure_includable(&id, expires_at_ms)?;
             decided.await;
         }
+    }
+
+    /// Returns the refusal of the validator, once it is not ready.
+    pub async fn wait_for_refusal(&self) -> ApiError {
+        let result = self.wait_for_height(Height(u64::MAX), Level::Preliminary).await;
+        result.expect_err("no chain reaches the largest height")
     }
 
     pub async fn wait_for_height(&self, height: Height, level: Level) -> Result<()> {

@@ -4,6 +4,9 @@
 #[path = "server/client.rs"]
 mod client;
 #[allow(dead_code, reason = "the tests of `server` use the rest")]
+#[path = "server/frames.rs"]
+mod frames;
+#[allow(dead_code, reason = "the tests of `server` use the rest")]
 #[path = "server/validator.rs"]
 mod validator;
 
@@ -13,6 +16,7 @@ use std::{
 };
 
 use client::{Reply, TEST_TIMEOUT, build_get, connect_http2};
+use frames::{DATA, END_STREAM, PING, RST_STREAM, build_headers, encode_connection};
 use tiercert_api::Limits;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -25,13 +29,6 @@ const MAX_CONNECTION_BYTES: usize = 8 << 20;
 /// The buffers of the connections, and the requests of the one read that passes the limit.
 const MAX_EXCESS_BYTES: usize = 8 << 20;
 const CONNECTION_COUNT: usize = 40;
-const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-const RST_STREAM: u8 = 3;
-const SETTINGS: u8 = 4;
-const PING: u8 = 6;
-const END_STREAM: u8 = 1;
-const END_HEADERS: u8 = 4;
 
 struct CountingAllocator;
 
@@ -53,30 +50,6 @@ unsafe impl GlobalAlloc for CountingAllocator {
         // SAFETY: the caller meets the same contract.
         unsafe { System.dealloc(pointer, layout) }
     }
-}
-
-/// The type, flags and payload.
-type Frame = (u8, u8, Vec<u8>);
-
-fn encode_frame((kind, flags, payload): &Frame, stream_id: u32) -> Vec<u8> {
-    [&(payload.len() as u32).to_be_bytes()[1..], &[*kind, *flags], &stream_id.to_be_bytes(), payload].concat()
-}
-
-/// Each of the `field_count` further fields takes one byte: the index of `accept-encoding` in HPACK's static table.
-fn build_headers(method: &str, path: &str, field_count: usize, flags: u8) -> Frame {
-    let encode_literal = |index, text: &str| [&[index, text.len() as u8], text.as_bytes()].concat();
-    let fields = [encode_literal(2, method), vec![0x86], encode_literal(4, path), vec![0x90; field_count]];
-    (HEADERS, END_HEADERS | flags, fields.concat())
-}
-
-/// Returns a connection's bytes: no flow-control credit for responses, `frames` on each stream, and a ping.
-fn encode_connection(stream_count: u32, frames: &[Frame]) -> Vec<u8> {
-    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    bytes.extend(encode_frame(&(SETTINGS, 0, vec![0, 4, 0, 0, 0, 0]), 0));
-    for index in 0..stream_count {
-        bytes.extend(frames.iter().flat_map(|frame| encode_frame(frame, 2 * index + 1)));
-    }
-    [bytes, encode_frame(&(PING, 0, vec![0; 8]), 0)].concat()
 }
 
 /// Returns once the server has answered the ping. Fails if it closes the connection.
@@ -104,6 +77,7 @@ async fn http2_clients_hold_bounded_memory_and_small_connections_continue() {
         ("many header fields", 100, vec![post(250)]),
         ("an oversized content-length", 3000, vec![oversized_post]),
         ("unread blocks", 100, vec![build_headers("GET", "/v1/blocks/1", 0, END_STREAM)]),
+        ("invalid URLs", 16_000, vec![build_headers("GET", "/?<", 0, END_STREAM)]),
         ("bodies in single bytes", 1, [vec![post(0)], vec![(DATA, 0, vec![0]); 2000]].concat()),
     ];
     let mut excesses = Vec::new();

@@ -1,6 +1,11 @@
 //! Reads final blocks by height, concurrently with the writer. No lock is held during I/O.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -102,6 +107,19 @@ impl Reader {
         }))
     }
 
+    /// Reads `range` of a block's body of `body_length` bytes. The caller must verify it: the checksum covers the whole.
+    pub fn read_unverified_body(
+        &self,
+        height: Height,
+        body_length: usize,
+        range: Range<usize>,
+    ) -> Option<Vec<u8>> {
+        let block = self.read_final_payload(height).ok()??.block;
+        let body_offset =
+            (u64::from(block.offset) + u64::from(block.length)).checked_sub(body_length as u64)?;
+        self.find_segment(block.segment).ok()??.read_at(body_offset + range.start as u64, range.len()).ok()
+    }
+
     /// Verifies about `max_bytes` from `from_height` on, and adds what fails to the damaged heights.
     ///
     /// Returns the height to continue from, which is above the tip once the pass is complete.
@@ -172,13 +190,16 @@ impl Reader {
 
     /// Returns `None` if the payload is damaged, or its segment is missing or has no valid header.
     fn read_payload(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
+        self.find_segment(extent.segment)?.map_or(Ok(None), |file| extent.read(&file))
+    }
+
+    fn find_segment(&self, segment: u32) -> Result<Option<Arc<NamedFile>>> {
         let active = self.0.catalog.lock().active.clone();
-        let file = match active {
-            Some((number, file)) if number == extent.segment => Some(file),
-            _ => find_sealed_segment(&self.0.directory, extent.segment, self.0.identity)?
+        Ok(match active {
+            Some((number, file)) if number == segment => Some(file),
+            _ => find_sealed_segment(&self.0.directory, segment, self.0.identity)?
                 .map(|(file, _)| Arc::new(file)),
-        };
-        file.map_or(Ok(None), |file| extent.read(&file))
+        })
     }
 
     pub(crate) fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> Result<Option<T>> {

@@ -239,12 +239,16 @@ impl Block {
     }
 
     pub fn get_transactions(&self) -> Vec<Transaction> {
-        self.iter_entries()
-            .map(|(payload, expires_at_ms)| Transaction {
-                payload: self.body.slice_ref(payload),
-                expires_at_ms,
-            })
-            .collect()
+        Self::decode_transactions(&self.body).collect()
+    }
+
+    /// Iterates over a run of whole entries of a body.
+    pub fn decode_transactions(entries: &Bytes) -> impl Iterator<Item = Transaction> {
+        let mut remaining = &entries[..];
+        std::iter::from_fn(move || take_entry(&mut remaining)).map(|(payload, expiry)| Transaction {
+            payload: entries.slice_ref(payload),
+            expires_at_ms: u64::from_be_bytes(*expiry),
+        })
     }
 }
 

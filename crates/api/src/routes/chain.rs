@@ -12,7 +12,8 @@ use utoipa::IntoParams;
 
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching};
 use crate::{
-    documents::{BlockDocument, DocumentKey},
+    block_layout::BlockDocument,
+    documents::DocumentKey,
     error::{ErrorCode, Result},
     state::ApiState,
     stream::{Subscriber, build_stream_response},

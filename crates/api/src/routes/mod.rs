@@ -22,8 +22,8 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    documents::append_json,
     error::{ApiError, ErrorCode},
+    json::append_json,
     state::ApiState,
 };
 pub(crate) use development::LocalClient;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiercert_types::{
     ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Refusal, Transaction, TransactionProof,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_json};
@@ -24,6 +24,9 @@ use crate::{
     ledger::Lookup,
     state::ApiState,
 };
+
+/// The time for a reply of the protocol thread or a storage read that a wait always gets, whatever its `timeout_ms`.
+const MIN_WAIT_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -102,9 +105,15 @@ impl<'a> Wait<'a> {
         Ok(())
     }
 
-    async fn apply_timeout<T>(&self, level: Level, future: impl Future<Output = Result<T>>) -> Result<T> {
+    /// `future` gets at least `min_duration`.
+    async fn apply_timeout<T>(
+        &self,
+        level: Level,
+        min_duration: Duration,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let Self { id, timeout_ms, .. } = self;
-        timeout_at(self.deadline, future).await.map_err(|_| {
+        timeout_at(self.deadline.max(Instant::now() + min_duration), future).await.map_err(|_| {
             ErrorCode::Timeout.with_message(format!(
                 "transaction {id} did not reach level {level} within {timeout_ms} ms; the outcome is unknown"
             ))
@@ -115,22 +124,22 @@ impl<'a> Wait<'a> {
         self.reserve_slot()?;
         let ApiState { waits, history, ledger, .. } = self.api;
         let inclusion = async {
-            let (height, index) = waits.wait_for_inclusion(self.id, self.expires_at_ms).await?;
+            let (height, index) =
+                waits.wait_for_inclusion(self.id, self.expires_at_ms, self.deadline).await?;
             waits.wait_for_height(height, Level::Preliminary).await.map(|()| (height, index))
         };
-        let (height, index) = self.apply_timeout(level, inclusion).await?;
+        let (height, index) = self.apply_timeout(level, Duration::ZERO, inclusion).await?;
         // The path is computed while the certificates of the higher levels are still being formed.
         let (index, path) = match index.zip(ledger.get_recent_block(height)) {
             Some((index, block)) => (index as u32, block.compute_audit_path(index)),
-            None => history.get_audit_path(height, &self.id).await?,
+            None => {
+                self.apply_timeout(level, MIN_WAIT_DURATION, history.get_audit_path(height, &self.id)).await?
+            }
         };
-        self.apply_timeout(level, waits.wait_for_height(height, level)).await?;
-        Ok(TransactionProof {
-            id: self.id,
-            index,
-            path,
-            finality: history.get_finality(height, level).await?,
-        })
+        self.apply_timeout(level, Duration::ZERO, waits.wait_for_height(height, level)).await?;
+        let finality =
+            self.apply_timeout(level, MIN_WAIT_DURATION, history.get_finality(height, level)).await?;
+        Ok(TransactionProof { id: self.id, index, path, finality })
     }
 
     async fn submit_transaction(&self, transaction: Transaction, client: ClientId) -> Result<Admission> {
@@ -143,10 +152,18 @@ impl<'a> Wait<'a> {
         }
         // The local clock may be ahead, so a transaction that has expired on it still goes to the pool.
         let is_late = ledger.clock.check_expiry(transaction.expires_at_ms, progress.chain_time)?;
-        self.api
-            .commands
-            .call(self.deadline, |reply| Command::Submit { id, transaction, client, reply })
-            .await??;
+        let call =
+            self.api.commands.call(self.deadline, |reply| Command::Submit { id, transaction, client, reply });
+        // Only a protocol thread that is blocked leaves this time to listen for publications.
+        let refusal = async {
+            sleep(MIN_WAIT_DURATION).await;
+            self.api.waits.wait_for_refusal().await
+        };
+        tokio::select! {
+            biased;
+            reply = call => reply??,
+            error = refusal => return Err(error),
+        }
         Ok(if is_late { Admission::Late } else { Admission::Accepted })
     }
 
@@ -158,7 +175,7 @@ impl<'a> Wait<'a> {
             Admission::Evicted => self.deadline,
         };
         self.reserve_slot()?;
-        let inclusion = self.api.waits.wait_for_inclusion(self.id, self.expires_at_ms);
+        let inclusion = self.api.waits.wait_for_inclusion(self.id, self.expires_at_ms, deadline);
         let result = timeout_at(deadline, inclusion).await.map_err(|_| {
             ErrorCode::Timeout.with_message(format!(
                 "transaction {} is past its expires_at_ms, but a block may hold it; the outcome is unknown",
@@ -214,7 +231,11 @@ pub(super) async fn submit_transaction(
         // A request that is refused for too many waits must not add its transaction to the load.
         wait.reserve_slot()?;
     }
-    let admission = wait.submit_transaction(transaction, client).await?;
+    let submission = wait.submit_transaction(transaction, client);
+    let admission = match query.wait {
+        Some(level) => wait.apply_timeout(level, MIN_WAIT_DURATION, submission).await?,
+        None => submission.await?,
+    };
     // Until here, the body's part of `max_request_bytes` also accounts for the payload.
     drop(body);
     Ok(match query.wait {

@@ -1,8 +1,13 @@
 //! Clients that are slow, idle or too many are refused or disconnected, and healthy clients continue.
 
-use std::{sync::mpsc, time::Duration};
+use std::{
+    sync::mpsc,
+    time::{Duration, Instant},
+};
 
+use http_body_util::BodyExt;
 use tiercert_api::Limits;
+use tiercert_types::State;
 use tokio::time::sleep;
 
 use crate::{
@@ -42,6 +47,7 @@ async fn a_connection_past_the_limit_is_refused_while_all_others_are_busy() {
         validator.open_stream(build_get(STREAM_PATH)).await,
     ];
     assert!(validator.get("/v1/status").await.assert_error(429, "overloaded").contains("2 connections"));
+    assert_eq!(validator.get("/health/live").await.status, 200);
     validator.save_empty_blocks(1);
     for stream in &mut streams {
         stream.expect_height(1).await;
@@ -120,10 +126,12 @@ async fn subscribers_that_never_read_are_disconnected_over_both_http_versions() 
     let path = format!("{STREAM_PATH}?from_height=1");
     let _http1_socket = send_raw(&validator, &format!("GET {path} HTTP/1.1\r\n\r\n")).await;
     let mut http2_sender = connect_http2(validator.address, 0).await;
-    let _http2_response = http2_sender.send_request(build_get(&path)).await.unwrap();
+    let http2_response = http2_sender.send_request(build_get(&path)).await.unwrap();
     let mut healthy = validator.open_stream(build_get(STREAM_PATH)).await;
-    validator.wait_for_metric("tiercert_http_evicted_connections_total", 2.0).await;
     validator.wait_for_metric("tiercert_http_streams", 1.0).await;
+    // Over HTTP/2, only the stream is reset.
+    assert!(http2_response.into_body().collect().await.is_err());
+    validator.wait_for_metric("tiercert_http_evicted_connections_total", 1.0).await;
     validator.wait_for_metric("tiercert_http_response_bytes", 0.0).await;
     validator.save_empty_blocks(1);
     healthy.expect_height(600).await;
@@ -167,4 +175,22 @@ async fn a_stalled_protocol_thread_leads_to_refusals_while_reads_continue() {
     // The command channel holds 256 submissions, whose outcome is unknown.
     assert_eq!(statuses, [[429].repeat(44), [504].repeat(256)].concat());
     assert_eq!(validator.get_metric("tiercert_protocol_responsive").await, Some(0.0));
+}
+
+#[tokio::test]
+async fn a_wait_for_a_stalled_protocol_thread_ends_with_its_timeout_or_with_the_readiness() {
+    let validator = Validator::start();
+    let (_resume_sender, resume) = mpsc::channel::<()>();
+    validator.protocol.lock().on_command = Some(Box::new(move || assert!(resume.recv().is_err())));
+    let transactions = build_transactions(2, 8);
+    let long_wait =
+        validator.spawn_request(build_submission("?wait=full&timeout_ms=120000", &transactions[0]));
+    let start = Instant::now();
+    validator
+        .send(build_submission("?wait=full&timeout_ms=100", &transactions[1]))
+        .await
+        .assert_error(504, "timeout");
+    assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
+    validator.set_state(State::NoQuorum);
+    long_wait.await.unwrap().assert_error(503, "no_quorum");
 }

@@ -1,18 +1,22 @@
 //! Clients that stop reading or sending take nothing from the others, and memory stays within its limits.
 
 use bytes::Bytes;
-use futures::{future::join_all, stream};
+use futures::{
+    FutureExt,
+    future::{join_all, select_all},
+    stream,
+};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{body::Frame, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use tiercert_api::Limits;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
 use crate::{
     client::{
-        Reply, build_get, build_submission, connect_http1, connect_http2, read_until_closed, send_raw,
-        wait_until,
+        Reply, TEST_TIMEOUT, build_get, build_submission, connect_http1, connect_http2, read_until_closed,
+        send_raw, wait_until,
     },
     validator::{Validator, build_transactions},
 };
@@ -127,29 +131,32 @@ async fn a_body_above_the_whole_limit_is_refused() {
 }
 
 #[tokio::test]
-async fn stalled_readers_are_closed_for_others_at_the_limit_of_requests() {
+async fn stalled_readers_are_reset_for_others_at_the_limit_of_requests() {
     let validator = Validator::start_with_limits(Limits { max_streams: 0, max_waits: 0, ..build_limits() });
     let mut sender = connect_http2(validator.address, 0).await;
     let responses =
         join_all((0..MAX_SHORT_REQUESTS).map(|_| sender.send_request(build_get("/v1/status")))).await;
     assert!(responses.iter().all(|response| response.as_ref().unwrap().status() == 200));
-    assert_eq!(validator.get_metric("tiercert_http_evicted_connections_total").await, Some(1.0));
+    assert_eq!(validator.get("/v1/status").await.status, 200);
+    let bodies = responses.into_iter().map(|response| response.unwrap().into_body().collect().boxed());
+    assert!(timeout(TEST_TIMEOUT, select_all(bodies)).await.unwrap().0.is_err());
 }
 
 #[tokio::test]
-async fn stalled_uploads_are_closed_for_others_at_the_limit_of_requests() {
+async fn stalled_uploads_are_reset_for_others_at_the_limit_of_requests() {
     let validator = Validator::start_with_limits(Limits { max_streams: 0, max_waits: 0, ..build_limits() });
     let socket = TokioIo::new(TcpStream::connect(validator.address).await.unwrap());
     let (mut sender, connection) = http2::handshake(TokioExecutor::new(), socket).await.unwrap();
-    let connection = tokio::spawn(connection);
+    tokio::spawn(connection);
     let build_upload = || {
         let body = StreamBody::new(stream::pending::<std::io::Result<Frame<Bytes>>>());
         build_submission("", &"").map(|_| body)
     };
-    let _uploads: Vec<_> = (0..MAX_SHORT_REQUESTS).map(|_| sender.send_request(build_upload())).collect();
+    let mut uploads =
+        select_all((0..MAX_SHORT_REQUESTS).map(|_| sender.send_request(build_upload()).boxed()));
     wait_until("the eviction", async || {
         assert_eq!(validator.get("/v1/status").await.status, 200);
-        connection.is_finished()
+        (&mut uploads).now_or_never().is_some_and(|(response, ..)| response.is_err())
     })
     .await;
 }
@@ -160,4 +167,18 @@ async fn a_stalled_reader_is_closed_for_a_new_client_at_the_connection_limit() {
     let mut sender = connect_http2(validator.address, 0).await;
     let _stalled = sender.send_request(build_get("/v1/status")).await.unwrap();
     wait_until("an answer", async || validator.get("/v1/status").await.status == 200).await;
+}
+
+#[tokio::test]
+async fn a_body_that_is_damaged_during_a_stall_ends_the_response_with_an_error() {
+    let mut validator = Validator::start_with_limits(Limits { max_response_bytes: 0, ..build_limits() });
+    let mut transactions = build_transactions(8, 60_000);
+    transactions[7].payload = "the last payload".into();
+    validator.save_block(None, &transactions);
+    validator.save_block(None, &build_transactions(1, 60_000));
+    let mut sender = connect_http2(validator.address, 1024).await;
+    let stalled = sender.send_request(build_get("/v1/blocks/1")).await.unwrap();
+    validator.damage_storage(&transactions[7].payload);
+    assert_eq!(validator.get("/v1/blocks/2").await.status, 200);
+    assert!(stalled.into_body().collect().await.is_err());
 }

@@ -1,0 +1,102 @@
+//! One client of a proxy's HTTP/2 connection cannot end the requests of the others.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use http_body_util::BodyExt;
+use tiercert_api::Limits;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    time::timeout,
+};
+
+use crate::{
+    client::{EventStream, TEST_TIMEOUT, build_get, connect_http2},
+    frames::{DATA, END_STREAM, Frame, GOAWAY, HEADERS, RST_STREAM, build_headers, encode_connection},
+    validator::{Validator, build_transactions},
+};
+
+const EVICTIONS: &str = "tiercert_http_evicted_connections_total";
+const STREAM_PATH: &str = "/v1/finality/stream";
+
+/// Sends `frames` on each of `stream_count` streams at once, and reads until each has a frame of `expected_kind`.
+async fn exchange_frames(validator: &Validator, stream_count: u32, frames: &[Frame], expected_kind: u8) {
+    let (reader, mut writer) = TcpStream::connect(validator.address).await.unwrap().into_split();
+    let read_replies = async {
+        let (mut reader, mut header, mut reply_count) = (BufReader::new(reader), [0; 9], 0);
+        while reply_count < stream_count {
+            reader.read_exact(&mut header).await?;
+            let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+            reader.read_exact(&mut payload).await?;
+            assert_ne!(header[3], GOAWAY, "{:?}", Bytes::from(payload));
+            reply_count += u32::from(header[3] == expected_kind);
+        }
+        Ok(())
+    };
+    let bytes = encode_connection(stream_count, frames);
+    let exchange = async { tokio::try_join!(writer.write_all(&bytes), read_replies) };
+    timeout(TEST_TIMEOUT, exchange).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn an_unread_response_is_reset_and_its_connection_serves_the_other_streams() {
+    // The second block fits into one chunk, so that its response is complete when it stalls.
+    for payload_bytes in [60_000, 6000] {
+        let mut validator = Validator::start_with_limits(Limits { io_timeout_ms: 2000, ..Limits::default() });
+        validator.save_block(None, &build_transactions(1, payload_bytes));
+        let mut sender = connect_http2(validator.address, 8192).await;
+        let mut stream = EventStream::new(sender.send_request(build_get(STREAM_PATH)).await.unwrap());
+        stream.expect_height(1).await;
+        let unread = sender.send_request(build_get("/v1/blocks/1")).await.unwrap();
+        for _ in 0..5 {
+            assert_eq!(stream.read_record().await.unwrap(), ": heartbeat");
+        }
+        assert!(unread.into_body().collect().await.is_err());
+        validator.save_empty_blocks(1);
+        stream.expect_height(2).await;
+        assert_eq!(validator.get_metric(EVICTIONS).await, Some(0.0));
+    }
+}
+
+#[tokio::test]
+async fn a_connection_with_a_stalled_and_a_healthy_stream_is_kept_at_the_connection_limit() {
+    let limits = Limits { max_connections: 1, io_timeout_ms: 600_000, ..Limits::default() };
+    let mut validator = Validator::start_with_limits(limits);
+    validator.save_block(None, &build_transactions(1, 60_000));
+    let mut sender = connect_http2(validator.address, 8192).await;
+    let mut stream = EventStream::new(sender.send_request(build_get(STREAM_PATH)).await.unwrap());
+    stream.expect_height(1).await;
+    let _unread = sender.send_request(build_get("/v1/blocks/1")).await.unwrap();
+    for _ in 0..3 {
+        assert_eq!(stream.read_record().await.unwrap(), ": heartbeat");
+        validator.get("/v1/status").await.assert_error(429, "overloaded");
+    }
+}
+
+#[tokio::test]
+async fn any_number_of_invalid_urls_resets_only_their_streams() {
+    let request = build_headers("GET", "/v1/status?name=<a>", 0, END_STREAM);
+    exchange_frames(&Validator::start(), 2000, &[request], RST_STREAM).await;
+}
+
+#[tokio::test]
+async fn a_burst_of_small_bodies_is_answered() {
+    let frames =
+        [build_headers("POST", "/v1/transactions", 0, 0), (DATA, 0, vec![b'{']), (DATA, END_STREAM, vec![])];
+    exchange_frames(&Validator::start(), 8000, &frames, HEADERS).await;
+}
+
+#[tokio::test]
+async fn a_stream_on_its_own_connection_is_charged_by_the_size_of_its_header() {
+    const STREAM_COUNT: usize = 20;
+    let validator = Validator::start();
+    let open_stream = async |_| {
+        let mut request = build_get(STREAM_PATH);
+        request.headers_mut().insert("authorization", "x".repeat(1024).parse().unwrap());
+        connect_http2(validator.address, 65_535).await.send_request(request).await.unwrap()
+    };
+    let _streams = join_all((0..STREAM_COUNT).map(open_stream)).await;
+    let used_bytes = validator.get_metric("tiercert_http_connection_bytes").await.unwrap() as usize;
+    let limits = Limits::default();
+    assert!(used_bytes / STREAM_COUNT < limits.max_connection_bytes / limits.max_streams, "{used_bytes}");
+}
