@@ -9,6 +9,7 @@ import {
 } from "./encoding.js";
 import type { FailoverListener, Served } from "./endpoints.js";
 import { type FollowOptions, followChain } from "./follow.js";
+import { Progress } from "./http.js";
 import { OutcomeSearch } from "./outcome.js";
 import { Reader } from "./reader.js";
 import { submitTransaction } from "./submit.js";
@@ -106,13 +107,17 @@ export class Client {
   async getTransactions({ header }: FinalHeader, timeoutMs?: number): Promise<Served<Transaction[]>> {
     const { endpoints, genesis, timing } = this.#reader;
     const maxDownloadMs = Math.max(genesis.block_interval_ms, timing.probeDelayMs);
-    const slowUrls = new Set<string>();
-    const served = await endpoints.retryAny(async (endpoint, signal) => {
-      const startMs = performance.now();
-      const transactions = await this.#reader.fetchTransactions(endpoint, header, signal);
-      if (performance.now() - startMs > maxDownloadMs) slowUrls.add(endpoint.url);
-      return transactions;
-    }, timeoutMs);
+    const [slowUrls, progress] = [new Set<string>(), new Progress()];
+    const served = await endpoints.retryAny(
+      async (endpoint, signal) => {
+        const startMs = performance.now();
+        const transactions = await this.#reader.fetchTransactions(endpoint, header, { signal, progress });
+        if (performance.now() - startMs > maxDownloadMs) slowUrls.add(endpoint.url);
+        return transactions;
+      },
+      timeoutMs,
+      { hedgeMs: timing.downloadHedgeMs },
+    );
     // A caller that reads every block would fall behind the chain at this endpoint.
     if (slowUrls.has(served.endpoint)) endpoints.skipEndpoint(served.endpoint);
     return served;

@@ -22,6 +22,8 @@ export interface RequestOptions {
   retryMs?: number;
   /** The time after which a running attempt is aborted too. */
   timeoutMs?: number;
+  /** The time after which one more attempt starts, although none has failed. */
+  hedgeMs?: number;
   /** Whether to stop retrying, given each endpoint's latest error. */
   isPermanent?: (errors: unknown[]) => boolean;
   signal?: AbortSignal;
@@ -70,13 +72,17 @@ export class Endpoints {
     return [...this.#list.slice(this.#preferredIndex), ...this.#list.slice(0, this.#preferredIndex)];
   }
 
-  /** Returns the substitute or the successor of `endpoint`, which becomes the preferred one. */
-  leaveEndpoint(endpoint: Endpoint, error: unknown): Endpoint {
+  /**
+   * Returns the substitute or the successor of `endpoint`, or the first after that which is not in `excluded`. It
+   * becomes the preferred one.
+   */
+  leaveEndpoint(endpoint: Endpoint, error: unknown, excluded?: Set<Endpoint>): Endpoint {
     this.#preferredIndex =
       error instanceof FrozenError
         ? this.#list.indexOf(error.substitute)
         : (this.#list.indexOf(endpoint) + 1) % this.#list.length;
-    const next = this.getPreferred();
+    const next = this.listInOrder().find((other) => !excluded?.has(other)) ?? this.getPreferred();
+    this.#preferredIndex = this.#list.indexOf(next);
     this.#onFailover?.(endpoint.url, error);
     return next;
   }
@@ -112,7 +118,7 @@ export class Endpoints {
    */
   async requestAny<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
-    { retryMs, timeoutMs = Infinity, isPermanent, signal }: RequestOptions = {},
+    { retryMs, timeoutMs = Infinity, hedgeMs, isPermanent, signal }: RequestOptions = {},
   ): Promise<Served<T>> {
     const [operation, errors] = [new Attempt(signal), new Map<Endpoint, unknown>()];
     const deadlineMs = performance.now() + (retryMs ?? Infinity);
@@ -138,15 +144,30 @@ export class Endpoints {
         runAttempt(endpoint).catch((error) => ({ endpoint, error })),
       );
     };
+    // It stays pending if the operation ends first.
+    const hedges =
+      hedgeMs === undefined
+        ? []
+        : [
+            sleep(hedgeMs, operation.signal).then(
+              () => undefined,
+              () => new Promise<never>(() => {}),
+            ),
+          ];
     try {
       for (startAttempt(latest); running.size > 0;) {
         const candidates = canStart() ? remaining : [];
-        const settled: Settled<T> = await this.rejectIfFrozen(
-          Promise.race(running.values()),
+        const settled: Settled<T> | undefined = await this.rejectIfFrozen(
+          Promise.race([...running.values(), ...hedges]),
           latest,
           candidates,
           getBackoffMs(latest) + this.#timing.probeDelayMs,
         ).catch((error) => ({ endpoint: latest, error }));
+        if (!settled) {
+          hedges.pop();
+          if (remaining[0] && running.size === 1 && canStart()) startAttempt(remaining[0]);
+          continue;
+        }
         if ("value" in settled) {
           this.#preferredIndex = this.#list.indexOf(settled.endpoint);
           return { value: settled.value, endpoint: settled.endpoint.url };
@@ -173,9 +194,9 @@ export class Endpoints {
   retryAny<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
     timeoutMs: number | undefined,
-    isPermanent?: RequestOptions["isPermanent"],
+    options: Pick<RequestOptions, "isPermanent" | "hedgeMs">,
   ): Promise<Served<T>> {
     const retryMs = timeoutMs ?? this.#timing.operationTimeoutMs;
-    return this.requestAny(request, { retryMs, timeoutMs, isPermanent });
+    return this.requestAny(request, { ...options, retryMs, timeoutMs });
   }
 }

@@ -6,6 +6,7 @@
 import { Attempt, sleep } from "./attempt.js";
 import { check, computeBlockHash, normalizeFinality, normalizeHash } from "./encoding.js";
 import { RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import type { Endpoint } from "./http.js";
 import { LagMonitor } from "./lag.js";
 import type { Reader } from "./reader.js";
 import type { Finality, Header, Level } from "./types.js";
@@ -63,6 +64,8 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
   const { level = "full", signal } = options;
   const { endpoints, timing, genesis } = reader;
   const lagMonitor = new LagMonitor(reader, level);
+  // Every endpoint gets a turn before any gets a second one. Otherwise two faulty ones could alternate for good.
+  const visited = new Set<Endpoint>();
   let nextHeight = options.fromHeight;
   for (let endpoint = endpoints.getPreferred(); !signal?.aborted; await sleep(RETRY_DELAY_MS)) {
     const attempt = new Attempt(signal);
@@ -72,11 +75,15 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
       attempt.signal,
     );
     const others = endpoints.listInOrder().filter((other) => other !== endpoint);
+    if (others.every((other) => visited.has(other))) visited.clear();
+    visited.add(endpoint);
+    others.sort((left, right) => Number(visited.has(left)) - Number(visited.has(right)));
     // The time spent waiting, less the chain time delivered. It also exposes a steady, but slow endpoint.
     let lagMs = 0;
     let slotTimeMs: number | undefined;
     lagMonitor.reset();
     try {
+      await endpoints.rejectIfFrozen(stream.next(), endpoint, others);
       for (;;) {
         const startMs = performance.now();
         attempt.startTimeout(genesis.block_interval_ms + timing.maxStreamLagMs - lagMs, "no block");
@@ -114,7 +121,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         lagMonitor.checkDelivery((events.at(-1) as Finality).header, waitMs, others, attempt.signal);
       }
     } catch (error) {
-      if (!signal?.aborted) endpoint = endpoints.leaveEndpoint(endpoint, error);
+      if (!signal?.aborted) endpoint = endpoints.leaveEndpoint(endpoint, error, visited);
     } finally {
       attempt.close();
     }

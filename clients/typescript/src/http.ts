@@ -1,13 +1,16 @@
 // Requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
-import { Attempt } from "./attempt.js";
+import { Attempt, TimeoutError } from "./attempt.js";
 import { check } from "./encoding.js";
+import { SharedLookup } from "./lookup.js";
 import type { Timing } from "./timing.js";
 
 /** The limit for every response and event but a block. */
 export const MAX_RESPONSE_BYTES = 64 * 1024;
 /** A response's timeout starts again after each this many bytes. */
 const PROGRESS_BYTES = 1 << 20;
+/** Each timeout of a stream's opening doubles the next one, up to this factor. */
+const MAX_OPEN_TIMEOUT_FACTOR = 8;
 /** The most characters of an endpoint's own text that an error keeps. */
 const MAX_TEXT_CHARACTERS = 300;
 
@@ -42,6 +45,19 @@ function parseRefusal(text: string, status: number): ApiError {
   }
 }
 
+/** Counts the bytes of downloads that share the client's link, and so share each restart of their timeouts. */
+export class Progress {
+  readonly listeners = new Set<() => void>();
+  #byteCount = 0;
+
+  addBytes(byteCount: number): void {
+    this.#byteCount += byteCount;
+    if (this.#byteCount < PROGRESS_BYTES) return;
+    this.#byteCount %= PROGRESS_BYTES;
+    for (const listener of this.listeners) listener();
+  }
+}
+
 /** Cancels the body itself: after a garbage collection, `fetch` of Node.js 20 and 22 may ignore its signal. */
 async function* readChunks(response: Response, signal: AbortSignal): AsyncGenerator<string> {
   const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
@@ -65,11 +81,11 @@ async function readText(
   response: Response,
   signal: AbortSignal,
   maxBytes: number,
-  onProgress?: () => void,
+  progress?: Progress,
 ): Promise<string> {
   let text = "";
   for await (const chunk of readChunks(response, signal)) {
-    if ((text.length % PROGRESS_BYTES) + chunk.length >= PROGRESS_BYTES) onProgress?.();
+    progress?.addBytes(chunk.length);
     text += chunk;
     check(text.length <= maxBytes, `the response exceeds ${maxBytes} bytes`);
   }
@@ -103,6 +119,7 @@ export interface FetchOptions {
   body?: string;
   maxBytes?: number;
   timeoutMs?: number;
+  progress?: Progress;
   signal?: AbortSignal;
 }
 
@@ -111,6 +128,8 @@ export class Endpoint {
   readonly url: string;
   readonly #headers: Record<string, string> = {};
   readonly #timing: Timing;
+  readonly #lookup: SharedLookup;
+  #openTimeoutFactor = 1;
 
   /** No error repeats `text`: where a URL is malformed, any part of it may be the password. */
   constructor(text: string, index: number, timing: Timing) {
@@ -126,9 +145,11 @@ export class Endpoint {
     }
     this.url = (url.origin + url.pathname).replace(/\/+$/, "");
     this.#timing = timing;
+    this.#lookup = new SharedLookup(url.hostname);
   }
 
   async #sendRequest(path: string, signal: AbortSignal, body?: string): Promise<Response> {
+    await this.#lookup.waitForName(signal);
     const response = await fetch(this.url + path, {
       method: body === undefined ? "GET" : "POST",
       headers: body === undefined ? this.#headers : { ...this.#headers, "content-type": "application/json" },
@@ -137,6 +158,7 @@ export class Endpoint {
       body,
       signal,
     }).catch((error) => Promise.reject(signal.aborted ? error : describeFetchError(error)));
+    this.#lookup.confirmName();
     if (!response.ok)
       throw parseRefusal(await readText(response, signal, MAX_RESPONSE_BYTES), response.status);
     return response;
@@ -150,25 +172,36 @@ export class Endpoint {
     const { body, maxBytes = MAX_RESPONSE_BYTES, timeoutMs = this.#timing.requestTimeoutMs } = options;
     const attempt = new Attempt(options.signal);
     const startTimeout = () => attempt.startTimeout(timeoutMs, "no response");
+    const { progress = new Progress() } = options;
+    progress.listeners.add(startTimeout);
     try {
       startTimeout();
       const response = await this.#sendRequest(path, attempt.signal, body);
-      return await readText(response, attempt.signal, maxBytes, startTimeout);
+      return await readText(response, attempt.signal, maxBytes, progress);
     } finally {
+      progress.listeners.delete(startTimeout);
       attempt.close();
     }
   }
 
   /**
-   * Yields the JSON of the server-sent events, in arrays of those that arrived together. It throws when the stream
-   * fails, ends or misses its heartbeats.
+   * Yields the JSON of the server-sent events, in arrays of those that arrived together, after one empty array when
+   * the stream opens. It throws when the stream fails, ends or misses its heartbeats.
    */
   async *readEvents<T>(path: string, signal: AbortSignal): AsyncGenerator<T[], never> {
     const attempt = new Attempt(signal);
     let [buffer, name, data] = ["", "", ""];
     try {
-      attempt.startTimeout(this.#timing.streamOpenTimeoutMs, "no response");
-      const response = await this.#sendRequest(path, attempt.signal);
+      attempt.startTimeout(this.#openTimeoutFactor * this.#timing.streamOpenTimeoutMs, "no response");
+      const response = await this.#sendRequest(path, attempt.signal).catch((error) => {
+        // A slow name server or handshake would outlast every attempt with the same timeout.
+        if (error instanceof TimeoutError)
+          this.#openTimeoutFactor = Math.min(2 * this.#openTimeoutFactor, MAX_OPEN_TIMEOUT_FACTOR);
+        throw error;
+      });
+      this.#openTimeoutFactor = 1;
+      attempt.startTimeout(this.#timing.streamOpenTimeoutMs, "no heartbeat");
+      yield [];
       for await (const chunk of readChunks(response, attempt.signal)) {
         attempt.stopTimeout();
         const [lines, events] = [(buffer + chunk).split(/\r?\n/), [] as T[]];

@@ -6,7 +6,7 @@
 import { Attempt, sleep } from "./attempt.js";
 import { buildAuditPath, computeBlockHash } from "./encoding.js";
 import { combineErrors, type Served } from "./endpoints.js";
-import { ApiError, type Endpoint, getErrorCode } from "./http.js";
+import { ApiError, type Endpoint, getErrorCode, Progress } from "./http.js";
 import { orderCandidates } from "./liveness.js";
 import {
   type Block,
@@ -22,6 +22,11 @@ const MAX_BLOCK_EXPIRY_MS = 125_000;
 const MAX_CONCURRENT_REQUESTS = 10;
 /** The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON. */
 const BATCH_BYTES = 2 << 20;
+
+/** Whether a validator or its proxy is busy, or `fetch` has lost a connection. */
+function isTransient(error: unknown): boolean {
+  return error instanceof TypeError || /^(overloaded|http_(429|50[234]))$/.test(getErrorCode(error) ?? "");
+}
 
 /** Returns undefined unless `candidate` is the block with `blockHash`. */
 function checkCandidate(candidate: UnverifiedBlock | undefined, blockHash: string): Block | undefined {
@@ -65,20 +70,29 @@ export class OutcomeSearch {
     return this.reader.getSlotTimeMs(header) > this.expiresAtMs;
   }
 
+  /** One refusal among the hundreds of requests of a search must not end it. */
+  #requestWithRetries<T>(
+    request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
+  ): Promise<Served<T>> {
+    const { endpoints, timing } = this.reader;
+    return endpoints.requestAny(request, {
+      retryMs: timing.operationTimeoutMs,
+      hedgeMs: timing.downloadHedgeMs,
+      isPermanent: (errors) => !errors.some(isTransient),
+      signal: this.signal,
+    });
+  }
+
   #getFinality(height: number): Promise<Served<Finality>> {
-    return this.reader.endpoints.requestAny(
-      (endpoint, signal) => this.reader.fetchFinality(endpoint, height, this.level, signal),
-      { signal: this.signal },
+    return this.#requestWithRetries((endpoint, signal) =>
+      this.reader.fetchFinality(endpoint, height, this.level, signal),
     );
   }
 
-  /** One other reader of a large block makes a validator answer `overloaded`, which must not end a search. */
   async #getBlock(height: number, blockHash: string): Promise<Block> {
-    const { reader, signal } = this;
-    const isPermanent = (errors: unknown[]) => errors.every((error) => getErrorCode(error) !== "overloaded");
-    const served = await reader.endpoints.requestAny(
-      (endpoint, signal) => reader.fetchBlockByHash(endpoint, height, blockHash, signal),
-      { retryMs: reader.timing.operationTimeoutMs, isPermanent, signal },
+    const progress = new Progress();
+    const served = await this.#requestWithRetries((endpoint, signal) =>
+      this.reader.fetchBlockByHash(endpoint, height, blockHash, { signal, progress }),
     );
     return served.value;
   }
@@ -173,7 +187,12 @@ export class OutcomeSearch {
     const { reader, signal } = this;
     let [height, expectedHash, batchLength] = [newest.height, computeBlockHash(newest), 1];
     while (height >= 1) {
-      const options = { maxBytes: Math.floor(MAX_BLOCK_RESPONSE_BYTES / batchLength), signal };
+      const attempt = new Attempt(signal);
+      attempt.startTimeout(reader.timing.requestTimeoutMs, "no batch");
+      const options = {
+        maxBytes: Math.floor(MAX_BLOCK_RESPONSE_BYTES / batchLength),
+        signal: attempt.signal,
+      };
       const candidates = await Promise.all(
         Array.from({ length: Math.min(batchLength, height) }, (_, offset) =>
           batchLength > 1
@@ -183,6 +202,7 @@ export class OutcomeSearch {
             : undefined,
         ),
       );
+      attempt.close();
       let largestBytes = 1;
       for (const candidate of candidates) {
         const block = checkCandidate(candidate, expectedHash) ?? (await this.#getBlock(height, expectedHash));

@@ -100,8 +100,8 @@ export class Reader {
     return { header: normalizeHeader(header), transactions };
   }
 
-  async fetchBlockByHash(endpoint: Endpoint, height: number, blockHash: string, signal: AbortSignal) {
-    const block = await this.fetchBlock(endpoint, height, { maxBytes: MAX_BLOCK_RESPONSE_BYTES, signal });
+  async fetchBlockByHash(endpoint: Endpoint, height: number, blockHash: string, options: FetchOptions) {
+    const block = await this.fetchBlock(endpoint, height, { ...options, maxBytes: MAX_BLOCK_RESPONSE_BYTES });
     check(
       computeBlockHash(block.header) === blockHash,
       `block ${height} does not have block_hash ${blockHash}`,
@@ -109,9 +109,11 @@ export class Reader {
     return checkBlock(block);
   }
 
-  async fetchTransactions(endpoint: Endpoint, header: Header, signal: AbortSignal): Promise<Transaction[]> {
-    const options = { maxBytes: MAX_BLOCK_RESPONSE_BYTES, signal };
-    const block = parseBlock(await endpoint.fetchText(`/v1/blocks/${header.height}`, options));
+  async fetchTransactions(endpoint: Endpoint, header: Header, options: FetchOptions): Promise<Transaction[]> {
+    const path = `/v1/blocks/${header.height}`;
+    const block = parseBlock(
+      await endpoint.fetchText(path, { ...options, maxBytes: MAX_BLOCK_RESPONSE_BYTES }),
+    );
     return checkBody(block.transactions, header).transactions;
   }
 }

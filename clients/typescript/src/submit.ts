@@ -77,7 +77,7 @@ export async function submitTransaction(
       return outcome;
     }
   };
-  const { value, endpoint } = (await reader.endpoints.retryAny(submit, timeoutMs, isPermanent)).value;
+  const { value, endpoint } = (await reader.endpoints.retryAny(submit, timeoutMs, { isPermanent })).value;
   if (value.outcome !== "included") throw new NeverIncludedError(value.height);
   return { value: { id, index: value.index, path: value.path, finality: value.finality }, endpoint };
 }

@@ -29,6 +29,8 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
     probeDelayMs: (options.probeDelayMs ?? 300) + extraConnectMs,
     /** For one address of a name that has several: a round trip, and a margin for the client's own link. */
     connectTimeoutMs: 750 + 2 * extraDelayMs,
+    /** After this time a block is also requested from the next endpoint, since a slow answer may be padding. */
+    downloadHedgeMs: 2.5 * (requestTimeoutMs + extraConnectMs),
     streamOpenTimeoutMs: heartbeatTimeoutMs + extraConnectMs,
     maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
     /** The wait for finality at one endpoint. The cap leaves time for other endpoints before the expiry. */

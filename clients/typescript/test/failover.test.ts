@@ -1,13 +1,16 @@
 // One frozen, slow or lying endpoint never stops, crashes or holds back the client while another is healthy.
 
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { once } from "node:events";
 import type { RequestListener, ServerResponse } from "node:http";
 import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
+import { Endpoint, Progress } from "../src/http.js";
 import { Client, computeTransactionId, type Finality, Verifier } from "../src/index.js";
+import { computeTiming } from "../src/timing.js";
 import { GENESIS_TIME_MS, MockChain, MockValidator } from "./support/chain.js";
 import { serveJson, serveRefusal, startEndpoints, startServer } from "./support/endpoints.js";
 import { provedTransaction, vectors } from "./support/fixtures.js";
@@ -217,7 +220,7 @@ for (const isForged of [false, true]) {
         const remaining = [...finalities];
         repeatUntilClose(
           response,
-          480,
+          400,
           () => remaining.length > 0 && response.write(formatEvent(remaining.shift())),
         );
       };
@@ -238,6 +241,10 @@ for (const isForged of [false, true]) {
         [servePaced, serveHealthy],
         options,
         chain.genesis,
+      );
+      // On a loaded machine, pairings would make the client itself slower than the stream.
+      context.mock.method(client.verifier, "verifyFinality", ({ header, full }: Finality) =>
+        assert.deepEqual(full, chain.getFinality(header.height).full),
       );
       for await (const { value, endpoint } of client.followHeaders({
         fromHeight: 1,
@@ -271,4 +278,96 @@ test("each address of a name gets more than a round trip to connect", () => {
 test("a connection error names its cause", async (context) => {
   const { client } = await startEndpoints(context, [(request) => request.destroy()]);
   await assert.rejects(client.getStatus(), /fetch failed: \w/);
+});
+
+test(
+  "a stream does not alternate between a refusing and a frozen endpoint",
+  TEST_OPTIONS,
+  async (context) => {
+    const serveDistantly: RequestListener = (request, response) =>
+      setTimeout(
+        request.url === "/v1/status" ? serveJson({}) : serveText(formatEvent(valid.full)),
+        300,
+        request,
+        response,
+      );
+    const handlers = [serveRefusal(503, "no_quorum"), serveNothing, serveDistantly];
+    const { client, endpoints } = await startEndpoints(context, handlers, PROBING_OPTIONS);
+    const stream = client.follow({ signal: context.signal });
+    assert.equal((await stream.next()).value.endpoint, endpoints[2]);
+    await stream.return(undefined as never);
+  },
+);
+
+test("opening a stream may outlast its first timeout", TEST_OPTIONS, async (context) => {
+  const serveLate: RequestListener = (...parameters) =>
+    setTimeout(serveText(formatEvent(valid.full)), 1500, ...parameters);
+  const { client } = await startEndpoints(context, [serveLate], {
+    heartbeatTimeoutMs: 1000,
+    maxStreamLagMs: 500,
+  });
+  const stream = client.follow({ signal: context.signal });
+  assert.deepEqual((await stream.next()).value.value, valid.full);
+  await stream.return(undefined as never);
+});
+
+test("the requests to a name whose server is silent share one lookup", TEST_OPTIONS, async (context) => {
+  const { lookup } = dns;
+  let silentCount = 0;
+  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) =>
+    hostname === "silent.test" ? silentCount++ : Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]),
+  );
+  const url = await startServer(context, serveProof);
+  const urls = ["silent.test", "healthy.test"].map((hostname) => url.replace("127.0.0.1", hostname));
+  const client = new Client(vectors.genesis, urls);
+  await Promise.all([1, 2, 3].map(() => client.submit(provedTransaction, "full", 25_000)));
+  assert.equal(silentCount, 1);
+});
+
+/** Sends `chunkCount` times 256 KiB of spaces before each block. All its responses together send one chunk in 200 ms. */
+function createSlowLink(context: TestContext, chunkCount: number): RequestListener {
+  const queue: (() => void)[] = [];
+  const timer = setInterval(() => queue.shift()?.(), 200);
+  context.after(() => clearInterval(timer));
+  return async (_, response) => {
+    for (let index = 0; index < chunkCount && !response.destroyed; index++) {
+      await new Promise<void>((resolve) => queue.push(resolve));
+      response.write(" ".repeat(256 << 10));
+    }
+    response.end(JSON.stringify({ transactions: vectors.transactions }));
+  };
+}
+
+test("an endpoint that pads a block does not hold the client", TEST_OPTIONS, async (context) => {
+  const handlers = [createSlowLink(context, 300), serveJson({ transactions: vectors.transactions })];
+  const { client, endpoints } = await startEndpoints(context, handlers, { requestTimeoutMs: 1500 });
+  assert.equal((await client.getTransactions(valid.full, 25_000)).endpoint, endpoints[1]);
+});
+
+test("downloads that share a link share their progress", TEST_OPTIONS, async (context) => {
+  const progress = new Progress();
+  const url = await startServer(context, (request, response) => {
+    if (request.url === "/second") repeatUntilClose(response, 100, () => response.write(" ".repeat(1 << 20)));
+    else setTimeout(() => response.end("first"), 4000);
+  });
+  const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, { requestTimeoutMs: 3000 }));
+  const options = { progress, maxBytes: Infinity, signal: context.signal };
+  assert.equal(
+    await Promise.race(["/first", "/second"].map((path) => endpoint.fetchText(path, options))),
+    "first",
+  );
+});
+
+test("a search outlasts the rate limit of a proxy", TEST_OPTIONS, async (context) => {
+  const chain = new MockChain([1, 2, 3, 4, 5].map((slot) => [slot, []]));
+  const [validator, paths] = [new MockValidator(chain), new Set<unknown>()];
+  const refuseOnce: RequestListener = (request, response) => {
+    if (paths.has(request.url) || request.url?.includes("latest"))
+      return validator.handler(request, response);
+    paths.add(request.url);
+    response.writeHead(429).end("Too many requests");
+  };
+  const { client } = await startEndpoints(context, [refuseOnce], {}, chain.genesis);
+  const { value } = await client.getOutcome({ payload: "", expires_at_ms: GENESIS_TIME_MS + 1000 });
+  assert.deepEqual(value, { outcome: "never_included", height: 3 });
 });

@@ -25,7 +25,8 @@ pub enum ClientCommand {
 }
 
 pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
         match command {
             ClientCommand::Submit(arguments) => submit::run_command(arguments).await,
             ClientCommand::Watch(arguments) => watch::run_command(arguments).await,
@@ -33,5 +34,8 @@ pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
             ClientCommand::Status(arguments) => status::run_command(arguments).await,
             ClientCommand::Verify(arguments) => verify::run_command(arguments),
         }
-    })
+    });
+    // Dropping the runtime would wait for the lookup of a name whose server is silent.
+    runtime.shutdown_background();
+    result
 }

@@ -1,7 +1,7 @@
 //! Block bodies, checked against their headers.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
 
@@ -68,13 +68,12 @@ impl Client {
         block_hash: &Hash,
         retry_policy: RetryPolicy<'_>,
     ) -> Result<Served<VerifiedBlock>, Error> {
-        let (has_progress, hedge_delay) = (&AtomicBool::new(false), self.get_options().hedge_delay);
+        let (total_bytes, hedge_delay) = (&AtomicUsize::new(0), self.get_options().hedge_delay);
         let Served { value: (block, download_time), endpoint_index } = self
             .endpoints
-            .request_with_hedging(hedge_delay, has_progress, Some(retry_policy), |index| async move {
+            .request_with_hedging(hedge_delay, total_bytes, Some(retry_policy), |index| async move {
                 let start = Instant::now();
-                let report_progress = || has_progress.store(true, Ordering::Relaxed);
-                let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES, report_progress).await?;
+                let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES, total_bytes).await?;
                 if block.header.compute_hash() != *block_hash {
                     return Err(Failure::Invalid(format!(
                         "block {height} does not have block_hash {block_hash}"
@@ -98,12 +97,11 @@ impl Client {
         index: usize,
         height: Height,
         max_bytes: usize,
-        report_progress: impl Fn(),
+        total_bytes: &AtomicUsize,
     ) -> Result<VerifiedBlock, Failure> {
         let request = self.endpoints.list[index].get(&format!("/v1/blocks/{height}"));
         let BlockResponse { header, transactions } =
-            fetch_large_json(request, self.endpoints.get_request_timeout(), max_bytes, report_progress)
-                .await?;
+            fetch_large_json(request, self.endpoints.get_request_timeout(), max_bytes, total_bytes).await?;
         VerifiedBlock::new(header, transactions).ok_or_else(|| {
             Failure::Invalid(format!("the transactions of block {height} do not match its header"))
         })

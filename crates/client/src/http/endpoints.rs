@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -23,6 +23,10 @@ use super::{
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The bytes within one hedge delay that postpone the hedge.
+const MIN_PROGRESS_BYTES: usize = 64 << 10;
+/// The hedge that is due for this time starts despite progress.
+const FORCED_HEDGE_COUNT: usize = 5;
 
 /// Returns whether to retry. It is called after each failure, with the latest failure of each endpoint that has one.
 pub(super) type RetryPolicy<'a> = &'a (dyn Fn(&[EndpointError]) -> bool + Sync);
@@ -114,18 +118,18 @@ impl Endpoints {
         &self,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
-        self.request_with_hedging(self.options.hedge_delay, &AtomicBool::new(false), None, request).await
+        self.request_with_hedging(self.options.hedge_delay, &AtomicUsize::new(0), None, request).await
     }
 
-    /// Like [`Self::request_any`]. An attempt that sets `has_progress` postpones the next hedge, so that the
-    /// downloads of a large block do not compete for the client's link.
+    /// Like [`Self::request_any`]. Attempts that add to `total_bytes` postpone the next hedge, so that the downloads of
+    /// a large block do not compete for the client's link. One hedge starts even so: a slow answer may be padding.
     ///
     /// With a `retry_policy`, an endpoint that has failed returns to the end of the queue, so that no retry waits
     /// for a frozen one. No attempt starts while every endpoint has failed and the policy declines.
     pub(super) async fn request_with_hedging<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         first_hedge_delay: Duration,
-        has_progress: &AtomicBool,
+        total_bytes: &AtomicUsize,
         retry_policy: Option<RetryPolicy<'_>>,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
@@ -135,6 +139,7 @@ impl Endpoints {
         let (mut next_index, mut latest_index) = (Some(remaining[0]), remaining[0]);
         let (mut hedge_delay, probe_delay) = (first_hedge_delay, self.get_probe_delay());
         let (mut start, mut can_start) = (Instant::now(), true);
+        let mut postponement_count = 0;
         loop {
             if let Some(index) = next_index.take().filter(|_| can_start) {
                 let retry_time = backoffs.get(&index).map(|backoff| backoff.retry_time);
@@ -154,6 +159,7 @@ impl Endpoints {
             }
             let add_backoff = |delay: Duration| delay.saturating_add(start - Instant::now());
             let substitute_delay = add_backoff(probe_delay);
+            let start_bytes = total_bytes.load(Ordering::Relaxed);
             next_index = tokio::select! {
                 biased;
                 Some((endpoint_index, result)) = attempts.next() => match result {
@@ -174,8 +180,11 @@ impl Endpoints {
                 },
                 index = self.find_substitute(latest_index, remaining.iter().copied(), substitute_delay), if can_start => Some(index),
                 () = sleep(add_backoff(hedge_delay)), if can_start => {
-                    if has_progress.swap(false, Ordering::Relaxed) {
-                        continue;
+                    if total_bytes.load(Ordering::Relaxed) - start_bytes >= MIN_PROGRESS_BYTES {
+                        postponement_count += 1;
+                        if postponement_count != FORCED_HEDGE_COUNT {
+                            continue;
+                        }
                     }
                     hedge_delay = hedge_delay.saturating_mul(2);
                     remaining.front().copied()

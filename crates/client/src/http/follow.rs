@@ -4,6 +4,7 @@
 //! its parent, whatever the endpoints do.
 
 use std::{
+    collections::HashSet,
     future,
     pin::pin,
     sync::atomic::Ordering,
@@ -88,6 +89,7 @@ impl Client {
             stream: None,
             endpoint_ahead: None,
             failure_count: 0,
+            visited_indices: HashSet::new(),
             lag_monitor: LagMonitor::new(self.clone(), level),
         };
         Follower(
@@ -112,6 +114,8 @@ struct Cursor {
     endpoint_ahead: Option<(usize, Instant)>,
     /// Failures since the last delivered object.
     failure_count: usize,
+    /// Every endpoint gets a turn before any gets a second one. Otherwise two faulty ones could alternate for good.
+    visited_indices: HashSet<usize>,
     lag_monitor: LagMonitor,
 }
 
@@ -151,6 +155,13 @@ impl Cursor {
 
     fn fail_over(&mut self, failure: Failure, next_index: usize) -> FollowEvent {
         let error = self.client.endpoints.create_error(self.endpoint_index, failure);
+        let endpoint_count = self.client.endpoints.get_count();
+        self.visited_indices.insert(self.endpoint_index);
+        if self.visited_indices.len() == endpoint_count {
+            self.visited_indices = HashSet::from([self.endpoint_index]);
+        }
+        let mut indices = (next_index..endpoint_count).chain(0..next_index);
+        let next_index = indices.find(|index| !self.visited_indices.contains(index)).unwrap_or(next_index);
         self.endpoint_index = next_index;
         self.client.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
         self.failure_count += 1;
@@ -171,7 +182,9 @@ impl Cursor {
                 let path = format!("/v1/finality/stream?level={}{start}", self.level);
                 let request = self.client.endpoints.list[self.endpoint_index].get(&path);
                 let heartbeat_timeout = self.client.get_options().heartbeat_timeout;
-                stream.insert(EventStream::open(request, self.get_open_timeout(), heartbeat_timeout).await?)
+                // Name resolution alone may take 5 s, and the probes detect a frozen endpoint sooner.
+                let open_timeout = self.get_open_timeout().max(self.client.endpoints.get_request_timeout());
+                stream.insert(EventStream::open(request, open_timeout, heartbeat_timeout).await?)
             }
         };
         let (finality, arrival_time) = (stream.read_finality().await?, Instant::now());
@@ -195,7 +208,12 @@ impl Cursor {
             true => interval.saturating_add(endpoints.get_probe_period()),
             false => endpoints.options.probe_delay,
         };
-        endpoints.find_substitute(self.endpoint_index, self.iter_other_indices(), delay).await
+        let select_indices = |is_visited| {
+            self.iter_other_indices().filter(move |index| self.visited_indices.contains(index) == is_visited)
+        };
+        endpoints
+            .find_substitute(self.endpoint_index, select_indices(false).chain(select_indices(true)), delay)
+            .await
     }
 
     /// Counts from the schedule and not from the last delivery, which also exposes an endpoint that delivers

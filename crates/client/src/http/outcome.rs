@@ -3,7 +3,11 @@
 //! A block may hold a transaction only if `slot_time <= expires_at_ms <= slot_time + 125 s`, and slots
 //! strictly increase. So the blocks of that window, and one later header, decide. A 404 decides nothing.
 
-use std::{pin::pin, sync::atomic::Ordering, time::Duration};
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -38,6 +42,15 @@ pub enum Outcome {
     NeverIncluded { height: Height },
     /// No block up to `height` holds the transaction, but a later one may.
     Pending { height: Height },
+}
+
+/// Whether a validator or its proxy is busy, or a connection is lost.
+fn is_transient(EndpointError { failure, .. }: &EndpointError) -> bool {
+    matches!(failure, Failure::Connection(_))
+        || matches!(
+            failure.get_code(),
+            Some("overloaded" | "http_429" | "http_502" | "http_503" | "http_504")
+        )
 }
 
 impl Client {
@@ -108,7 +121,8 @@ impl Client {
             .await?
         {
             Some((block, index)) => {
-                let Served { value, endpoint_index } = self.get_finality(block.header.height, level).await?;
+                let Served { value, endpoint_index } =
+                    self.get_finality_with_retries(block.header.height, level).await?;
                 Ok(Some(Served { value: block.build_proof(index, value), endpoint_index }))
             }
             None if is_expired => Err(Error::NeverIncluded { height: last_header.height }),
@@ -189,7 +203,8 @@ impl Client {
         let slot_count = upper.slot.saturating_sub(self.get_genesis().get_slot_at(time_ms));
         let mut lower = upper.height.saturating_sub(slot_count).max(1);
         while lower < upper.height {
-            let header = self.get_finality(lower.midpoint(upper.height), level).await?.value.header;
+            let header =
+                self.get_finality_with_retries(lower.midpoint(upper.height), level).await?.value.header;
             if self.get_slot_time_ms(&header) > time_ms {
                 upper = header;
             } else {
@@ -232,18 +247,30 @@ impl Client {
         Ok(None)
     }
 
-    /// One other reader of a large block makes a validator answer `overloaded`, which must not end a search.
+    /// One refusal among the hundreds of requests of a search must not end it.
+    fn build_retry_policy(&self) -> impl Fn(&[EndpointError]) -> bool + Sync + use<> {
+        let (start, retry_time) = (Instant::now(), self.endpoints.get_request_timeout());
+        move |errors| errors.iter().any(is_transient) && start.elapsed() < retry_time
+    }
+
     async fn get_block_with_retries(
         &self,
         height: Height,
         block_hash: &Hash,
     ) -> Result<VerifiedBlock, Error> {
-        let start = Instant::now();
-        let should_retry = |errors: &[EndpointError]| {
-            errors.iter().any(|error| error.failure.get_code() == Some("overloaded"))
-                && start.elapsed() < self.endpoints.get_request_timeout()
-        };
-        Ok(self.get_block_by_hash(height, block_hash, &should_retry).await?.value)
+        Ok(self.get_block_by_hash(height, block_hash, &self.build_retry_policy()).await?.value)
+    }
+
+    async fn get_finality_with_retries(
+        &self,
+        height: Height,
+        level: Level,
+    ) -> Result<Served<Finality>, Error> {
+        let (hedge_delay, should_retry) = (self.get_options().hedge_delay, self.build_retry_policy());
+        let request = |index| self.fetch_finality(index, Some(height), level);
+        self.endpoints
+            .request_with_hedging(hedge_delay, &AtomicUsize::new(0), Some(&should_retry), request)
+            .await
     }
 
     /// Asks the preferred endpoint for `block_count` blocks from `height` downwards, unauthenticated. They share
@@ -254,7 +281,8 @@ impl Client {
         }
         let index = self.endpoints.preferred_index.load(Ordering::Relaxed);
         join_all((1..=height).rev().take(block_count).map(|height| async move {
-            let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES / block_count, || {});
+            let total_bytes = &AtomicUsize::new(0);
+            let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES / block_count, total_bytes);
             timeout(self.get_grace_period(), block).await.ok()?.ok()
         }))
         .await

@@ -1,7 +1,7 @@
 //! Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
 
 use std::{
-    sync::atomic::AtomicBool,
+    sync::atomic::AtomicUsize,
     time::{Duration, SystemTime},
 };
 
@@ -152,7 +152,7 @@ impl Client {
         // Behind a backlog every submission is slow, and hedges for all would add to its cause.
         let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
-            .request_with_hedging(hedge_delay, &AtomicBool::new(false), retry_policy, |index| async move {
+            .request_with_hedging(hedge_delay, &AtomicUsize::new(0), retry_policy, |index| async move {
                 let start = Instant::now();
                 let proof = self.post_transaction(index, transaction, Some(level)).await;
                 (proof.and_then(|proof| self.check_proof(proof, id, level)))

@@ -1,6 +1,12 @@
 //! HTTP requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
-use std::{collections::HashMap, net::IpAddr, pin::pin, time::Duration};
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
@@ -12,7 +18,7 @@ use reqwest::{
 };
 use serde::de::DeserializeOwned;
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     time::{Instant, sleep},
 };
 
@@ -21,11 +27,15 @@ use super::{Error, Failure, Options};
 /// The limit for every response and event but a block. A proof takes under 8 KiB with 4,000 validators.
 pub(super) const MAX_RESPONSE_BYTES: usize = 64 * 1024;
 
-/// A response's timeout starts again after each this many bytes.
+/// A response's timeout starts again if this many bytes have arrived within it.
 const PROGRESS_BYTES: usize = 1 << 20;
 
 /// An HTTP/2 connection that answers no ping within this time is replaced, so it cannot absorb retries.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The largest window of HTTP/2. A follower that is not polled holds the 2 MiB of its stream's window, so with the
+/// default of 5 MiB three of them would block every other response of their connection.
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 
 /// What the probes of one endpoint have shown.
 #[derive(Clone, Copy, Default)]
@@ -62,6 +72,7 @@ impl Pools {
         let mut builder = reqwest::Client::builder()
             .local_address(options.local_address)
             .redirect(redirect::Policy::none())
+            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL);
         if is_loopback {
@@ -154,7 +165,7 @@ pub(super) async fn send_request(request: RequestBuilder) -> Result<Response, Fa
     if status.is_success() {
         return Ok(response);
     }
-    let body = read_body(response, MAX_RESPONSE_BYTES, || {}).await?;
+    let body = read_body(response, MAX_RESPONSE_BYTES, &[]).await?;
     Err(Failure::parse_refusal(&body).unwrap_or_else(|_| Failure::Refused {
         code: format!("http_{}", status.as_u16()),
         message: status.canonical_reason().unwrap_or_default().to_owned(),
@@ -166,30 +177,30 @@ pub(super) async fn fetch_json<T: DeserializeOwned>(
     request: RequestBuilder,
     timeout: Duration,
 ) -> Result<T, Failure> {
-    fetch_large_json(request, timeout, MAX_RESPONSE_BYTES, || {}).await
+    fetch_large_json(request, timeout, MAX_RESPONSE_BYTES, &AtomicUsize::new(0)).await
 }
 
-/// After each MiB, `timeout` starts again and `report_progress` is called.
+/// Adds the bytes that arrive to `total_bytes`, which competing downloads share as they share the client's link.
+/// Within each `timeout` they must receive a MiB together, and this one a quarter of that.
 pub(super) async fn fetch_large_json<T: DeserializeOwned>(
     request: RequestBuilder,
     timeout: Duration,
     max_bytes: usize,
-    report_progress: impl Fn(),
+    total_bytes: &AtomicUsize,
 ) -> Result<T, Failure> {
-    let progress = Notify::new();
-    let mut download = pin!(async {
-        let report_progress = || {
-            progress.notify_one();
-            report_progress();
-        };
-        read_body(send_request(request).await?, max_bytes, report_progress).await
-    });
+    let counters = [&AtomicUsize::new(0), total_bytes];
+    let load_counters = || counters.map(|counter| counter.load(Ordering::Relaxed));
+    let mut download = pin!(async { read_body(send_request(request).await?, max_bytes, &counters).await });
     loop {
+        let [own_start, total_start] = load_counters();
         tokio::select! {
             biased;
             body = &mut download => return serde_json::from_slice(&body?).map_err(Failure::from_invalid),
-            () = progress.notified() => {}
-            () = sleep(timeout) => return Err(Failure::Timeout),
+            () = sleep(timeout) => {}
+        }
+        let [own, total] = load_counters();
+        if total - total_start < PROGRESS_BYTES || own - own_start < PROGRESS_BYTES / 4 {
+            return Err(Failure::Timeout);
         }
     }
 }
@@ -197,15 +208,15 @@ pub(super) async fn fetch_large_json<T: DeserializeOwned>(
 async fn read_body(
     mut response: Response,
     max_bytes: usize,
-    report_progress: impl Fn(),
+    counters: &[&AtomicUsize],
 ) -> Result<Vec<u8>, Failure> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > max_bytes {
             return Err(Failure::Invalid(format!("the body exceeds {max_bytes} bytes")));
         }
-        if body.len() % PROGRESS_BYTES + chunk.len() >= PROGRESS_BYTES {
-            report_progress();
+        for counter in counters {
+            counter.fetch_add(chunk.len(), Ordering::Relaxed);
         }
         body.extend_from_slice(&chunk);
     }

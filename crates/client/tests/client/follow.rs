@@ -164,3 +164,38 @@ async fn leaves_an_endpoint_that_falls_behind_within_the_grace_period_of_each_bl
     let (failures, _) = read_heights(&mut client.follow(Level::Full, Start::Height(1)), 1..=60).await;
     assert_eq!(failures.first(), Some(&Failure::Stalled));
 }
+
+#[tokio::test]
+async fn does_not_alternate_between_a_refusing_and_a_frozen_endpoint() {
+    let distant = Behavior::Delayed(Duration::from_millis(300));
+    let behaviors = [Behavior::NoQuorum, Behavior::Silent, distant];
+    let options = Options { probe_delay: SHORT_TIMEOUT, ..get_options() };
+    let (client, _endpoints) = start_endpoints(&build_chain(1), behaviors, options);
+    assert_eq!(read_heights(&mut client.follow(Level::Full, Start::Height(1)), 1..=1).await.1, 2);
+}
+
+#[tokio::test]
+async fn opening_a_stream_may_outlast_the_heartbeat_timeout() {
+    let options = Options { heartbeat_timeout: Duration::from_secs(1), ..get_options() };
+    let (client, _endpoints) =
+        start_endpoints(&build_chain(1), [Behavior::Delayed(Duration::from_secs(2))], options);
+    read_heights(&mut client.follow(Level::Full, Start::Height(1)), 1..=1).await;
+}
+
+#[tokio::test]
+async fn idle_followers_do_not_block_their_http2_connection() {
+    let padding = tamper_with(|_, value| value["padding"] = json!(" ".repeat(60_000)));
+    let (client, _endpoints) = start_endpoints(
+        &build_chain(60),
+        [padding],
+        Options { http2_prior_knowledge: true, ..get_options() },
+    );
+    let mut followers = Level::ALL.map(|level| client.follow(level, Start::Height(1)));
+    for follower in &mut followers {
+        read_heights(follower, 1..=1).await;
+    }
+    for _ in 0..10 {
+        tokio::time::sleep(SHORT_TIMEOUT).await;
+        timeout(LONG_TIMEOUT / 2, client.get_latest_finality(Level::Full)).await.unwrap().unwrap();
+    }
+}

@@ -2,6 +2,7 @@
 
 mod cache;
 mod contract_fixture;
+mod downloads;
 mod follow;
 mod hedging;
 mod identity;

@@ -171,3 +171,25 @@ async fn the_longest_durations_cause_no_overflow() {
     client.follow(Level::Full, Start::Latest).next_finality().await.unwrap();
     assert_eq!(create_transaction("", Duration::MAX).expires_at_ms, u64::MAX);
 }
+
+#[tokio::test]
+async fn a_search_outlasts_the_rate_limit_of_a_proxy() {
+    // The first limit hits the bisection, and the second the blocks.
+    for last_path in ["/v1/finality/latest", "/v1/blocks/101"] {
+        let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::Honest], get_options());
+        let state = endpoint.state.clone();
+        endpoint.set_behavior(tamper_with(move |path, _| {
+            if path == last_path {
+                state.requests.lock().clear();
+                *state.behavior.lock() = Behavior::Refusing(429, "http_429");
+            }
+        }));
+        let search = tokio::spawn(async move { get_outcome(&client, "absent").await });
+        let is_limited = || matches!(*endpoint.state.behavior.lock(), Behavior::Refusing(..));
+        while !(search.is_finished() || is_limited() && endpoint.state.requests.lock().len() >= 2) {
+            tokio::time::sleep(SHORT_TIMEOUT).await;
+        }
+        endpoint.set_behavior(Behavior::Honest);
+        assert_eq!(search.await.unwrap().unwrap(), Outcome::NeverIncluded { height: 101 });
+    }
+}
