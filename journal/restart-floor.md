@@ -85,4 +85,4 @@ deadlock check, that change alone gives 30,514 states instead of 559,749.
 
 Running the real voter inside the searches would put blocks, certificates and logs into each state. Instead both models
 share one small `Replica`, and a third search runs it in lockstep with the real voter, attempting every step on both.
-`crates/sim/check-conformance.sh` shows that 17 defects of the real voter each fail it.
+`crates/sim/check-conformance.sh` shows that each defect of the real voter in `voter-mutants.tsv` fails it.
