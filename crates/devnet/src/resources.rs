@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 use crate::{Error, Result};
 
 const MEGABYTE: u64 = 1_000_000;
-const THREADS_PER_VALIDATOR: u64 = 5;
+const THREADS_PER_VALIDATOR: u64 = 9;
 /// Process memory and kernel socket buffers.
 const MEMORY_PER_VALIDATOR: u64 = 20 * MEGABYTE;
 /// The keys, the configuration and the first minutes of an idle chain.
