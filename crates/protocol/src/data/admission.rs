@@ -26,12 +26,14 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Beyond `window`, only a client below its equal part of it is served, and only up to a second bound.
+    /// Beyond `window`, a client is served within its equal part of it. A transaction that crosses that part must fit
+    /// beside the clients other than the heaviest.
     pub fn has_room(&self, size: usize, window: usize) -> bool {
-        self.total_bytes == 0
-            || self.total_bytes + size <= window
-            || (self.client_bytes * self.client_count < window
-                && self.total_bytes - self.heaviest_bytes < window * 3 / 2)
+        let fits_beside = |bytes: usize| bytes == 0 || bytes + size <= window;
+        let equal_bytes = window / (self.client_count + usize::from(self.client_bytes == 0));
+        fits_beside(self.total_bytes)
+            || self.client_bytes + size <= equal_bytes
+            || (self.client_bytes < equal_bytes && fits_beside(self.total_bytes - self.heaviest_bytes))
     }
 }
 
@@ -88,12 +90,12 @@ pub struct Window {
 }
 
 /// For a transaction that expires after `lifetime_us`, if a full block has `limit` bytes and the latest ones have up to
-/// `used_bytes`. Several claimants count on blocks of `shared_limit` bytes.
+/// `used_bytes`. Several claimants count on blocks of `shared_limit` bytes. No block ever exceeds `max_bytes`.
 pub fn compute_window(
     usage: &Usage,
-    ([limit, shared_limit], used_bytes): ([usize; 2], usize),
+    ([limit, shared_limit, max_bytes], used_bytes): ([usize; 3], usize),
     lifetime_us: u64,
-    (validator_count, claimant_count): (usize, usize),
+    (config, claimant_count): (&Config, usize),
 ) -> Window {
     let period_us = usage.get_period_us();
     let horizon_us = (lifetime_us * 2 / 3).min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
@@ -103,9 +105,12 @@ pub fn compute_window(
     let unused_bytes = (limit.saturating_sub(used_bytes * 3 / 2) / 2).max(usage.scale_idle_part(limit));
     let claimed_bytes =
         unused_bytes.min(if claimant_count > 1 { shared_limit * 5 / 4 / claimant_count } else { limit });
-    let own_bytes = usage.scale_local_part(shared_limit).max(shared_limit / validator_count);
+    let own_bytes = usage.scale_local_part(shared_limit).max(shared_limit / config.validator_count);
+    // Claims do not leave a shard, so all shards may accept a burst at once, and again until a block shows it.
+    let block_count = (lifetime_us / 2 / period_us).max(1) as usize;
+    let max_claimed_bytes = max_bytes * block_count / config.topology.shards.len();
     Window {
-        total_bytes: scale_to_horizon(own_bytes.max(claimed_bytes)),
+        total_bytes: scale_to_horizon(own_bytes).max(scale_to_horizon(claimed_bytes).min(max_claimed_bytes)),
         unclaimed_bytes: scale_to_horizon(own_bytes),
     }
 }

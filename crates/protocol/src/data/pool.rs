@@ -110,13 +110,16 @@ fn interleave_groups<Key: Eq + std::hash::Hash>(
 ) {
     // The seed is new for each table, so no sender can choose flows that collide.
     let mut groups = HashMap::<Key, (usize, usize), IdHasher>::default();
-    // The bytes that precede a candidate in its group, its size and its index. One integer sorts fastest.
+    // The bytes that precede a candidate in its group, its size, its expiry and its index. One integer sorts fastest.
+    // Without the expiry, a block that holds one transaction would always take that of the nearest sender.
+    let min_expiry_ms = candidates.iter().map(|candidate| candidate.expires_at_ms).min().unwrap_or(0);
     let mut keys = Vec::from_iter(indices.iter().map(|&index| {
         let candidate = &candidates[index];
         let (bytes, weight) =
             groups.entry(get_group(candidate)).or_insert_with_key(|key| (0, get_weight(key)));
         let offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
-        (offset as u128) << 64 | (candidate.size as u128) << 32 | index as u128
+        let expiry_ms = (candidate.expires_at_ms - min_expiry_ms).min(u32::MAX.into());
+        (offset as u128) << 96 | (candidate.size as u128) << 64 | u128::from(expiry_ms) << 32 | index as u128
     }));
     keys.sort_unstable();
     indices.iter_mut().zip(keys).for_each(|(index, key)| *index = key as u32 as usize);

@@ -85,7 +85,9 @@ impl Transactions {
     fn compute_window(&self, size: usize, lifetime_us: u64, context: &Context) -> Window {
         let delivered_bytes = self.usage.get_peak_bytes(|block| block.body_bytes);
         let used_bytes = delivered_bytes.max(self.arrivals.latest_body_bytes);
-        let max_bytes = self.config.slots.get_max_transaction_count().saturating_mul(size);
+        // A block holds whole transactions.
+        let max_count = self.config.slots.get_max_transaction_count();
+        let max_bytes = max_count.min(self.config.parameters.max_block_bytes / size) * size;
         let [limit, mut shared_limit] = [self.capacity.predict_limit(), self.capacity.predict_shared_limit()]
             .map(|limit| {
                 self.apply_region_limit(used_bytes.clamp(limit, 2 * limit))
@@ -94,14 +96,14 @@ impl Transactions {
             });
         // Under overload, the parts that all validators expect add up to more than a block.
         if context.now.monotonic_us < self.overloaded_until_us
-            && let Some(mean_bytes) = self.usage.get_saturated_bytes()
+            && let Some(mean_bytes) = self.usage.get_saturated_bytes(max_bytes)
         {
             shared_limit = shared_limit.min(mean_bytes * 5 / 8);
         }
         let load_bytes =
             self.usage.get_peak_load_bytes((self.arrivals.latest_slot, self.arrivals.latest_body_bytes));
-        let counts = (self.config.validator_count, self.claims.estimate_claimant_count(context));
-        compute_window(&self.usage, ([limit, shared_limit], load_bytes), lifetime_us, counts)
+        let claimants = (&*self.config, self.claims.estimate_claimant_count(context));
+        compute_window(&self.usage, ([limit, shared_limit, max_bytes], load_bytes), lifetime_us, claimants)
     }
 
     /// Accepts a client's transaction, at a validator that is ready.

@@ -94,10 +94,10 @@ impl Usage {
         limit * IDLE_BYTES.saturating_sub(self.sum_body_bytes()) / IDLE_BYTES
     }
 
-    /// The mean size of the latest blocks, if they were nearly full.
-    pub fn get_saturated_bytes(&self) -> Option<usize> {
+    /// The mean size of the latest blocks, if they were nearly full. None can hold more than `max_bytes`.
+    pub fn get_saturated_bytes(&self, max_bytes: usize) -> Option<usize> {
         Some(self.sum_body_bytes() / BLOCK_COUNT)
-            .filter(|&mean_bytes| mean_bytes >= self.latest_limit / 4 * 3)
+            .filter(|&mean_bytes| mean_bytes >= self.latest_limit.min(max_bytes) / 4 * 3)
     }
 
     fn sum_body_bytes(&self) -> usize {

@@ -194,3 +194,33 @@ fn slow_disks_cause_no_refusal() {
         run.finish_without_refusal(12_000)
     });
 }
+
+/// Two such transactions exceed `max_block_bytes`, so a block holds half of that.
+#[test]
+fn largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks() {
+    run_trials(get_seed_count(), |trial| {
+        let mut config = build_four_regions(4);
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, config, None)? };
+        let senders =
+            Vec::from_iter((0..40).map(|client| Sender::new([client / 10], 131_072, 65_536..=65_536)));
+        run.apply_load(&senders, 20)?;
+        run.finish().map(drop)
+    });
+}
+
+#[test]
+fn light_client_is_served_beside_many_heavy_ones() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(40))? };
+        let build_sender = |bytes_per_second, payload_bytes| Sender {
+            lifetime_ms: 60_000,
+            ..Sender::new([0], bytes_per_second, payload_bytes)
+        };
+        let mut senders =
+            Vec::from_iter((0..60).map(|index| build_sender(150_000 + 1000 * index, 60_000..=60_000)));
+        senders.push(build_sender(1000, SMALL_BYTES));
+        run.apply_load(&senders, 20)?;
+        run.finish_without_refusal(LIFETIME_MS)
+    });
+}

@@ -8,7 +8,7 @@ use tiercert_types::{ClientId, Hash, Level, Refusal, Transaction};
 
 use crate::{support::*, trials::Trial};
 
-const LIFETIME_MS: u64 = 15_000;
+pub const LIFETIME_MS: u64 = 15_000;
 pub const SMALL_BYTES: RangeInclusive<usize> = 150..=350;
 pub const MEDIUM_BYTES: RangeInclusive<usize> = 8000..=12_800;
 pub const LARGE_BYTES: RangeInclusive<usize> = 40_000..=65_536;
@@ -71,13 +71,16 @@ pub struct Run<'a> {
     pub simulation: Simulation,
     pub submissions: Vec<Submission>,
     pub start_us: u64,
+    /// The limit on the slowest transaction.
+    pub max_latency_ms: u64,
 }
 
 impl<'a> Run<'a> {
     pub fn start(trial: &'a mut Trial, config: Config, mbit_s: Option<u64>) -> Result<Self, Violation> {
         let mut simulation = Simulation::new(Config { seed: trial.rng.random(), ..config });
         simulation.run_for((4 * SECOND).max(3 * simulation.config.block_interval_ms * MILLISECOND))?;
-        let mut run = Self { trial, start_us: 0, simulation, submissions: Vec::new() };
+        let mut run =
+            Self { trial, start_us: 0, simulation, submissions: Vec::new(), max_latency_ms: 12_000 };
         run.set_link_rate(mbit_s);
         run.simulation.run_for(run.trial.rng.random_range(0..4 * SECOND))?;
         Ok(Self { start_us: run.simulation.get_time_us(), ..run })
@@ -159,7 +162,7 @@ impl<'a> Run<'a> {
             self.trial.record_figure(
                 "slowest transaction in ms",
                 outcome.latencies_ms.last().copied().unwrap_or(0),
-                12_000,
+                self.max_latency_ms,
             );
         }
         self.simulation.finish()?;
