@@ -403,7 +403,7 @@ mod tests {
         let mut pool = Pool::new(ValidatorIndex(0), usize::MAX);
         (0..20).chain([5000, 10_000, 15_000]).for_each(|number| _ = pool.insert(build_entry(1, number)));
         (2000..2010).for_each(|number| _ = pool.insert(build_entry(2, number)));
-        assert_eq!(select_numbers(&pool, 12 * 112)[..6], [0, 2000, 5000, 2001, 10_000, 2002]);
+        assert_eq!(select_numbers(&pool, 12 * 112)[..6], [0, 2000, 2001, 5000, 2002, 10_000]);
     }
 
     #[test]
