@@ -1,6 +1,6 @@
 //! `bench run` and `bench sweep` on the packet emulator.
 
-use std::{fs, process::Command};
+use std::{fs, io::Write, process::Command};
 
 use tiercert_report::results::{NetworkKind, Sourced};
 
@@ -35,7 +35,10 @@ fn create_workspace() -> Option<Workspace> {
     };
     let has_namespaces = can_unshare(&["--net"]) || can_unshare(&["--net", "--map-root-user"]);
     if !has_namespaces || fs::File::options().write(true).open("/dev/net/tun").is_err() {
-        eprintln!("skipped: `unshare --net` fails, or /dev/net/tun is not writable");
+        // The test runner would hide the output of `eprintln!`.
+        std::io::stderr()
+            .write_all(b"skipped: `unshare --net` fails, or /dev/net/tun is not writable\n")
+            .unwrap();
         return None;
     }
     let workspace = Workspace::new();

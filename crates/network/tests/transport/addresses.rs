@@ -1,6 +1,9 @@
 //! Listeners on secondary addresses, and rosters with both address families.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::{
+    io::Write,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener},
+};
 
 use crate::{fixture::Cluster, relay::wait_for_paths};
 
@@ -17,7 +20,8 @@ async fn a_dial_comes_from_the_host_of_listen_address() {
 #[tokio::test]
 async fn listeners_of_different_families_get_a_path_whichever_side_dials() {
     if TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_err() {
-        return eprintln!("skipped: this machine has no IPv6 loopback address");
+        // The test runner would hide the output of `eprintln!`.
+        return std::io::stderr().write_all(b"skipped: this machine has no IPv6 loopback address\n").unwrap();
     }
     for (dialer, is_wildcard) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut cluster = Cluster::new(2);

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::{CStr, c_char, c_int},
+    io::Write,
     net::{Ipv6Addr, TcpListener},
     sync::atomic::{AtomicUsize, Ordering},
     thread,
@@ -61,7 +62,8 @@ fn set_host(cluster: &mut Cluster, index: u32, host: &str) {
 fn has_ipv6() -> bool {
     let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();
     if !has_ipv6 {
-        eprintln!("skipped: this host has no IPv6 loopback address");
+        // The test runner would hide the output of `eprintln!`.
+        std::io::stderr().write_all(b"skipped: this host has no IPv6 loopback address\n").unwrap();
     }
     has_ipv6
 }
