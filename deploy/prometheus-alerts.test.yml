@@ -3,6 +3,39 @@
 rule_files: [prometheus-alerts.yml]
 evaluation_interval: 15s
 tests:
+  # Prometheus's default interval. The chain starts after 5 minutes, and no alert is even pending afterwards.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: 1x29}
+      - {series: 'tiercert_height{job="tiercert", instance="a", level="saved"}', values: 0x4 120+120x24}
+      - {series: 'tiercert_state{job="tiercert", instance="a", state="ready"}', values: 0x4 1x24}
+      - {series: 'tiercert_not_ready{job="tiercert", instance="a", reason="before_genesis"}', values: 1x4 0x24}
+      - {series: 'tiercert_quorum_margin{job="tiercert", instance="a"}', values: 1x29}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[29m])', eval_time: 29m, exp_samples: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tiercert_height{job="tiercert", instance="a", level="saved"}', values: 0+120x14 1680x14}
+    alert_rule_test: [{alertname: TiercertFinalityStalled, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertFinalityStalled", alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{value: 1}]
+
+  # Validator b is ready in one sample of three.
+  - interval: 1m
+    input_series:
+      - {series: 'tiercert_state{job="tiercert", instance="a", state="ready"}', values: 1x4 0x24}
+      - {series: 'tiercert_state{job="tiercert", instance="b", state="ready"}', values: 1x14 0 0 1 0 0 1 0 0 1 0 0}
+      - {series: 'tiercert_not_ready{job="tiercert", instance="a", reason="before_genesis"}', values: 0x29}
+      - {series: 'tiercert_not_ready{job="tiercert", instance="b", reason="before_genesis"}', values: 0x29}
+    alert_rule_test: [{alertname: TiercertNoService, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertNoService", alertstate="firing"})
+        eval_time: 22m30s
+        exp_samples: [{value: 1}]
+
   - interval: 15s
     input_series:
       - {series: 'up{job="tiercert", instance="a"}', values: 1x59 0x59}

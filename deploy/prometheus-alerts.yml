@@ -1,5 +1,6 @@
 # Alert rules for tiercert validators. Add this file to `rule_files`, and scrape /metrics on each validator's
-# API address under the job name "tiercert". The thresholds suit the default block interval of 500 ms.
+# API address under the job name "tiercert". The thresholds suit the default block interval of 500 ms, and
+# any scrape interval up to Prometheus's default of one minute.
 # `promtool test rules prometheus-alerts.test.yml` fires each rule.
 groups:
   - name: tiercert
@@ -28,15 +29,29 @@ groups:
           summary: "{{ $labels.instance }} cannot reach a quorum"
           description: "If all validators report this, finality has stopped. Otherwise check this one's network."
 
+      # `idelta` compares the last two samples, whatever their distance.
       - alert: TiercertFinalityStalled
         expr: >-
-          changes(tiercert_height{level="saved"}[1m]) == 0
+          idelta(tiercert_height{level="saved"}[5m]) == 0
           unless on (job, instance) tiercert_not_ready{reason="before_genesis"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The saved height of {{ $labels.instance }} does not advance"
           description: "Compare the three levels: the lowest one that stalls is the stage at fault."
+
+      # Heights can rise while requests are refused. The average also covers validators that are ready now and then.
+      - alert: TiercertNoService
+        expr: >-
+          max by (job) (
+            avg_over_time(tiercert_state{state="ready"}[3m])
+            + on (job, instance) avg_over_time(tiercert_not_ready{reason="before_genesis"}[3m])
+          ) < 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every scraped validator refuses submissions most of the time"
+          description: "tiercert_not_ready has the reason. If heights still rise, look for slow disks, hosts or links."
 
       - alert: TiercertQuorumAtRisk
         expr: max by (job) (tiercert_quorum_margin and on (job, instance) tiercert_state{state="ready"} == 1) <= 0
