@@ -84,3 +84,5 @@ partition, and a failover delayed its proof. A limit of 2.2 s from the proof's a
 expires 2.5 s after its slot, which no delay extends.
 
 The tests are `readiness.rs`, `clock_bounds.rs` and `slow_clock.rs` in `crates/sim/tests/simulator`.
+
+Readiness later stopped using these bounds: see [Stale answers after clocks were corrected](bug-k1-stale-ready-after-clock-correction.md).

@@ -1,20 +1,22 @@
-//! The content of a block's metadata, and its three encodings.
+//! The content of a block's metadata, and its four encodings.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::Bitmap;
+use tiercert_types::{Bitmap, Hash};
 
 /// The length of the cursor, with which the two unversioned forms start.
 const CURSOR_BYTES: usize = 12;
 const REDRAWS_BYTES: usize = 16;
 
-/// Only version 3 starts with its number. The others are known by their length, which no later version may have.
+/// Versions 3 and 4 start with their number. The others are known by their length, which no later version may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MetadataVersion {
     /// A cursor, the report, the parent's report and a list of proposers.
     V1 = 1,
     /// As version 1, followed by the redraws of roles.
     V2 = 2,
+    /// As version 4, without `nonce_root`.
     V3 = 3,
+    V4 = 4,
 }
 
 impl MetadataVersion {
@@ -23,7 +25,7 @@ impl MetadataVersion {
         match bytes.len().checked_sub(CURSOR_BYTES + 3 * (size_of::<u32>() + bitmap_bytes)) {
             Some(0) => Some(Self::V1),
             Some(REDRAWS_BYTES) => Some(Self::V2),
-            _ => (bytes.first() == Some(&(Self::V3 as u8))).then_some(Self::V3),
+            _ => [Self::V3, Self::V4].into_iter().find(|&version| bytes.first() == Some(&(version as u8))),
         }
     }
 }
@@ -38,6 +40,8 @@ pub struct Metadata {
     /// The candidates for proposer that were passed over up to this block, less one for each block.
     pub pass_count: u8,
     pub parent_pass_count: u8,
+    /// The Merkle root of the nonces that had reached the proposer. Any value is valid.
+    pub nonce_root: Hash,
 }
 
 impl Metadata {
@@ -47,7 +51,8 @@ impl Metadata {
 
     fn from_reports(report: Bitmap, parent_report: Bitmap) -> Self {
         let grandparent_report = parent_report.clone();
-        Self { report, parent_report, grandparent_report, pass_count: 0, parent_pass_count: 0 }
+        let (pass_count, parent_pass_count, nonce_root) = Default::default();
+        Self { report, parent_report, grandparent_report, pass_count, parent_pass_count, nonce_root }
     }
 
     /// Accepts every version. Returns `None` unless each report lists at least `threshold` validators.
@@ -58,7 +63,8 @@ impl Metadata {
                     BorshDeserialize::deserialize(&mut &bytes[CURSOR_BYTES..]).ok()?;
                 Self::from_reports(report, parent_report)
             }
-            MetadataVersion::V3 => borsh::from_slice(&bytes[1..]).ok()?,
+            MetadataVersion::V3 => borsh::from_slice(&[&bytes[1..], &Hash::default().0].concat()).ok()?,
+            MetadataVersion::V4 => borsh::from_slice(&bytes[1..]).ok()?,
         };
         [&metadata.report, &metadata.parent_report, &metadata.grandparent_report]
             .iter()
@@ -67,7 +73,7 @@ impl Metadata {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(MetadataVersion::V3 as u8, self)).expect("encoding into a vector cannot fail")
+        borsh::to_vec(&(MetadataVersion::V4 as u8, self)).expect("encoding into a vector cannot fail")
     }
 
     /// The validators from which proposers and roles are drawn. One block alone cannot remove a validator.

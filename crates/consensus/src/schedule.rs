@@ -108,6 +108,7 @@ impl Schedule {
             grandparent_report: parent.parent_report.clone(),
             pass_count: parent.pass_count.saturating_sub(1).saturating_add(rank as u8),
             parent_pass_count: parent.pass_count,
+            nonce_root: Default::default(),
         }
     }
 }

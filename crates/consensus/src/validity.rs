@@ -168,10 +168,11 @@ impl Validation<'_> {
         let mut proven = parent.get_active();
         let recent = evidence.iter().filter(|votes| is_recent_evidence(votes, &block.header));
         recent.for_each(|votes| proven.union_with(&votes.aggregate.signers));
-        MetadataVersion::detect(&block.metadata, proven.as_bytes().len()) == Some(MetadataVersion::V3)
+        MetadataVersion::detect(&block.metadata, proven.as_bytes().len()) == Some(MetadataVersion::V4)
             && self.decode_metadata(block).is_ok_and(|metadata| {
                 let expected = self.schedule.build_metadata(parent, &block.header, metadata.report.clone());
-                metadata.report.is_subset(&proven) && metadata == expected
+                metadata.report.is_subset(&proven)
+                    && metadata == Metadata { nonce_root: metadata.nonce_root, ..expected }
             })
             && evidence.iter().all(self.verify_votes)
     }

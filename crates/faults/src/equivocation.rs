@@ -41,7 +41,10 @@ impl Equivocator {
             [Statement::Prepare { view, block_hash }, Statement::Skip { view }, block_id.to_statement()];
         let votes = statements.map(|statement| {
             let signature = self.scheme.sign_vote(&statement);
-            (self.combiners.clone(), Message::Vote { statement, signature, attempt: 0, is_direct: false })
+            (
+                self.combiners.clone(),
+                Message::Vote { statement, signature, attempt: 0, is_direct: false, nonce: None },
+            )
         });
         let share = self.scheme.sign_share(&block_id.to_statement());
         let share = (self.checkers.clone(), Message::Share { block_id, share, attempt: 0, is_direct: false });

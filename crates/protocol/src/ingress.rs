@@ -120,7 +120,10 @@ impl Ingress<'_> {
         let is_in_one_shard =
             |bitmap: &Bitmap, other| bitmap.iter_validators().all(|member| is_in_shard_of(member, other));
         match message {
-            Message::Vote { is_direct: false, .. } => self.config.is_shard_member(sender),
+            Message::Vote { is_direct: false, .. } | Message::Nonce { hop: Hop::Shard, .. } => {
+                self.config.is_shard_member(sender)
+            }
+            Message::NoncePath(path) => path.is_well_formed(),
             Message::Votes(Certificate { aggregate: Aggregate { signers, .. }, .. }) => {
                 signers.iter_validators().next().filter(|_| is_set(signers)).is_some_and(|first| {
                     let origin = topology.get_region(first);
@@ -233,9 +236,11 @@ impl Ingress<'_> {
             Message::StripeRequest { view, proposer, stripes, is_query } => {
                 Message::StripeRequest { view, proposer, stripes, is_query }
             }
-            Message::Vote { statement, signature, attempt, is_direct } => {
-                Message::Vote { statement, signature, attempt, is_direct }
+            Message::Vote { statement, signature, attempt, is_direct, nonce } => {
+                Message::Vote { statement, signature, attempt, is_direct, nonce }
             }
+            Message::Nonce { nonce, hop } => Message::Nonce { nonce, hop },
+            Message::NoncePath(path) => Message::NoncePath(path),
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
             Message::Votes(votes) => Message::Votes(votes),
             Message::ProposalSignature(signature) => Message::ProposalSignature(signature),

@@ -267,6 +267,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         signature: Signature,
         attempt: u32,
         is_direct: bool,
+        /// For the `nonce_root` of the next block.
+        nonce: Option<Hash>,
     },
     /// The sender rejected the recipient's vote or share, and needs it to reach the threshold.
     ResendRequest {
@@ -360,6 +362,13 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     /// To its shard: the sender has accepted more than its part of the next blocks.
     SpaceClaim,
+    /// For the `nonce_root` of the next block: from a shard member, or with [`Hop::Direct`] the root of a shard.
+    Nonce {
+        nonce: Hash,
+        hop: Hop,
+    },
+    /// Leads from a nonce or root of the recipient to the `nonce_root` of a block.
+    NoncePath(NoncePath),
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

@@ -1,13 +1,14 @@
 //! The one place that decides whether a validator is ready, and why not.
 //!
 //! A ready validator presents its heights as the latest ones, and the absence of a transaction as a fact. New
-//! certificates do not show that: a peer can deliver old ones late. But t validators vote for a block only after its
-//! slot. So a validator is ready while the slots of its latest blocks are certain to be recent in the cluster's time.
+//! certificates do not show that: a peer can deliver old ones late. Nor do their slots, since any number of clocks can be
+//! wrong. So a validator is ready only while its latest blocks cover a recent nonce of its own.
 
-use tiercert_types::{Bitmap, Health, Height, NotReadyReason, Slot, ValidatorIndex, development::Statistics};
+use tiercert_types::{Bitmap, Health, Height, NotReadyReason, ValidatorIndex, development::Statistics};
 
 use crate::{
     chain::Chain,
+    freshness::Freshness,
     overlay::context::Context,
     recovery::{ClusterClock, Surveys},
     time::Timers,
@@ -16,8 +17,8 @@ use crate::{
 /// The most by which the wall clock may be behind the chain, and ahead of the cluster's time.
 const MAX_CLOCK_LAG_US: i64 = 1_000_000;
 const MAX_CLOCK_LEAD_US: i64 = 2_500_000;
-/// A prepared block with more descendants is too old to matter.
-const MAX_CHILD_DEPTH: usize = 16;
+/// Of the promised staleness, this much is left for the drift of the monotonic clock and the writing of a response.
+const STALENESS_MARGIN_US: u64 = 50_000;
 /// A longer view is a stall, however long the last ones were.
 const MAX_SLOW_VIEW_US: u64 = 30_000_000;
 /// A margin of 0 is logged again only after it has had other values for this long.
@@ -43,52 +44,29 @@ pub struct Readiness {
     quorum_recovery_count: u64,
 }
 
-/// A slot before which no block above `height` became final, and after which t validators voted.
-///
-/// That is the slot of a prepared child, if there is one. The views before it were skipped, and any quorum of a later
-/// view includes a correct validator that prepared the child first.
-fn find_fresh_slot(height: Height, chain: &Chain) -> Option<Slot> {
-    let tree = chain.get_tree();
-    let find_prepared_child = || {
-        let mut branch = tree.iter_branch(tree.get_latest_block().hash).take(MAX_CHILD_DEPTH);
-        branch.find(|block| block.header.get_height() == height + 1).map(|block| &block.header)
-    };
-    let header = chain.get_delivered_header(height).filter(|_| height > Height::ZERO)?;
-    Some(chain.get_delivered_header(height + 1).or_else(find_prepared_child).unwrap_or(header).slot)
-}
-
 /// The monotonic time until which the preliminary and the saved height are within the promised staleness.
-fn get_expiry_us(clock: &ClusterClock, saved_at_us: u64, chain: &Chain, context: &Context) -> u64 {
-    let (timeouts, now) = (&context.timeouts, context.now);
+fn get_expiry_us(freshness: &Freshness, saved_at_us: u64, chain: &Chain, context: &Context) -> u64 {
+    let timeouts = &context.timeouts;
     let get_level_expiry_us = |height: Height, lifetime_us: u64| {
-        find_fresh_slot(height, chain).map_or(0, |slot| {
-            let wall_us =
-                context.config.slots.get_time_ms(slot).saturating_mul(1000).saturating_add(lifetime_us);
-            // Loose bounds can hide a clock that is ahead, by which the API judges expiry times.
-            let own_expiry_us = now.to_monotonic_us(wall_us.saturating_add_signed(MAX_CLOCK_LAG_US) / 1000);
-            clock.get_expiry_us(wall_us, timeouts, now).min(own_expiry_us)
-        })
+        let fresh_at_us = freshness.get_fresh_time_us(height, chain).filter(|_| height > Height::ZERO);
+        fresh_at_us.map_or(0, |time_us| time_us + lifetime_us - STALENESS_MARGIN_US)
     };
     // The `serial` baseline falls behind without bound, so only its preliminary level counts.
     let saved_expiry_us = match chain.get_windows().has_backpressure() {
-        true => get_level_expiry_us(chain.get_saved_height(), timeouts.freshness_us + 8 * timeouts.delay_us)
-            .min(saved_at_us + timeouts.freshness_us),
+        true => get_level_expiry_us(
+            chain.get_saved_height(),
+            timeouts.staleness_us + 8000 * context.config.parameters.max_delay_ms,
+        )
+        .min(saved_at_us + timeouts.freshness_us),
         false => u64::MAX,
     };
-    get_level_expiry_us(chain.get_preliminary_height(), timeouts.freshness_us).min(saved_expiry_us)
-}
-
-/// The monotonic time until which the latest proof shows a quorum, if that proof prepared a block.
-///
-/// Its votes can be as old as the block's slot, since a failover delays their aggregation.
-fn get_prepared_expiry_us(clock: &ClusterClock, chain: &Chain, context: &Context) -> u64 {
-    let (tree, timeouts) = (chain.get_tree(), &context.timeouts);
-    let header = &tree.get_latest_block().header;
-    if header.get_view() < tree.get_highest_view() {
-        return u64::MAX;
-    }
-    let slot_us = context.config.slots.get_time_ms(header.slot).saturating_mul(1000);
-    clock.get_expiry_us(slot_us.saturating_add(timeouts.prepared_quorum_us), timeouts, context.now)
+    // The API judges expiry times by the wall clock, whose lead the bounds on the cluster's time can hide.
+    let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot);
+    let max_age_us = timeouts.freshness_us.saturating_add_signed(MAX_CLOCK_LAG_US);
+    let clock_expiry_us = context.now.to_monotonic_us(slot_ms.saturating_add(max_age_us / 1000));
+    get_level_expiry_us(chain.get_preliminary_height(), timeouts.staleness_us)
+        .min(saved_expiry_us)
+        .min(clock_expiry_us)
 }
 
 impl Readiness {
@@ -139,7 +117,7 @@ impl Readiness {
     pub fn update(
         &mut self,
         is_voting: bool,
-        surveys: &Surveys,
+        (surveys, freshness): (&Surveys, &Freshness),
         chain: &Chain,
         context: &Context,
         timers: &mut Timers,
@@ -148,10 +126,8 @@ impl Readiness {
         if chain.get_saved_height() > self.saved.0 {
             self.saved = (chain.get_saved_height(), context.now.monotonic_us);
         }
-        // The voters of a block need not have reached each other at one time, so a fresh slot alone shows no quorum.
-        self.ready_until_us = get_expiry_us(clock, self.saved.1, chain, context)
-            .min(self.get_progress_expiry_us(context.timeouts.quorum_us))
-            .min(get_prepared_expiry_us(clock, chain, context));
+        self.ready_until_us = get_expiry_us(freshness, self.saved.1, chain, context)
+            .min(self.get_progress_expiry_us(context.timeouts.quorum_us));
         (self.health.is_voting, self.health.clock_error_ms) =
             (is_voting, clock.get_error_us(context.now) / 1000);
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();

@@ -12,7 +12,7 @@ pub const FAILURE_US: u64 = 60_000_000;
 pub const SUSPICION_US: u64 = 4_000_000;
 
 /// The longest wait for the others to take over, before an exit.
-pub const HANDOVER_US: u64 = 10_000_000;
+pub const HANDOVER_US: u64 = 8_000_000;
 
 /// Faulty role holders can delay certificates, and must not raise the timeout that replaces them. So `hedge_us`
 /// exceeds 1.5 times its least value only by this multiple of the time of a sync, or while nearly all views are slow.
@@ -72,10 +72,9 @@ pub struct Timeouts {
     pub view_us: u64,
     /// Without the proof of any new view, until the validator reports that it has no quorum: 2,200 ms.
     pub quorum_us: u64,
-    /// The same from the slot of a prepared block: 2,500 ms. One-way links can still prepare the block of the next
-    /// slot, so refusals start within 3 s of a partition.
-    pub prepared_quorum_us: u64,
-    /// For how long a final block counts as the latest one: 2,800 ms.
+    /// From issuing a nonce until a proposer has it, with some allowance for a clock error: 450 ms.
+    pub nonce_lead_us: u64,
+    /// For how long a saved height counts as the latest one: 2,800 ms.
     pub freshness_us: u64,
     /// The promised bound on the staleness of a ready validator: 3,000 ms.
     pub staleness_us: u64,
@@ -114,7 +113,7 @@ impl Timeouts {
             body_us: 3 * delay_us + 300_000 + transfer_us,
             view_us: 8 * delay_us + 300_000 + transfer_us,
             quorum_us: block_interval_us + (8 * delay_us).max(1_700_000),
-            prepared_quorum_us: block_interval_us + (8 * delay_us).max(2_000_000),
+            nonce_lead_us: 2 * delay_us + 150_000,
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
             staleness_us: block_interval_us.max(500_000) + (8 * delay_us + 1_300_000).max(2_500_000),
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),

@@ -19,6 +19,7 @@ use crate::{
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
+    freshness::Freshness,
     handover::Handover,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
@@ -57,6 +58,7 @@ pub struct Validator {
     transactions: Transactions,
     fetcher: Fetcher,
     surveys: Surveys,
+    freshness: Freshness,
     readiness: Readiness,
     /// That of `readiness`, with the state of the vote log.
     health: Health,
@@ -113,6 +115,7 @@ impl Validator {
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
             health: readiness.get_health().clone(),
             readiness,
+            freshness: Freshness::default(),
             traces: Traces::new(config.slots),
             deadline_us: now.monotonic_us,
             awaited_at_us: None,
@@ -374,6 +377,7 @@ impl Validator {
         while let Some(height) = chain.find_next_preliminary() {
             self.agreement.handle_preliminary(height, chain, log);
             if let Some(block) = chain.deliver_preliminary() {
+                self.freshness.record_final(&block, chain, &self.context);
                 self.transactions.remove_final(&block, &self.context);
                 traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);
             }
@@ -404,7 +408,8 @@ impl Validator {
             outbox.timers.start(0);
             match permit {
                 Permit::Proposal(permit) => {
-                    let block = seal_block(&permit, &self.transactions, overlay, chain, context);
+                    let nonce_root = self.freshness.seal_root(context, outbox);
+                    let block = seal_block(&permit, nonce_root, &self.transactions, overlay, chain, context);
                     self.proposals.publish(block, permit, &self.signer, chain, context, outbox);
                 }
                 Permit::Vote(permit)
@@ -466,7 +471,6 @@ impl Validator {
             has_recent_progress: !self.outbox.timers.poll(stalled_at_us),
             has_long_view: self.outbox.timers.poll(self.readiness.get_long_view_time_us())
                 && self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
-            is_ready: self.get_state() == State::Ready,
         };
         let recovery = self.agreement.get_voter().get_recovery();
         if let Some(event) =
@@ -491,9 +495,12 @@ impl Validator {
             handover.poll(&self.chain, &self.context, &mut self.outbox.timers);
         }
 
+        if !self.surveys.is_starting() {
+            self.freshness.poll(&self.chain, &self.context, &mut self.outbox);
+        }
         self.readiness.update(
             self.is_voting(),
-            &self.surveys,
+            (&self.surveys, &self.freshness),
             &self.chain,
             &self.context,
             &mut self.outbox.timers,

@@ -2,11 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tiercert_types::Bitmap;
+use tiercert_types::{Bitmap, Hash};
 
 /// The highest age, in views or heights, of the votes that may make a validator active.
 pub const MAX_EVIDENCE_AGE: u64 = 8;
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Metadata {
@@ -16,6 +16,7 @@ pub struct Metadata {
     pub grandparent_report: Bitmap,
     pub pass_count: u8,
     pub parent_pass_count: u8,
+    pub nonce_root: Hash,
 }
 
 impl Metadata {
@@ -24,13 +25,23 @@ impl Metadata {
     }
 
     fn from_reports(report: Bitmap, parent_report: Bitmap) -> Self {
-        let (grandparent_report, (pass_count, parent_pass_count)) = (parent_report.clone(), (0, 0));
-        Self { version: VERSION, report, parent_report, grandparent_report, pass_count, parent_pass_count }
+        let (grandparent_report, (pass_count, parent_pass_count, nonce_root)) =
+            (parent_report.clone(), Default::default());
+        Self {
+            version: VERSION,
+            report,
+            parent_report,
+            grandparent_report,
+            pass_count,
+            parent_pass_count,
+            nonce_root,
+        }
     }
 
-    /// The unversioned forms start with a cursor of 12 bytes.
+    /// The unversioned forms start with a cursor of 12 bytes, and version 3 lacks `nonce_root`.
     pub fn decode(mut bytes: &[u8]) -> Self {
-        borsh::from_slice(bytes).unwrap_or_else(|_| {
+        let decode_version_3 = |_| borsh::from_slice(&[bytes, &Hash::default().0].concat());
+        borsh::from_slice(bytes).or_else(decode_version_3).unwrap_or_else(|_| {
             let (_, report, parent_report): ([u8; 12], _, _) =
                 BorshDeserialize::deserialize(&mut bytes).expect("the protocol accepted the metadata");
             Self::from_reports(report, parent_report)

@@ -122,9 +122,11 @@ fn metadata_must_continue_the_parent_in_the_current_version() {
     ] {
         assert!(!is_valid(metadata.encode()), "{metadata:?}");
     }
-    assert!(!is_valid([&[4], &valid.encode()[1..]].concat()));
+    assert!(is_valid(Metadata { nonce_root: tiercert_types::Hash::compute(&[]), ..valid.clone() }.encode()));
+    assert!(!is_valid([&[5], &valid.encode()[1..]].concat()));
+    let version_3 = borsh::to_vec(&(3u8, [&valid.report; 3], 0u8, 0u8)).unwrap();
     let version_1 = borsh::to_vec(&(3u64, 0u32, [&valid.report; 3])).unwrap();
-    for bytes in [[&version_1[..], &[0; 16]].concat(), version_1] {
+    for bytes in [[&version_1[..], &[0; 16]].concat(), version_1, version_3] {
         assert_eq!(Metadata::decode(&bytes, 4, 3).as_ref(), Some(&valid));
         assert!(!is_valid(bytes));
     }

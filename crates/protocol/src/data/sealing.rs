@@ -1,19 +1,20 @@
 //! Builds this validator's blocks.
 
 use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
-use tiercert_types::{Block, Certificate, Header};
+use tiercert_types::{Block, Certificate, Hash, Header};
 
 use super::transactions::Transactions;
 use crate::{
     chain::Chain,
     message::RegionLimit,
     overlay::{Overlay, context::Context},
-    schedule::Parent,
+    schedule::{Metadata, Parent},
 };
 
 /// Also returns the evidence for the block's report, and the limit that a slow region has set for its size.
 pub fn seal_block(
     ProposalPermit { view, parent, .. }: &ProposalPermit,
+    nonce_root: Hash,
     transactions: &Transactions,
     overlay: &Overlay,
     chain: &Chain,
@@ -34,6 +35,7 @@ pub fn seal_block(
         ..Header::default()
     };
     let (metadata, evidence) = overlay.build_metadata(&parent, &header, chain, context);
+    let metadata = Metadata { nonce_root, ..metadata };
     let depth = chain.get_pending_depth(&header);
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
         .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));

@@ -76,7 +76,7 @@ pub struct SurveyOptions {
     pub timeout_us: u64,
 }
 
-/// The hashes that lead from `nonce` to the root of a survey.
+/// The hashes that lead from `nonce` to the root of a survey or a block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NoncePath {
     pub nonce: Hash,
@@ -87,6 +87,10 @@ impl NoncePath {
     /// A path only shows that the root was computed after the nonce, so positions do not matter.
     pub(crate) fn hash_pair(first: &Hash, second: &Hash) -> Hash {
         Hash::compute(&[&first.min(second).0, &first.max(second).0])
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.siblings.len() <= MAX_PATH_LENGTH
     }
 
     pub fn compute_root(&self) -> Hash {
@@ -129,16 +133,15 @@ pub enum SurveyStep {
 
 impl SurveyStep {
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
-        let is_short = |path: &NoncePath| path.siblings.len() <= MAX_PATH_LENGTH;
         let are_sets = |groups: &[AnswerGroup]| {
             groups.len() <= 2 * MAX_GROUPS_PER_KIND
                 && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
         };
         match self {
             Self::Request { .. } | Self::Call { .. } | Self::Nonce { .. } => true,
-            Self::Challenge { path, .. } => is_short(path),
+            Self::Challenge { path, .. } => path.is_well_formed(),
             Self::Answers { groups, .. } => are_sets(groups),
-            Self::Result { path, groups } => is_short(path) && are_sets(groups),
+            Self::Result { path, groups } => path.is_well_formed() && are_sets(groups),
         }
     }
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use tiercert_types::{Bitmap, ValidatorIndex, View};
+use tiercert_types::{Bitmap, Hash, ValidatorIndex, View};
 
 use super::{
     delays::RegionDelays,
     failures::{Failure, Failures},
     roles::{RoleCache, Roles},
 };
-use crate::{config::Config, schedule::Metadata, time::Time, timeouts::Timeouts};
+use crate::{config::Config, nonce::NonceKey, schedule::Metadata, time::Time, timeouts::Timeouts};
 
 /// The fallback collectors and coordinators that serve at one time.
 pub const COLLECTOR_COUNT: usize = 2;
@@ -22,6 +22,8 @@ pub struct Context {
     pub now: Time,
     /// By how much the wall clock is shown to be ahead of the cluster's time.
     pub clock_error_us: i64,
+    /// Issues the nonces that show blocks to be recent.
+    pub nonce_key: NonceKey,
     pub timeouts: Timeouts,
     pub failures: Failures,
     pub delays: RegionDelays,
@@ -39,6 +41,7 @@ impl Context {
         Self {
             now: Time::default(),
             clock_error_us: 0,
+            nonce_key: NonceKey(Hash::compute(&[b"tiercert/nonce-key", &seed.to_be_bytes()]).0),
             timeouts: Timeouts::new(&config),
             failures: Failures::new(&config),
             delays: RegionDelays::new(config.region, config.topology.region_count),
@@ -64,6 +67,10 @@ impl Context {
     /// Returns the monotonic time `delay_us` from now.
     pub fn get_deadline_us(&self, delay_us: u64) -> u64 {
         self.now.monotonic_us + delay_us
+    }
+
+    pub fn issue_nonce(&self) -> Hash {
+        self.nonce_key.issue_nonce(self.now.monotonic_us)
     }
 
     pub fn get_roles(&self, view: View) -> Arc<Roles> {

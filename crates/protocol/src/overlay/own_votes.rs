@@ -83,7 +83,10 @@ impl OwnVotes {
 
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
         if let Some(&OwnVote { signature, .. }) = self.votes.get(&statement) {
-            outbox.send([sender], Message::Vote { statement, signature, attempt: 0, is_direct: false });
+            outbox.send(
+                [sender],
+                Message::Vote { statement, signature, attempt: 0, is_direct: false, nonce: None },
+            );
         }
     }
 
@@ -94,9 +97,13 @@ impl OwnVotes {
             let combiners =
                 transmission.poll((Route::Combiner, view), is_repeated(&statement, chain), context, outbox);
             let attempt = transmission.get_attempt();
-            let build_vote =
-                |is_direct| Message::Vote { statement, signature: *signature, attempt, is_direct };
-            outbox.send(combiners, build_vote(false));
+            let build_vote = |is_direct: bool| {
+                let nonce = (!is_direct).then(|| context.issue_nonce());
+                Message::Vote { statement, signature: *signature, attempt, is_direct, nonce }
+            };
+            if !combiners.is_empty() {
+                outbox.send(combiners, build_vote(false));
+            }
             self.hedge_count += u64::from(attempt > previous_attempt);
             if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT {
                 outbox.send(context.select_fallback_peers(COLLECTOR_COUNT), build_vote(true));

@@ -1,12 +1,11 @@
-//! Bounds on the cluster's time that do not depend on this validator's wall clock.
+//! Bounds on the cluster's time, which show the error of this validator's wall clock.
 //!
 //! A peer reads its clock after the nonce of the request was issued. Its clock is therefore at most that reading
-//! plus the monotonic time since then, however the messages were delayed, until it is set forward. So two upper bounds
-//! apply together. That of a survey has f+1 signers, and holds against faulty peers. That of a ping expires within
-//! the promised staleness, and holds against clocks that were set. A final block's slot is a lower bound. Delays only
-//! move the bounds apart, so they can cause a refusal, but no stale answer and no clock error. See `journal/readiness.md`.
+//! plus the monotonic time since then, however the messages were delayed, until it is set forward. The upper bound
+//! is that of a survey, which has f+1 signers. A final block's slot is a lower bound, and a ping gives an estimate
+//! between the two. Delays only move the bounds apart, so they cause no clock error. See `journal/readiness.md`.
 
-use crate::{config::Config, time::Time, timeouts::Timeouts};
+use crate::{config::Config, time::Time};
 
 /// The monotonic clock loses at most 1 us in this many: 100 ppm.
 const DRIFT_DIVISOR: i64 = 10_000;
@@ -14,8 +13,6 @@ const DRIFT_DIVISOR: i64 = 10_000;
 const TOLERANCE_US: i64 = 150_000;
 /// A ping may be a lie, so it adds at most this to the error that a survey has shown.
 const MAX_UNPROVEN_ERROR_US: i64 = 1_000_000;
-/// More than a vote can precede its slot.
-const SKEW_US: u64 = 50_000;
 
 /// A clock that showed `wall_us` at the monotonic time `at_us`.
 #[derive(Clone, Copy)]
@@ -30,12 +27,6 @@ impl Reading {
         let elapsed_us = now.monotonic_us as i64 - self.at_us as i64;
         self.wall_us.min(1 << 62) as i64 + elapsed_us + elapsed_us / DRIFT_DIVISOR - now.get_age_us(0)
     }
-
-    /// The earliest monotonic time at which that clock shows `wall_us`.
-    fn to_monotonic_us(self, wall_us: u64) -> u64 {
-        let remaining_us = wall_us.min(1 << 62) as i64 - self.wall_us.min(1 << 62) as i64;
-        self.at_us.saturating_add_signed(remaining_us - remaining_us.max(0) / DRIFT_DIVISOR)
-    }
 }
 
 pub struct ClusterClock {
@@ -44,21 +35,14 @@ pub struct ClusterClock {
     /// The lowest bound of any survey since `refuted_at_us`.
     survey: Option<Reading>,
     refuted_at_us: u64,
-    /// The latest first.
-    pings: [Option<Reading>; 2],
+    ping: Option<Reading>,
     /// The slot of the latest preliminary block, at its delivery.
     slot: Option<Reading>,
 }
 
 impl ClusterClock {
     pub fn new(config: &Config) -> Self {
-        Self {
-            is_alone: config.validator_count == 1,
-            survey: None,
-            refuted_at_us: 0,
-            pings: [None; 2],
-            slot: None,
-        }
+        Self { is_alone: config.validator_count == 1, survey: None, refuted_at_us: 0, ping: None, slot: None }
     }
 
     /// Whether `reading` would lower the bound of the surveys.
@@ -96,7 +80,7 @@ impl ClusterClock {
     }
 
     pub fn record_ping(&mut self, reading: Reading) {
-        self.pings = [Some(reading), self.pings[0]];
+        self.ping = Some(reading);
     }
 
     /// A slot beyond the bound of the surveys shows that the clocks were set, so that bound is dropped.
@@ -108,42 +92,13 @@ impl ClusterClock {
         }
     }
 
-    /// The monotonic time until which the cluster's time is certain to be at most `wall_us`.
-    pub fn get_expiry_us(&self, wall_us: u64, timeouts: &Timeouts, now: Time) -> u64 {
-        if self.is_alone {
-            return now.to_monotonic_us(wall_us / 1000);
-        }
-        let pings = self.pings.iter().flatten();
-        let ping_expiry_us =
-            pings.map(|ping| ping.to_monotonic_us(wall_us).min(ping.at_us + timeouts.freshness_us));
-        // This bound includes the duration of a survey, so it gets the whole margin of the promise.
-        let margin_us = timeouts.staleness_us - timeouts.freshness_us - SKEW_US;
-        let survey_expiry_us =
-            self.survey.map(|survey| survey.to_monotonic_us(wall_us.saturating_add(margin_us)));
-        survey_expiry_us.min(ping_expiry_us.max()).unwrap_or(0)
-    }
-
     pub fn has_bound(&self) -> bool {
         self.is_alone || self.survey.is_some()
     }
 
-    /// Whether the bound of the surveys is missing, or exceeds the clocks by more than `duration_us`.
-    pub fn is_looser_than(&self, duration_us: u64, now: Time) -> bool {
-        let ping_lead_us = self.pings[0].map_or(0, |ping| ping.get_lead_us(now));
-        let max_lead_us = ping_lead_us.max(0) + duration_us as i64 + TOLERANCE_US;
-        !self.is_alone && self.survey.is_none_or(|survey| survey.get_lead_us(now) > max_lead_us)
-    }
-
-    /// Whether the latest block was still fresh at its delivery, on the clock of the latest peer that responded.
-    pub fn is_slot_timely(&self, timeouts: &Timeouts, now: Time) -> bool {
-        self.slot.zip(self.pings[0]).is_some_and(|(slot, ping)| {
-            ping.get_lead_us(now) < slot.get_lead_us(now) + timeouts.freshness_us as i64
-        })
-    }
-
     /// The time on the clock of the latest peer that responded, or else on the wall clock.
     pub fn get_peer_time_us(&self, now: Time) -> u64 {
-        now.wall_us.saturating_add_signed(self.pings[0].map_or(0, |ping| ping.get_lead_us(now)))
+        now.wall_us.saturating_add_signed(self.ping.map_or(0, |ping| ping.get_lead_us(now)))
     }
 
     /// The least by which the wall clock is behind the chain.
@@ -156,7 +111,7 @@ impl ClusterClock {
 
     /// By how much the wall clock is ahead of the cluster's time. It is 0 unless the clock is outside the bounds.
     pub fn get_error_us(&self, now: Time) -> i64 {
-        let ping_lead_us = self.pings[0].map(|ping| ping.get_lead_us(now));
+        let ping_lead_us = self.ping.map(|ping| ping.get_lead_us(now));
         let min_lead_us = self.get_min_lag_us(now);
         let max_lead_us = self.survey.map_or(i64::MAX, |survey| survey.get_lead_us(now)).max(min_lead_us);
         if min_lead_us <= TOLERANCE_US && max_lead_us >= -TOLERANCE_US {
@@ -183,39 +138,23 @@ mod tests {
         Reading { at_us: monotonic_s * SECOND, wall_us: wall_s * SECOND }
     }
 
-    fn build_clock() -> (ClusterClock, Timeouts) {
-        let config = Config::for_test(4);
-        let mut clock = ClusterClock::new(&config);
+    fn build_clock() -> ClusterClock {
+        let mut clock = ClusterClock::new(&Config::for_test(4));
         clock.record_survey(build_reading(0, 100), build_time(1, 101));
-        (clock, Timeouts::new(&config))
-    }
-
-    #[test]
-    fn faulty_ping_does_not_extend_the_bound_of_a_survey_which_grows_with_the_drift() {
-        let (mut clock, timeouts) = build_clock();
-        clock.record_ping(build_reading(1000, 0));
-        assert_eq!(clock.get_expiry_us(1101 * SECOND, &timeouts, build_time(1000, 0)), 1_001_049_885);
+        clock
     }
 
     /// Proposers wait for their slot on the corrected clock. Before the first block, no slot bounds the error.
     #[test]
     fn faulty_ping_adds_at_most_1_s_to_the_error() {
-        let (mut clock, _) = build_clock();
+        let mut clock = build_clock();
         clock.record_ping(build_reading(0, 0));
         assert_eq!(clock.get_error_us(build_time(0, 101)), 2_000_000);
     }
 
     #[test]
-    fn bound_expires_with_the_latest_ping() {
-        let (mut clock, timeouts) = build_clock();
-        assert_eq!(clock.get_expiry_us(200 * SECOND, &timeouts, build_time(5, 105)), 0);
-        clock.record_ping(build_reading(5, 105));
-        assert_eq!(clock.get_expiry_us(200 * SECOND, &timeouts, build_time(5, 105)), 7_800_000);
-    }
-
-    #[test]
     fn later_slot_refutes_the_bound_and_every_earlier_survey() {
-        let (mut clock, _) = build_clock();
+        let mut clock = build_clock();
         let now = build_time(10, 110);
         clock.record_slot(110_000, now);
         assert_eq!((clock.has_bound(), clock.get_error_us(now)), (true, 0));

@@ -5,11 +5,11 @@ use tiercert_types::{Bitmap, Hash, ValidatorIndex, View};
 use super::{
     environment::Environment,
     groups::AnswerTally,
-    nonce::NonceTree,
     tree::{Level, LevelTimeouts, Subset},
 };
 use crate::{
     message::{AnswerGroup, NoncePath, SurveyOptions, SurveyStep},
+    nonce::NonceTree,
     overlay::outbox::Outbox,
 };
 

@@ -10,7 +10,6 @@ mod gatherer;
 mod gathering;
 mod groups;
 mod halt_warning;
-mod nonce;
 mod pings;
 mod requester;
 mod requests;
@@ -25,8 +24,8 @@ use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex};
 
 pub use self::{clock::ClusterClock, requester::ClusterStatus, witnesses::send_evidence};
 use self::{
-    clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning, nonce::NonceKey,
-    pings::Pings, requester::Requester, tree::Level,
+    clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning, pings::Pings,
+    requester::Requester, tree::Level,
 };
 use crate::{
     budget::{Account, Budget},
@@ -34,6 +33,7 @@ use crate::{
     config::Config,
     keys::{Signer, Verifier},
     message::{AnswerGroup, Condition, Fact, NoncePath, Scope, SurveyStep},
+    nonce::NonceKey,
     overlay::{context::Context, outbox::Outbox},
 };
 

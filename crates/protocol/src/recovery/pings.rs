@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 
 use tiercert_types::{Hash, ValidatorIndex, View};
 
-use super::{nonce::NonceKey, witnesses::list_witnesses};
+use super::witnesses::list_witnesses;
 use crate::{
     config::Config,
     message::Message,
+    nonce::NonceKey,
     overlay::{backoff::Backoff, context::Context, outbox::Outbox},
 };
 
@@ -17,6 +18,8 @@ const FAN_OUTS: [usize; 5] = [1, 2, 4, 4, 1];
 const OUTSIDER_PERIOD: u32 = 8;
 /// The timeout follows the median of this many round trips.
 const SAMPLE_COUNT: usize = 3;
+/// After this many new views, a long measured round trip may be outdated, and a ping is repeated.
+const REPEAT_VIEW_COUNT: u64 = 4;
 
 pub struct Pings {
     key: NonceKey,
@@ -98,7 +101,7 @@ impl Pings {
         Some(asked_at_us)
     }
 
-    /// A new ping waits for a new `view`, without which the validator stays unready anyway, unless it `is_urgent`.
+    /// A new ping waits for a new `view`, unless it `is_urgent`.
     pub fn poll(&mut self, view: View, is_urgent: bool, context: &Context, outbox: &mut Outbox) {
         let is_idle = self.backoff.get_attempt_count() == 0 && view == self.view && !is_urgent;
         if self.witnesses.is_empty() || is_idle {
@@ -112,6 +115,9 @@ impl Pings {
             }
             None => timeouts.hedge_us,
         };
+        if timeout_us > timeouts.freshness_us && view >= self.view + REPEAT_VIEW_COUNT {
+            self.backoff.reschedule(0);
+        }
         let Some(attempt) = self.backoff.poll(timeout_us, &mut outbox.timers) else { return };
         (self.view, self.has_rejection) = (view, false);
         let (member_count, roles) = (config.get_shard_members().len() - 1, context.get_current_roles());

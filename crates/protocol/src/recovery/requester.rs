@@ -29,7 +29,6 @@ pub struct ClusterStatus {
     pub has_recent_progress: bool,
     /// Whether the genesis time has passed, and the current view has lasted much longer than the last ones.
     pub has_long_view: bool,
-    pub is_ready: bool,
 }
 
 /// Who answers during a stall, when no block reports who is voting.
@@ -94,7 +93,7 @@ impl Requester {
     /// Returns whether this validator needs the result of the survey that calls it.
     pub fn handle_call(&mut self, context: &Context) -> bool {
         self.requests.record_call(context.now.monotonic_us);
-        self.urgency.is_some() || self.clock.is_looser_than(2 * context.timeouts.delay_us, context.now)
+        self.urgency.is_some()
     }
 
     /// Takes the result with `root`, which covers this validator's nonce of `issued_at_us`. Gatherers pass a result
@@ -222,16 +221,10 @@ impl Requester {
         }
         self.update_probe(is_stalled && cluster.has_long_view, environment, outbox);
 
-        // No bound makes a validator ready whose blocks are too late.
-        let needs_bound = cluster.has_recent_progress
-            && self.clock.is_slot_timely(&context.timeouts, now)
-            && self.clock.is_looser_than(4 * context.timeouts.delay_us, now);
         let urgency = if needs_answers || !self.clock.has_bound() {
             Some(Urgency::Required)
-        } else if self.probe.is_some() || (needs_bound && !cluster.is_ready) {
-            Some(Urgency::Periodic)
         } else {
-            needs_bound.then_some(Urgency::Optional)
+            self.probe.is_some().then_some(Urgency::Periodic)
         };
         if std::mem::replace(&mut self.urgency, urgency) != urgency && urgency == Some(Urgency::Required) {
             self.requests = Requests::default();

@@ -17,16 +17,13 @@ const FORWARDER_COUNT: usize = 2;
 const TREE_ATTEMPT_COUNT: u32 = 4;
 /// A survey that is not required is also requested as a flat one in one of this many terms.
 const FLAT_TERM_PERIOD: u64 = 14;
-/// A periodic and an optional survey are requested in one of this many terms.
+/// A periodic survey is requested in one of this many terms.
 pub const PERIODIC_TERM_PERIOD: u64 = 2;
-const OPTIONAL_TERM_PERIOD: u64 = 8;
 
 /// How much this validator depends on the next survey.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// It would only improve the bound on the cluster's time.
-    Optional,
-    /// It shows which validators are down, or a better bound may make this one ready.
+    /// It shows which validators are down.
     Periodic,
     /// The validator cannot vote or serve without it.
     Required,
@@ -86,20 +83,14 @@ impl Requests {
             // However often slow blocks renew the need, requests fall only into the first third of a term. The first one
             // is exempt, since it replaces the bound from a crowded start.
             outbox.timers.start(period_us - elapsed_us);
-            let term_period =
-                if urgency == Urgency::Periodic { PERIODIC_TERM_PERIOD } else { OPTIONAL_TERM_PERIOD };
             let is_due = self.term.is_none_or(|last_term| {
-                last_term != term && elapsed_us < period_us / 3 && term.is_multiple_of(term_period)
+                last_term != term && elapsed_us < period_us / 3 && term.is_multiple_of(PERIODIC_TERM_PERIOD)
             });
             if !is_due {
                 return;
             }
             let is_repeated = self.term.replace(term).is_some();
-            (
-                term as u32,
-                1,
-                is_repeated && urgency == Urgency::Periodic && term.is_multiple_of(FLAT_TERM_PERIOD),
-            )
+            (term as u32, 1, is_repeated && term.is_multiple_of(FLAT_TERM_PERIOD))
         };
         let options = SurveyOptions { rotation, timeout_us: timeout_us * u64::from(timeout_factor) };
         let shard = Subset::Shard(context.config.shard);

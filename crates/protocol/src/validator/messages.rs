@@ -7,7 +7,7 @@ use super::Validator;
 use crate::{
     budget::get_message_cost_us,
     ingress::Ingress,
-    message::{Condition, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
+    message::{Condition, Hop, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
     overlay::goal::Goal,
     recovery::send_evidence,
     sync::serve_blocks,
@@ -34,7 +34,11 @@ impl Validator {
                     proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
                 }
                 Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
-                Some(Message::BlockLimit { .. } | Message::SpaceClaim) => false,
+                Some(
+                    Message::BlockLimit { .. }
+                    | Message::SpaceClaim
+                    | Message::Nonce { hop: Hop::Direct, .. },
+                ) => false,
                 Some(_) => true,
             };
         if let Some(message) = message {
@@ -115,9 +119,14 @@ impl Validator {
             Message::StripeRequest { view, proposer, stripes, is_query } => {
                 proposals.handle_request(sender, (view, proposer), (stripes, is_query), context, outbox)
             }
-            Message::Vote { statement, signature, attempt, is_direct } => {
+            Message::Vote { statement, signature, attempt, is_direct, nonce } => {
+                if let Some(nonce) = nonce.filter(|_| !is_direct) {
+                    self.freshness.handle_vote((sender, nonce), &statement, chain, context);
+                }
                 overlay.handle_vote(sender, (statement, signature), (attempt, is_direct), chain, context)
             }
+            Message::Nonce { nonce, hop } => self.freshness.handle_nonce(sender, nonce, hop, context),
+            Message::NoncePath(path) => self.freshness.handle_path(sender, &path, context, outbox),
             Message::ResendRequest { statement, is_share: false } => {
                 overlay.handle_resend_request(sender, statement, outbox)
             }

@@ -142,7 +142,7 @@ impl Adversary {
                     sender,
                     flood,
                     delay_us,
-                    Message::Vote { statement, signature, attempt: 0, is_direct: false },
+                    Message::Vote { statement, signature, attempt: 0, is_direct: false, nonce: None },
                 );
             }
         }

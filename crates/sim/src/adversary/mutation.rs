@@ -67,7 +67,9 @@ pub fn generate_message(
     let share = scheme.sign_share(&signed);
     let hop = [Hop::Direct, Hop::Shard, Hop::Region][rng.random_range(0..3)];
     match rng.random_range(0..20) {
-        0 | 1 => Message::Vote { statement, signature, attempt, is_direct: rng.random() },
+        0 | 1 => {
+            Message::Vote { statement, signature, attempt, is_direct: rng.random(), nonce: Some(block_hash) }
+        }
         2 | 3 => Message::Votes(votes),
         4 => Message::Certificate(votes),
         5 => Message::Share { block_id, share, attempt, is_direct: rng.random() },
@@ -108,6 +110,7 @@ pub fn generate_message(
         17 if attempt.is_multiple_of(2) => Message::SpaceClaim,
         17 => Message::Probe { sent_at_us: view },
         18 => Message::ProbeReply { sent_at_us: view, delays_us: vec![attempt; rng.random_range(0..4)] },
+        _ if attempt.is_multiple_of(2) => Message::Nonce { nonce: block_hash, hop },
         _ => Message::RecoveryRequest { nonce: view },
     }
 }

@@ -20,9 +20,7 @@ pub struct ReadyState {
     pub process: ProcessId,
     pub heights: [Height; 3],
     pub wall_us: u64,
-    /// Whether more than f peers are Byzantine or have a clock that is over 1 s behind, while its own is not. P5 does
-    /// not apply then, and only its own clock bounds the staleness.
-    pub relies_on_own_clock: bool,
+    pub started_at_us: u64,
 }
 
 impl Checker {
@@ -58,10 +56,7 @@ impl Checker {
         }
     }
 
-    pub fn check_ready_state(
-        &mut self,
-        ReadyState { process, heights, wall_us, relies_on_own_clock }: ReadyState,
-    ) {
+    pub fn check_ready_state(&mut self, ReadyState { process, heights, wall_us, started_at_us }: ReadyState) {
         let (genesis, grace_us) = (self.keys.genesis.clone(), self.get_grace_period_us());
         let latest = self.chain[..heights[Level::Preliminary as usize].0 as usize].last();
         let slot_time_us =
@@ -74,8 +69,7 @@ impl Checker {
             );
             self.report(Property::Clock, detail);
         }
-        let earliest_us =
-            self.now_us.saturating_sub(grace_us + u64::from(relies_on_own_clock) * MAX_CLOCK_LAG_US);
+        let earliest_us = self.now_us.saturating_sub(grace_us);
         if self.last_quorum_us < earliest_us {
             let detail =
                 format!("process {process} is ready, and the last quorum was at {} us", self.last_quorum_us);
@@ -85,8 +79,9 @@ impl Checker {
             let (deliveries, height) = (&self.first_deliveries[level as usize], heights[level as usize]);
             // The two higher levels may take several delays longer.
             let delay_count = if level == Level::Preliminary { 0 } else { 8 };
-            let earliest_us =
-                earliest_us.saturating_sub(delay_count * genesis.parameters.max_delay_ms * MILLISECOND);
+            let earliest_us = earliest_us
+                .saturating_sub(delay_count * genesis.parameters.max_delay_ms * MILLISECOND)
+                .max(started_at_us);
             let next = deliveries.get(deliveries.partition_point(|&(_, delivered)| delivered <= height));
             if let Some(&(time_us, next_height)) = next.filter(|&&(time_us, _)| time_us < earliest_us) {
                 let detail = format!(

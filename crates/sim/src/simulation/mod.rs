@@ -19,14 +19,12 @@ use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{Input, Job, Message, Output, SyncId, Time, Validator};
-use tiercert_types::{
-    Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults, get_fault_bound,
-};
+use tiercert_types::{Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults};
 
 pub use self::hosts::Host;
 use self::{connections::Connection, hosts::Thread};
 use crate::{
-    Config, Counters, HeapUsage, MILLISECOND, ProcessId, Property, SECOND, Usage, Violation,
+    Config, Counters, HeapUsage, MILLISECOND, ProcessId, Property, Usage, Violation,
     adversary::Adversary,
     checker::{Checker, ReadyState},
     config::{GENESIS_TIME_MS, Keys},
@@ -397,19 +395,14 @@ impl Simulation {
             return;
         }
         let wall_us = self.get_clocks(process).wall_us;
-        let validator_count = self.config.regions.len();
-        let is_behind = |process: ProcessId| self.processes[process].clock_offset_us < -(SECOND as i64);
-        let unreliable = (0..validator_count).filter(|&peer| is_behind(peer) && self.is_correct(peer));
-        let relies_on_own_clock = !is_behind(process)
-            && unreliable.count() + self.config.byzantine.len() > get_fault_bound(validator_count);
         let Some(instance) = &mut self.processes[process].instance else { return };
         self.checker.check_heap(process, instance.heap.current_bytes);
         self.checker.check_clock_error(process, wall_us, instance.validator.get_health());
         let was_ready = instance.is_ready;
         instance.is_ready = instance.validator.get_state() == State::Ready;
-        let heights = instance.heights;
+        let (heights, started_at_us) = (instance.heights, instance.started_at_us);
         if instance.is_ready {
-            self.checker.check_ready_state(ReadyState { process, heights, wall_us, relies_on_own_clock });
+            self.checker.check_ready_state(ReadyState { process, heights, wall_us, started_at_us });
         }
         if instance.is_ready && !was_ready {
             let height = heights[Level::Preliminary as usize];

@@ -39,7 +39,7 @@ fn correction_of_the_other_clocks_does_not_hide_late_blocks() -> TestResult {
             simulation.get_height(0, Level::Saved) > height && simulation.get_state(0) != Some(State::Ready)
         );
         simulation.set_lag(0, 0);
-        wait_until_ready(&mut simulation, &[0], LAG_US + 9 * SECOND)?;
+        wait_until_ready(&mut simulation, &[0], LAG_US + 2 * SECOND)?;
     }
     Ok(())
 }

@@ -58,7 +58,7 @@ fn votes_for_unknown_blocks_far_below_the_top_pin_no_memory() -> TestResult {
         for statement in [block_id.to_statement(), Statement::Store { height }] {
             let signers = Bitmap::from_indices(4, [to_index(3)]);
             let signature = simulation.assemble_aggregate(&statement, signers).unwrap().signature;
-            let vote = Message::Vote { statement, signature, attempt: 0, is_direct: false };
+            let vote = Message::Vote { statement, signature, attempt: 0, is_direct: false, nonce: None };
             simulation.inject_message(to_index(3), 0, vote);
         }
         simulation.inject_message(to_index(3), 0, Message::HeldShares { block_id, owners: Bitmap::full(4) });

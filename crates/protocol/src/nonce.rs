@@ -1,4 +1,4 @@
-//! Nonces that need no table, and the Merkle tree that joins those of a survey.
+//! Nonces that need no table, and the Merkle tree that joins those of a survey or a block.
 
 use tiercert_types::Hash;
 

@@ -1,0 +1,142 @@
+//! Evidence, without any wall clock, that the latest blocks are recent.
+//!
+//! ```text
+//! nonce   validator -> combiner of its shard -> proposer, which puts the Merkle root of all into its block
+//! path    proposer -> combiner -> validator
+//! ```
+//!
+//! A block whose `nonce_root` covers a nonce of this process was built after that nonce was issued, and so were its
+//! descendants and all votes for them. Gatherers and proposers can only omit a nonce, which causes a refusal.
+//! See `journal/bug-k1-stale-ready-after-clock-correction.md`.
+
+mod gatherer;
+mod receipts;
+
+use tiercert_types::{Block, Hash, Height, Statement, ValidatorIndex, View};
+
+use self::{
+    gatherer::{NonceSet, ShardGatherer},
+    receipts::Receipts,
+};
+use crate::{
+    chain::Chain,
+    message::{Hop, Message, NoncePath},
+    overlay::{context::Context, outbox::Outbox, routes::Route},
+};
+
+/// The number of rotating shard members that get an overdue nonce.
+const HEDGE_COUNT: usize = 2;
+/// In a smaller shard, a validator sends an overdue nonce to the proposers itself.
+const MIN_HEDGED_SHARD_SIZE: usize = 8;
+/// If the next block is at most this much later, the nonces in the votes of the last view are recent enough.
+const MAX_IDLE_US: u64 = 250_000;
+
+#[derive(Default)]
+pub struct Freshness {
+    gatherer: ShardGatherer,
+    /// The roots of the gatherers, for this validator's next block.
+    roots: NonceSet,
+    receipts: Receipts,
+    view: View,
+    /// Whether the present view needs a nonce apart from the votes, and whether that is because a path is overdue.
+    request: Option<Request>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Request {
+    LongInterval,
+    OverduePath,
+}
+
+impl Freshness {
+    /// Takes the `nonce` that accompanies a vote of the shard member `sender`.
+    pub fn handle_vote(
+        &mut self,
+        (sender, nonce): (ValidatorIndex, Hash),
+        statement: &Statement,
+        chain: &Chain,
+        context: &Context,
+    ) {
+        self.gatherer.handle_vote((sender, nonce), statement, chain, context);
+    }
+
+    pub fn handle_nonce(&mut self, sender: ValidatorIndex, nonce: Hash, hop: Hop, context: &Context) {
+        match hop {
+            Hop::Shard => self.gatherer.handle_request(sender, nonce, context),
+            Hop::Direct | Hop::Region => _ = self.roots.insert(sender, nonce, context),
+        }
+    }
+
+    pub fn handle_path(
+        &mut self,
+        sender: ValidatorIndex,
+        path: &NoncePath,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        match context.nonce_key.get_issue_time_us(&path.nonce) {
+            Some(issued_at_us) => self.receipts.insert(sender, path.compute_root(), issued_at_us, context),
+            None => self.gatherer.handle_path(sender, path, outbox),
+        }
+    }
+
+    /// Returns the `nonce_root` of this validator's next block, and sends its paths.
+    pub fn seal_root(&mut self, context: &Context, outbox: &mut Outbox) -> Hash {
+        let tree = self.roots.build_tree(context);
+        tree.send_paths(&NoncePath::default(), outbox);
+        self.receipts.insert(context.config.index, tree.get_root(), context.now.monotonic_us, context);
+        self.roots = NonceSet::default();
+        tree.get_root()
+    }
+
+    /// Must see every block that is delivered at the preliminary level.
+    pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
+        self.receipts.record_final(block, chain, context);
+    }
+
+    /// See [`Receipts::get_fresh_time_us`].
+    pub fn get_fresh_time_us(&self, height: Height, chain: &Chain) -> Option<u64> {
+        self.receipts.get_fresh_time_us(height, chain)
+    }
+
+    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        self.receipts.update_child(chain, context);
+        self.gatherer.poll(chain, context, outbox);
+        let (timeouts, now_us) = (&context.timeouts, context.now.monotonic_us);
+        let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot + 1);
+        let due_at_us =
+            context.get_cluster_time().to_monotonic_us(slot_ms).saturating_sub(timeouts.nonce_lead_us);
+        if std::mem::replace(&mut self.view, chain.get_view()) != self.view {
+            let fresh_at_us = self.get_fresh_time_us(chain.get_preliminary_height(), chain);
+            // An older nonce has missed the block that has just been prepared.
+            let max_age_us = timeouts.nonce_lead_us + 2 * MAX_IDLE_US + timeouts.hedge_us / 2;
+            self.request = if chain.get_windows().is_far_behind() {
+                None
+            } else if fresh_at_us.is_none_or(|time_us| time_us + max_age_us < now_us) {
+                Some(Request::OverduePath)
+            } else {
+                (due_at_us > now_us + MAX_IDLE_US).then_some(Request::LongInterval)
+            };
+        }
+        if let Some(request) = self.request.take_if(|_| outbox.timers.poll(due_at_us)) {
+            let nonce = context.issue_nonce();
+            outbox.send(self.select_gatherers(request, context), Message::Nonce { nonce, hop: Hop::Shard });
+        }
+    }
+
+    /// All members of a shard select the same ones, so that few validators connect to the proposers.
+    fn select_gatherers(&self, request: Request, context: &Context) -> Vec<ValidatorIndex> {
+        let (config, roles) = (&context.config, context.get_current_roles());
+        let (combiners, count) = Route::Combiner.list_candidates(&roles, context);
+        if request == Request::LongInterval {
+            // No later vote would make up for a combiner that has just failed.
+            return context.select(&combiners, 0, count.max(2));
+        }
+        let mut members = config.get_shard_members().to_vec();
+        members.retain(|&member| roles.active.contains(member));
+        if members.len() < MIN_HEDGED_SHARD_SIZE {
+            return vec![config.index];
+        }
+        context.select(&members, HEDGE_COUNT * (self.view.0 as usize % members.len()), HEDGE_COUNT)
+    }
+}

@@ -1,0 +1,90 @@
+//! Matches the paths of this validator's nonces with the blocks that hold their roots.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tiercert_types::{Block, Hash, Height, ValidatorIndex};
+
+use crate::{chain::Chain, overlay::context::Context};
+
+/// The most roots that are kept of each sender, so that a faulty one displaces only its own.
+const MAX_ROOT_COUNT: usize = 32;
+/// The most final blocks that are kept, and how many of them below the saved height.
+const MAX_BLOCK_COUNT: usize = 256;
+const SAVED_BLOCK_COUNT: u64 = 8;
+/// A prepared block with more descendants is too old to matter.
+const MAX_CHILD_DEPTH: usize = 16;
+
+#[derive(Clone, Copy)]
+struct BlockAge {
+    height: Height,
+    nonce_root: Hash,
+    /// The issue time of the latest own nonce that this block or an ancestor covers.
+    built_after_us: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Receipts {
+    /// The roots to which each sender's paths lead, with the issue times of their nonces. The latest is first.
+    roots: BTreeMap<ValidatorIndex, VecDeque<(Hash, u64)>>,
+    /// By ascending height.
+    final_blocks: VecDeque<BlockAge>,
+    /// The prepared child of the last final block, and the revision of the chain in which it was found.
+    child: Option<BlockAge>,
+    revision: u64,
+}
+
+impl Receipts {
+    /// Notes that `root` was computed after `issued_at_us`.
+    pub fn insert(&mut self, sender: ValidatorIndex, root: Hash, issued_at_us: u64, context: &Context) {
+        let mut inherited_us = None;
+        for block in self.final_blocks.iter_mut().chain(&mut self.child) {
+            inherited_us = inherited_us.or((block.nonce_root == root).then_some(issued_at_us));
+            block.built_after_us = block.built_after_us.max(inherited_us);
+        }
+        let roots = self.roots.entry(sender).or_default();
+        roots.retain(|&(_, time_us)| context.now.monotonic_us < time_us + context.timeouts.staleness_us);
+        roots.truncate(MAX_ROOT_COUNT - 1);
+        roots.push_front((root, issued_at_us));
+    }
+
+    /// `block` is a child of the last final block.
+    fn find_age(&self, block: &Block, context: &Context) -> Option<BlockAge> {
+        let nonce_root = context.config.schedule.decode_metadata(&block.metadata)?.nonce_root;
+        let own_us = self.roots.values().flatten().filter(|(root, _)| *root == nonce_root);
+        let parent_us = self.final_blocks.back().and_then(|parent| parent.built_after_us);
+        let built_after_us = own_us.map(|&(_, time_us)| time_us).max().max(parent_us);
+        Some(BlockAge { height: block.header.get_height(), nonce_root, built_after_us })
+    }
+
+    pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
+        self.final_blocks.extend(self.find_age(block, context));
+        self.child = None;
+        while self.final_blocks.len() > MAX_BLOCK_COUNT
+            || (self.final_blocks.len() > 1
+                && self.final_blocks[0].height + SAVED_BLOCK_COUNT < chain.get_saved_height())
+        {
+            self.final_blocks.pop_front();
+        }
+        let (now_us, lifetime_us) = (context.now.monotonic_us, context.timeouts.staleness_us);
+        self.roots.retain(|_, roots| roots.iter().any(|&(_, time_us)| now_us < time_us + lifetime_us));
+    }
+
+    pub fn update_child(&mut self, chain: &Chain, context: &Context) {
+        if std::mem::replace(&mut self.revision, chain.get_revision()) != self.revision {
+            let tree = chain.get_tree();
+            let mut branch = tree.iter_branch(tree.get_latest_block().hash).take(MAX_CHILD_DEPTH);
+            let child = branch.find(|block| block.header.parent_hash == tree.get_root().hash);
+            self.child = child.and_then(|child| self.find_age(child, context));
+        }
+    }
+
+    /// A monotonic time before which no block above `height` became final, and after which t validators voted.
+    ///
+    /// A prepared child counts too. Any quorum of a later view includes a correct validator that prepared the child
+    /// first, and no earlier view has another final block at its height.
+    pub fn get_fresh_time_us(&self, height: Height, chain: &Chain) -> Option<u64> {
+        let child = self.child.filter(|_| self.revision == chain.get_revision());
+        let mut blocks = self.final_blocks.iter().chain(&child);
+        blocks.rfind(|block| block.height <= height + 1)?.built_after_us
+    }
+}

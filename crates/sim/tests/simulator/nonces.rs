@@ -1,0 +1,112 @@
+//! Readiness rests on the validator's own nonces in blocks. The checker judges the heights of every `ready` validator.
+
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
+use tiercert_types::{Level, State};
+
+use crate::support::*;
+
+fn assert_always_ready(simulation: &mut Simulation, processes: &[ProcessId], duration_us: u64) -> TestResult {
+    for _ in 0..duration_us / (20 * MILLISECOND) {
+        simulation.run_for(20 * MILLISECOND)?;
+        for &process in processes {
+            let reason = simulation.get_validator(process).unwrap().get_health().not_ready_reason;
+            assert_eq!(reason, None, "process {process} at {} us", simulation.get_time_us());
+        }
+    }
+    Ok(())
+}
+
+/// All clocks start 8 s behind. Those of t validators are corrected, and their messages to the others are then 8 s late.
+#[test]
+fn validators_that_confirm_each_others_wrong_clocks_are_not_ready() -> TestResult {
+    let mut simulation = Simulation::new(Config { regions: vec![0, 0, 0, 0, 0, 1, 1], ..Config::new(7) });
+    simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = -8 * SECOND as i64);
+    wait_until_ready(&mut simulation, &[5, 6], 15 * SECOND)?;
+    simulation.run_for(3 * SECOND)?;
+    for process in 0..5 {
+        simulation.processes[process].clock_offset_us = 0;
+        (5..7).for_each(|recipient| simulation.network.set_delay_us(process, recipient, 8 * SECOND));
+    }
+    let height = simulation.get_height(5, Level::Saved);
+    simulation.run_for(30 * SECOND)?;
+    assert!(simulation.get_height(5, Level::Saved) > height + 20);
+    assert!((5..7).all(|process| simulation.get_state(process) != Some(State::Ready)));
+    Ok(())
+}
+
+/// Their logs hold recent blocks, but not the last one that was delivered.
+#[test]
+fn restarted_validators_are_ready_only_with_every_earlier_height() -> TestResult {
+    let mut simulation = start_cluster(Config::new(13))?;
+    let all = list_others(&simulation, &[]);
+    for round in 0..24 {
+        simulation.run_for(SECOND + round * 21 * MILLISECOND)?;
+        let get_highest =
+            |level| all.iter().map(|&process| simulation.get_height(process, level)).max().unwrap();
+        let heights = Level::ALL.map(|level| (level, get_highest(level)));
+        let restarted = if round % 2 == 0 { &all } else { &all[9..] };
+        restart_processes(&mut simulation, restarted);
+        simulation.wait_until("all are ready", 10 * SECOND, |simulation| {
+            let ready =
+                restarted.iter().filter(|&&process| simulation.get_state(process) == Some(State::Ready));
+            for &process in ready.clone() {
+                for (level, height) in heights {
+                    assert!(
+                        simulation.get_height(process, level) >= height,
+                        "round {round}, process {process}, {level}"
+                    );
+                }
+            }
+            ready.count() == restarted.len()
+        })?;
+    }
+    Ok(())
+}
+
+/// The measured round trips are 30 s, and some witnesses are down.
+#[test]
+fn validators_are_ready_with_the_first_timely_blocks_after_a_long_delay() -> TestResult {
+    for seed in 0..3 {
+        let mut simulation = start_cluster(Config { seed, ..Config::new(7) })?;
+        let set_delays = |simulation: &mut Simulation, delay_us| {
+            (0..49).for_each(|link| simulation.network.set_delay_us(link / 7, link % 7, delay_us))
+        };
+        set_delays(&mut simulation, 15 * SECOND);
+        simulation.run_for(100 * SECOND)?;
+        set_delays(&mut simulation, 20 * MILLISECOND);
+        [1, 4].into_iter().for_each(|process| simulation.pause(process));
+        let running = list_others(&simulation, &[1, 4]);
+        simulation.run_for(15 * SECOND)?;
+        for _ in 0..4 {
+            simulation.wait_for_new_block(&running, Level::Saved, 120 * SECOND)?;
+        }
+        wait_until_ready(&mut simulation, &running, 3 * SECOND)?;
+        assert_always_ready(&mut simulation, &running, 10 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// They pass on votes and certificates, so they keep their roles.
+#[test]
+fn combiners_that_drop_nonces_make_nobody_refuse() -> TestResult {
+    for validator_count in [13, 60] {
+        let mut simulation = start_cluster(Config::new(validator_count))?;
+        let combiners = to_processes(get_diagnostics(&simulation, 0).roles.combiners.into_iter().take(2));
+        let (all, others) = (list_others(&simulation, &[]), list_others(&simulation, &combiners));
+        drop_traffic(&mut simulation, &combiners, &all, &[Traffic::Other]);
+        assert_always_ready(&mut simulation, &others, 30 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// Region 2 has f validators, so at short intervals the others are several views ahead of it.
+#[test]
+fn validators_stay_ready_at_every_block_interval() -> TestResult {
+    for block_interval_ms in [50, 100, 700, 2000, 20_000] {
+        let mut simulation = Simulation::new(Config { block_interval_ms, ..Config::new(13) });
+        let (all, interval_us) = (list_others(&simulation, &[]), block_interval_ms * MILLISECOND);
+        wait_until_ready(&mut simulation, &all, 2 * interval_us + 5 * SECOND)?;
+        assert_always_ready(&mut simulation, &all, 5 * interval_us + 10 * SECOND)?;
+    }
+    Ok(())
+}
