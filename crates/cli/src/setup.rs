@@ -213,6 +213,6 @@ pub fn run_set_address(arguments: SetAddressArguments) -> anyhow::Result<()> {
     let listener = listen_address.map_or(String::new(), |address| format!(", and listens on {address}"));
     print_line(format_args!(
         "Validator {index} has the address {address} in place of {old_address}{listener}.\n\
-         Restart this validator to apply that."
+         Restart this validator to apply that, and back up its genesis and configuration again."
     ))
 }

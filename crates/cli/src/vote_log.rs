@@ -21,6 +21,9 @@ pub struct MarkCurrentArguments {
     /// Accept a log without a vote, because this validator has never run on any other data directory.
     #[arg(long)]
     never_started: bool,
+    /// Accept a log that `mark-restored` has marked, because this validator never ran after its backup was taken.
+    #[arg(long)]
+    undo_mark_restored: bool,
 }
 
 pub fn run_mark_restored(arguments: MarkRestoredArguments) -> anyhow::Result<()> {
@@ -32,7 +35,8 @@ pub fn run_mark_restored(arguments: MarkRestoredArguments) -> anyhow::Result<()>
 }
 
 pub fn run_mark_current(arguments: MarkCurrentArguments) -> anyhow::Result<()> {
-    let height = tiercert_config::mark_log_current(&arguments.config, arguments.never_started)?;
+    let MarkCurrentArguments { config, never_started, undo_mark_restored } = arguments;
+    let height = tiercert_config::mark_log_current(&config, never_started, undo_mark_restored)?;
     print_line(format_args!(
         "The vote log, with the blocks up to height {height}, counts as current.\n\
          Never start the directory that it was copied from."

@@ -11,7 +11,7 @@ use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
     file::{PUBLIC_MODE, check_absent, create_file, create_unsynced_files, encode_json, write_with_one_sync},
-    genesis::{check_genesis, check_possession, compute_chain_id},
+    genesis::{check_genesis, check_possession, check_public_keys, compute_chain_id},
     keys::{ShareFile, disable_core_dumps, encode_secret},
 };
 
@@ -57,7 +57,10 @@ pub fn create_genesis(
         parameters,
         validators: validators.collect(),
     };
-    check_genesis(&genesis).and_then(|()| check_possession(&genesis)).map_err(Error::Invalid)?;
+    check_genesis(&genesis)
+        .and_then(|()| check_possession(&genesis))
+        .and_then(|()| check_public_keys(&genesis))
+        .map_err(Error::Invalid)?;
     disable_core_dumps();
     let dealing = match seed {
         Some(seed) => deal_from_seed(validator_count, share_width, seed),

@@ -139,6 +139,9 @@ fn write_file(
         if let Ok(replaced) = path.metadata() {
             // A file that root replaces must stay readable for the service. Only root may change an owner.
             let _ = fchown(&file, Some(replaced.uid()), Some(replaced.gid()));
+            if mode == PUBLIC_MODE {
+                file.as_file().set_permissions(replaced.permissions())?;
+            }
         }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;

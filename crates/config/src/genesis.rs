@@ -2,8 +2,9 @@
 
 use std::{collections::HashMap, fmt::Display, net::SocketAddr, ops::RangeInclusive, path::Path};
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::Deserialize;
-use tiercert_crypto::{MAX_SHARE_WIDTH, verify_possession};
+use tiercert_crypto::{MAX_SHARE_WIDTH, find_invalid_keys, verify_possession};
 use tiercert_types::{
     Genesis, GenesisValidator, Hash, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Parameters, get_threshold,
 };
@@ -105,6 +106,20 @@ pub(crate) fn check_possession(genesis: &Genesis) -> Check {
     verify_possession(&claims).map_err(|error| error.to_string())
 }
 
+/// Checks that each transport key and share key is a point of prime order, as every generated key is.
+pub(crate) fn check_public_keys(genesis: &Genesis) -> Check {
+    for GenesisValidator { index, transport_key, .. } in &genesis.validators {
+        let point = transport_key.and_then(|key| CompressedEdwardsY(key.0).decompress());
+        if !point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order()) {
+            return Err(format!("the transport_key of validator {index} is not an Ed25519 public key"));
+        }
+    }
+    let share_keys =
+        Vec::from_iter(genesis.validators.iter().map(|validator| validator.share_keys.as_slice()));
+    find_invalid_keys(&share_keys)
+        .map_or(Ok(()), |index| Err(format!("the share_keys of validator {index} are not BLS public keys")))
+}
+
 pub(crate) fn check_range<T: PartialOrd + Display>(name: &str, value: T, range: RangeInclusive<T>) -> Check {
     if range.contains(&value) {
         return Ok(());
@@ -198,4 +213,19 @@ fn check_unique<'a, T: std::hash::Hash + Eq>(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tiercert_crypto::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn share_key_that_is_no_point_is_refused() {
+        let mut genesis = Genesis::clone(&TestChain::new(4, 2).genesis);
+        assert_eq!(check_public_keys(&genesis), Ok(()));
+        genesis.validators[2].share_keys[1].0[50] ^= 1;
+        assert!(check_public_keys(&genesis).unwrap_err().contains("share_keys of validator 2"));
+    }
 }

@@ -17,7 +17,7 @@ use crate::{
     CONFIG_FILE, Error, Keys, NodeConfig, Result,
     address::derive_listen_address,
     file::{PUBLIC_MODE, create_file, create_unsynced_files, encode_json},
-    genesis::{check_chain_id, check_possession, parse_port},
+    genesis::{check_chain_id, check_possession, check_public_keys, parse_port},
     keys::{SHARE_KEY_FILE, ShareFile, encode_secret},
     node::read_config_and_genesis,
     read_genesis,
@@ -104,6 +104,8 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     load_secrets(source_config, genesis.clone(), share.share_secret.clone())?;
     check_chain_id(&genesis)
         .and_then(|()| check_possession(&genesis))
+        // A running chain with another validator's invalid key must not keep this one from its configuration.
+        .and_then(|()| if share.is_initialized { Ok(()) } else { check_public_keys(&genesis) })
         .map_err(|cause| Error::reject_file(&options.genesis, cause))?;
 
     let installed_share =

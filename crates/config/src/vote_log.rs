@@ -10,14 +10,18 @@ use crate::{Error, NodeConfig, Result};
 /// Marks the log as a copy, from which the validator never resumes. A missing log needs no mark.
 pub fn mark_log_restored(config_path: &Path) -> Result<()> {
     match open_log(&NodeConfig::read(config_path)?)? {
-        Some((mut writer, _)) => Ok(writer.set_copy(true)?),
+        Some((mut writer, _)) => Ok(writer.set_restored(true)?),
         None => Ok(()),
     }
 }
 
 /// Removes the mark of a copy, and returns the stored height. `has_never_started` confirms a log without a vote, which
-/// every backup of the keys may hold.
-pub fn mark_log_current(config_path: &Path, has_never_started: bool) -> Result<Height> {
+/// every backup of the keys may hold. `undoes_restored` confirms one that [`mark_log_restored`] has marked.
+pub fn mark_log_current(
+    config_path: &Path,
+    has_never_started: bool,
+    undoes_restored: bool,
+) -> Result<Height> {
     let config = NodeConfig::read(config_path)?;
     let reject_log = |cause| Err(Error::reject_file(&config.data_dir, cause));
     let Some((mut writer, state)) = open_log(&config)?.filter(|(_, state)| !state.is_lost) else {
@@ -25,13 +29,19 @@ pub fn mark_log_current(config_path: &Path, has_never_started: bool) -> Result<H
             "the vote log is missing, damaged or lacks a vote that a peer has shown, so it is not current",
         );
     };
+    if writer.is_restored() && !undoes_restored {
+        return reject_log(
+            "the vote log is marked as restored, and has not recovered since, so it may lack votes. Pass \
+             --undo-mark-restored only if this validator has never run after that backup was taken",
+        );
+    }
     if state == (DurableState { is_copy: true, ..DurableState::default() }) && !has_never_started {
         return reject_log(
             "the vote log holds no vote, like a backup from before the first start. Pass --never-started only if this \
              validator has never run on any other data directory",
         );
     }
-    writer.set_copy(false)?;
+    writer.set_restored(false)?;
     Ok(state.get_tip_height())
 }
 

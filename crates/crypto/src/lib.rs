@@ -32,7 +32,7 @@ pub use calibration::{
 pub use dealer::{Dealing, MAX_SHARE_WIDTH, deal, deal_from_seed};
 pub use erasure::run_and_erase_stack;
 pub use error::{Error, VerifyError};
-pub use possession::verify_possession;
+pub use possession::{find_invalid_keys, verify_possession};
 pub use scheme::{Aggregation, CheckMethod, CheckedShare, Claim, Hint, Scheme, Share};
 pub use secret::{ShareSecret, TransportSecret, VoteSecret};
 pub use verifier::{GroupVerifier, Verifier};

@@ -37,6 +37,15 @@ pub fn verify_possession(roster: &[(PublicKey, Signature)]) -> Result<(), Error>
     map_ranges(roster.len(), verify_range).into_iter().collect()
 }
 
+/// Returns the index of the first of `key_sets` with a key that is no point of the subgroup, or the identity. It uses all
+/// cores.
+pub fn find_invalid_keys(key_sets: &[&[PublicKey]]) -> Option<usize> {
+    let search_range = |mut range: Range<usize>| {
+        range.find(|&index| key_sets[index].iter().any(|key| decode_key(key).is_none()))
+    };
+    map_ranges(key_sets.len(), search_range).into_iter().flatten().next()
+}
+
 fn verify_batch(roster: &[(PublicKey, Signature)], indices: Range<usize>) -> Result<(), Error> {
     let build_equation = |index: usize| {
         let (key, proof) = &roster[index];

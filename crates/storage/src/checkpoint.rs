@@ -17,6 +17,8 @@ use crate::{
 #[derive(Default)]
 pub struct Checkpoint {
     pub state: DurableState,
+    /// Whether the operator has marked the log as restored. It matters only while `state.is_copy` holds.
+    pub is_restored: bool,
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
 }
@@ -39,7 +41,7 @@ impl Checkpoint {
             checkpoint_end: 0,
             tip_height: state.get_tip_height(),
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
-            origin: Origin::read(&file, state)?,
+            origin: Origin::read(&file, state, self.is_restored)?,
         };
         let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;

@@ -19,13 +19,15 @@ pub enum Origin {
     File { inode: u64, birth_time_ns: Option<u128> },
     /// The segment continues a copy.
     Copy,
+    /// The segment continues a log that its operator has marked as restored.
+    Restored,
 }
 
 impl Origin {
     /// Returns the origin of a new segment in `file`, whose checkpoint is `state`.
-    pub fn read(file: &NamedFile, state: &DurableState) -> Result<Self> {
+    pub fn read(file: &NamedFile, state: &DurableState, is_restored: bool) -> Result<Self> {
         if state.is_copy {
-            return Ok(Self::Copy);
+            return Ok(if is_restored { Self::Restored } else { Self::Copy });
         }
         let (inode, birth_time_ns) = read_file_identity(file)?;
         Ok(Self::File { inode, birth_time_ns })
@@ -41,7 +43,7 @@ impl Origin {
                 inode != actual_inode
                     || birth_time_ns.zip(actual_time_ns).is_some_and(|(expected, actual)| expected != actual)
             }
-            Self::Copy => true,
+            Self::Copy | Self::Restored => true,
         })
     }
 }

@@ -14,6 +14,7 @@ use crate::{
     first_log::activate_first_log,
     format::{Entry, Extent, Identity, SegmentHeader},
     index::HeightIndex,
+    origin::Origin,
     reader::{Reader, Shared},
     scan::{Scan, scan_segment},
     sealed::{Segment, find_newest_segment, find_segment, sync_sealed_segments},
@@ -97,6 +98,7 @@ fn recover_active(
     reader.0.catalog.lock().active = Some((header.number, file.clone()));
     let (mut checkpoint, is_intact) = replay_segment(&reader, &header, &scan)?;
     checkpoint.state.is_copy = header.origin.is_copy(&file, &checkpoint.state)?;
+    checkpoint.is_restored = matches!(header.origin, Origin::Restored);
     let open_segment = || NamedFile::open(path.clone(), File::options().read(true).write(true));
     if is_intact && !scan.has_lost_frames {
         // The previous process may have ended between a rename and its sync.

@@ -81,10 +81,15 @@ impl Writer {
         self.run_or_poison(Self::change_segment)
     }
 
-    /// Durably sets or clears `is_copy` of the state.
-    pub fn set_copy(&mut self, is_copy: bool) -> Result<()> {
-        self.checkpoint.state.is_copy = is_copy;
+    /// Durably marks the log as restored, which makes it a copy, or as neither restored nor a copy.
+    pub fn set_restored(&mut self, is_restored: bool) -> Result<()> {
+        (self.checkpoint.state.is_copy, self.checkpoint.is_restored) = (is_restored, is_restored);
         self.start_segment()
+    }
+
+    /// Whether the log is marked as restored, with no floor recorded since.
+    pub fn is_restored(&self) -> bool {
+        self.checkpoint.state.is_copy && self.checkpoint.is_restored
     }
 
     /// The number of bytes by which records have extended the log since it was opened.

@@ -162,9 +162,11 @@ fn the_procedures_for_a_restore_and_for_a_halted_chain_work_as_written() {
     let (mut operators, _) = Operators::set_up();
     let proof = operators.save_transaction(3, "before");
     (1..VALIDATOR_COUNT).for_each(|index| operators.stop_node(index));
-    for (index, heading) in
-        [(3, "## Backup and restore"), (2, "## Backup and restore"), (2, "### Resume a halted chain")]
-    {
+    operators.run_commands(
+        2,
+        "cp -a /var/lib/tiercert copy && rm -r /var/lib/tiercert && mv copy /var/lib/tiercert",
+    );
+    for (index, heading) in [(3, "## Backup and restore"), (2, "### Resume a halted chain")] {
         operators.run_commands(index, &find_commands(heading));
     }
     for index in 1..VALIDATOR_COUNT {

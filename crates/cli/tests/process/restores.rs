@@ -90,6 +90,18 @@ fn chain_whose_directories_are_all_moved_halts_until_they_are_marked_current() {
         create_backup(&cluster, index);
         restore_backup(&cluster, index);
     }
+    // Two validators start once on an incomplete copy, which is then completed.
+    let get_log_paths = |cluster: &TestCluster, index| {
+        ["active.log", "../held.log"].map(|name| get_data_directory(cluster, index).join(name))
+    };
+    for index in [0, 1] {
+        let [active, held] = get_log_paths(&cluster, index);
+        fs::rename(&active, &held).unwrap();
+        cluster.restart(&[index]);
+        wait_for_vote_log(&cluster, index, VoteLogState::Lost);
+        cluster.processes.kill(&[index]);
+        fs::copy(held, active).unwrap();
+    }
     cluster.restart(&ALL);
     ALL.into_iter().for_each(|index| assert_halted(&cluster, index, "tiercert mark-current"));
     for index in 0..3 {

@@ -1,6 +1,6 @@
 use std::{
     fs,
-    os::unix::fs::{MetadataExt, chown},
+    os::unix::fs::{MetadataExt, PermissionsExt, chown},
 };
 
 use tiercert_config::{change_address, initialize_validator, load_validator};
@@ -22,6 +22,17 @@ fn the_listener_follows_the_own_address_and_the_rest_of_the_file_stays() {
         assert_eq!(load_validator(&config_path).unwrap().genesis.validators[index as usize].address, address);
         assert_eq!(fs::read_to_string(&config_path).unwrap(), original.replace("0.0.0.0:9000", expected));
     }
+}
+
+#[test]
+fn a_change_keeps_the_mode_of_each_file() {
+    let (ceremony, config_path) = initialize_one();
+    let files = [(config_path.clone(), 0o600), (ceremony.get_path("1/genesis.json"), 0o666)];
+    files
+        .iter()
+        .for_each(|(path, mode)| fs::set_permissions(path, fs::Permissions::from_mode(*mode)).unwrap());
+    change_address(&config_path, 1, "new:1", None).unwrap();
+    files.iter().for_each(|(path, mode)| assert_eq!(path.metadata().unwrap().mode() & 0o777, *mode));
 }
 
 #[test]

@@ -79,3 +79,17 @@ fn a_dealing_is_never_overwritten() {
     assert_refused(write_dealing(&ceremony.get_path("dealer"), &genesis, shares), "already exists");
     assert_eq!(read_share(), share);
 }
+
+#[test]
+fn refuses_a_transport_key_that_is_no_point_or_has_a_small_order() {
+    let ceremony = Ceremony::new();
+    // The points with y = 0 and y = 1 have the orders 4 and 1. None has y = 2, and that with y = 3 is outside the subgroup.
+    for ordinate in 0..4 {
+        let mut roster = read_roster(&ceremony.get_entry_paths()).unwrap();
+        roster[3].transport_key.0 = std::array::from_fn(|index| if index == 0 { ordinate } else { 0 });
+        assert_refused(
+            create_genesis(roster, create_settings(), None).map(drop),
+            "transport_key of validator 3",
+        );
+    }
+}

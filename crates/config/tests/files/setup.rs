@@ -92,12 +92,23 @@ fn a_copied_first_log_is_marked_current_only_for_a_validator_that_never_started(
     let [path, copy_path] = ["1/data/first.log", "copy"].map(|name| ceremony.get_path(name));
     fs::copy(&path, &copy_path).unwrap();
     fs::rename(copy_path, path).unwrap();
-    assert_refused(mark_log_current(&config_path, false), "--never-started");
+    assert_refused(mark_log_current(&config_path, false, false), "--never-started");
     assert!(is_log_lost(&config_path));
-    mark_log_current(&config_path, true).unwrap();
+    mark_log_current(&config_path, true, false).unwrap();
     assert!(!is_log_lost(&config_path));
+}
+
+#[test]
+fn a_log_that_is_marked_restored_is_marked_current_only_on_request_also_after_a_move() {
+    let (ceremony, config_path) = initialize_one();
     mark_log_restored(&config_path).unwrap();
+    let [path, copy_path] = ["1/data/active.log", "copy"].map(|name| ceremony.get_path(name));
+    fs::copy(&path, &copy_path).unwrap();
+    fs::rename(copy_path, path).unwrap();
+    assert_refused(mark_log_current(&config_path, true, false), "--undo-mark-restored");
     assert!(is_log_lost(&config_path));
+    mark_log_current(&config_path, true, true).unwrap();
+    assert!(!is_log_lost(&config_path));
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn renamed_directory_is_no_copy_and_a_mark_is_durable() {
     fs::rename(original, &moved).unwrap();
     assert_eq!(read_state(&moved), DurableState::default());
     for is_copy in [true, false] {
-        open(&moved, CHAIN_ID, VALIDATOR_INDEX).unwrap().0.set_copy(is_copy).unwrap();
+        open(&moved, CHAIN_ID, VALIDATOR_INDEX).unwrap().0.set_restored(is_copy).unwrap();
         assert_eq!(read_state(&moved).is_copy, is_copy);
     }
 }
