@@ -16,6 +16,7 @@ use tiercert_devnet::{
     Cluster, ClusterSpec, DevnetDirectory, Error, Layout, PortRange, check_resources, fetch_diagnostics,
     fetch_status, is_hangup_ignored,
 };
+use tiercert_types::ValidatorIndex;
 use tiercert_types::{State, Status};
 use tracing::{info, warn};
 
@@ -76,7 +77,9 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
     let ports = PortRange::reserve(2 * validator_count, base_port)?;
     let layout = if let Some(spec) = &stored_spec {
         info!("resuming the chain of {validator_count} validators in {}", arguments.dir.display());
-        Layout::read(&arguments.dir, spec, &spec.get_indices())?
+        let layout = Layout::read(&arguments.dir, spec, &spec.get_indices())?;
+        warn_about_copy(&layout);
+        layout
     } else {
         let calibrate = || tiercert_crypto::calibrate(scenario.combine.share_cost_ms).share_width;
         let share_width = scenario.combine.share_width.unwrap_or_else(calibrate);
@@ -95,6 +98,19 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         warn!("{} validators did not stop on SIGINT in time, and were killed", killed_indices.len());
     }
     result
+}
+
+/// Checks the first validator's log. That validator reports any error in it.
+fn warn_about_copy(layout: &Layout) {
+    let log =
+        tiercert_storage::open(&layout.validators[&0].data_dir, layout.genesis.chain_id, ValidatorIndex(0));
+    if log.is_ok_and(|(.., state)| state.is_copy) {
+        warn!(
+            "the vote log of validator 0 is a copy. If {} was copied or moved as a whole, no block becomes final: stop \
+             this command, and run `tiercert mark-current --config FILE` for each validators/*/config.toml in it",
+            layout.directory.display()
+        );
+    }
 }
 
 fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {

@@ -3,7 +3,7 @@
 //! [`open`] yields one [`Writer`], a clonable [`Reader`] of final blocks, and the state to restart from.
 //! All calls block. `docs/storage.md` describes the format and the fault model.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod appender;
 mod buffer;

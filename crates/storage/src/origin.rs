@@ -1,8 +1,9 @@
 //! Tells a segment from its copies. A copy may be old, so its validator must not resume voting from it.
 
-use std::{os::unix::fs::MetadataExt, time::SystemTime};
+use std::{ffi::c_long, fs::File, os::unix::fs::MetadataExt, time::SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 use tiercert_types::DurableState;
 
 use crate::{
@@ -15,8 +16,7 @@ use crate::{
 pub enum Origin {
     /// The zero padding of a header from before release 0.4.0.
     Unknown,
-    /// Renames, a change of owner and reboots keep both values. The device number can change in a reboot.
-    File { inode: u64, birth_time_ns: Option<u128> },
+    File(FileIdentity),
     /// The segment continues a copy.
     Copy,
     /// The segment continues a log that its operator has marked as restored.
@@ -29,8 +29,7 @@ impl Origin {
         if state.is_copy {
             return Ok(if is_restored { Self::Restored } else { Self::Copy });
         }
-        let (inode, birth_time_ns) = read_file_identity(file)?;
-        Ok(Self::File { inode, birth_time_ns })
+        FileIdentity::read(file).map(Self::File)
     }
 
     /// Whether the segment in `file`, which has this origin and yields `state`, may be a copy.
@@ -38,20 +37,60 @@ impl Origin {
         Ok(match self {
             // The backup of the keys of an earlier release holds such a log.
             Self::Unknown => *state == DurableState::default(),
-            Self::File { inode, birth_time_ns } => {
-                let (actual_inode, actual_time_ns) = read_file_identity(file)?;
-                inode != actual_inode
-                    || birth_time_ns.zip(actual_time_ns).is_some_and(|(expected, actual)| expected != actual)
-            }
+            Self::File(identity) => identity.differs_from(FileIdentity::read(file)?),
             Self::Copy | Self::Restored => true,
         })
     }
 }
 
-/// Returns the inode number, and the birth time if the file system has one.
-fn read_file_identity(file: &NamedFile) -> Result<(u64, Option<u128>)> {
-    let metadata = file.file.metadata().add_context("inspect", &file.path)?;
-    let birth_time =
-        metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-    Ok((metadata.ino(), birth_time.map(|time| time.as_nanos())))
+/// What a rename, a change of owner and a reboot keep, and a copy does not. The device number can change in a reboot.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct FileIdentity {
+    inode: u64,
+    birth_time_ns: Option<u128>,
+    /// A copy often gets the same inode number, and some file systems have no birth times.
+    generation: Option<u32>,
+}
+
+impl FileIdentity {
+    fn read(file: &NamedFile) -> Result<Self> {
+        let metadata = file.file.metadata().add_context("inspect", &file.path)?;
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let (inode, birth_time_ns) = (metadata.ino(), birth_time.map(|time| time.as_nanos()));
+        Ok(Self { inode, birth_time_ns, generation: read_generation(&file.file) })
+    }
+
+    fn differs_from(self, other: Self) -> bool {
+        self.inode != other.inode
+            || match (self.birth_time_ns.zip(other.birth_time_ns), self.generation.zip(other.generation)) {
+                (Some((time_ns, other_time_ns)), _) => time_ns != other_time_ns,
+                (None, Some((generation, other_generation))) => generation != other_generation,
+                (None, None) => false,
+            }
+    }
+}
+
+/// Returns the inode's generation number, if the file system reports one.
+#[allow(unsafe_code)]
+fn read_generation(file: &File) -> Option<u32> {
+    const FS_IOC_GETVERSION: Opcode = opcode::read::<c_long>(b'v', 1);
+    let mut generation: [u32; 2] = [0; 2];
+    // SAFETY: the opcode declares a `long`, which fits `generation`. File systems write an `int` at its start.
+    unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, _>::new(&mut generation)) }.ok()?;
+    Some(generation[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn generation_tells_files_with_one_inode_number_apart_if_they_have_no_birth_time() {
+        let build_identity = |generation| FileIdentity { inode: 12, birth_time_ns: None, generation };
+        let original = build_identity(Some(7));
+        let results =
+            [Some(7), Some(8), None].map(|generation| original.differs_from(build_identity(generation)));
+        assert_eq!(results, [false, true, false]);
+    }
 }

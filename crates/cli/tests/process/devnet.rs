@@ -146,3 +146,16 @@ fn a_low_descriptor_limit_is_refused_with_the_remedy() {
     command.args(["-c", "ulimit -n 100 && exec \"$0\" devnet", EXECUTABLE]);
     Workspace::new().spawn_command(command).assert_exit(1, "100 are available: raise the hard limit");
 }
+
+#[test]
+fn a_copied_devnet_names_the_command_that_resumes_it() {
+    let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+    Devnet::start(&workspace, "--scenario light.toml").stop(Signal::INT);
+    let mut command = Command::new("cp");
+    command.args(["-a", "devnet", "copy"]);
+    workspace.spawn_command(command).assert_exit(0, "");
+    let mut process = workspace.spawn("devnet --dir copy");
+    wait_for("the warning", || process.read_stderr().contains("tiercert mark-current").then_some(()));
+    process.send_signal(Signal::INT);
+    process.assert_exit(0, "");
+}
