@@ -8,6 +8,9 @@
 sync was under way. The input adds heights instead of replacing the set, so its cost does not grow with the damage. The scrub stores the damaged
 heights, and a start reads them and those of missing segments before the validator runs.
 
+The first version read both within one limit of 64 MiB. An independent test by a model showed that gaps repaired long before used that up, and
+hid the known damage. So known damage has no limit, and a gap is read only when it is new.
+
 A transient error on all validators would then pause store votes for good, since no validator serves a height that it counts as damaged. So
 the scrub reads damaged heights again, and hands a readable one to the protocol as a peer would.
 

@@ -34,8 +34,10 @@ const PROGRESS_NAME: &str = "scrub.progress";
 struct Progress {
     /// The height at which an unfinished pass continues, or zero.
     next_height: Height,
-    /// The heights that are damaged or suspected.
+    damaged: Vec<Range<u64>>,
     suspects: Vec<Range<u64>>,
+    /// The heights of missing segments. They stay missing after their repair, and are suspects only once.
+    missing: Vec<Range<u64>>,
 }
 
 struct Pass {
@@ -52,6 +54,7 @@ pub struct Scrubber {
     next_pass_step: u64,
     /// The heights that are read before the pass, at the highest rate.
     suspects: RangeSet<u64>,
+    missing: Vec<Range<u64>>,
     stored_progress: Progress,
 }
 
@@ -66,16 +69,36 @@ fn read_progress(reader: &Reader) -> Option<Progress> {
     (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| borsh::from_slice(content).ok())?
 }
 
+fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
+    ranges.iter().filter(|range| !range.is_empty()).cloned().collect()
+}
+
+/// Counts `heights` as damaged again, from the first one on that is still unreadable.
+fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) {
+    heights.remove(reader.get_tip_height().0 + 1..u64::MAX);
+    let is_unreadable = |&height: &u64| reader.read_final_encoded(Height(height)).is_err();
+    if let Some(first) = heights.iter().cloned().flatten().find(is_unreadable) {
+        heights.remove(0..first);
+        let mut catalog = reader.0.catalog.lock();
+        catalog.unreported.extend(heights.iter().cloned());
+        catalog.damaged.extend(heights);
+    }
+}
+
 impl Scrubber {
     /// Resumes the scrub. It first reads the heights of missing segments, and those that were damaged before the
     /// restart, so that the damage is known before any store vote.
     pub fn start(reader: Reader) -> Result<Self> {
         let stored_progress = read_progress(&reader).unwrap_or_default();
+        restore_damage(&reader, collect_ranges(&stored_progress.damaged));
         let active = reader.0.catalog.lock().synced.map(|(header, _)| header);
-        let missing = active.map(|header| find_missing_heights(&reader.0.directory, &header)).transpose()?;
-        let suspects = stored_progress.suspects.iter().cloned().chain(missing.into_iter().flatten());
-        let suspects = suspects.filter(|range| !range.is_empty()).collect();
-        let mut scrubber = Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, stored_progress };
+        let missing =
+            active.map_or(Ok(Vec::new()), |header| find_missing_heights(&reader.0.directory, &header))?;
+        let mut suspects = collect_ranges(&missing);
+        collect_ranges(&stored_progress.missing).into_iter().for_each(|range| suspects.remove(range));
+        suspects.extend(collect_ranges(&stored_progress.suspects));
+        let mut scrubber =
+            Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, missing, stored_progress };
         scrubber.check_suspects()?;
         Ok(scrubber)
     }
@@ -151,10 +174,10 @@ impl Scrubber {
     }
 
     fn store_progress(&mut self) -> Result<()> {
-        let mut suspects = self.reader.0.catalog.lock().damaged.clone();
-        suspects.extend(self.suspects.iter().cloned());
+        let damaged = self.reader.0.catalog.lock().damaged.iter().cloned().collect();
+        let suspects = self.suspects.iter().cloned().collect();
         let next_height = self.pass.as_ref().map_or(Height::ZERO, |pass| pass.next_height);
-        let progress = Progress { next_height, suspects: suspects.into_iter().collect() };
+        let progress = Progress { next_height, damaged, suspects, missing: self.missing.clone() };
         if progress != self.stored_progress {
             let content = borsh::to_vec(&progress).expect("a Vec accepts any write");
             let bytes = [&crc32fast::hash(&content).to_le_bytes()[..], &content].concat();

@@ -68,6 +68,31 @@ fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_s
     assert_eq!(step_count, Some(24 * 3600 / 2));
 }
 
+/// The repaired heights count for more than a start reads of its suspects.
+#[test]
+fn long_repaired_gap_hides_neither_known_damage_nor_a_new_gap_from_a_start() {
+    const GAP_SEGMENT_COUNT: u32 = 9;
+    let mut log = TestLog::create(4096);
+    let build_finals = |heights: Vec<Height>| {
+        Vec::from_iter(heights.iter().map(|height| Record::Final(CHAIN.build_final(height.0))))
+    };
+    log.commit(&build_finals((1..=28_000).map(Height).collect()));
+    (1..=GAP_SEGMENT_COUNT).for_each(|number| log.remove_file(&get_sealed_name(number)));
+    let gap_heights = run_steps(&log, 1);
+    assert!(gap_heights.len() > 17_000);
+    log.commit(&build_finals(gap_heights));
+
+    damage_height(&log, 20_000);
+    let (writer, reader, _) = log.open();
+    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    assert!(reader.read_final(Height(20_000)).is_err());
+    (0..2).for_each(|_| scrubber.run_step().unwrap());
+    drop(writer);
+    assert_eq!(run_steps(&log, 0), [Height(20_000)]);
+    log.remove_file(&get_sealed_name(GAP_SEGMENT_COUNT + 3));
+    assert!(run_steps(&log, 0).len() > 2000);
+}
+
 #[test]
 fn missing_or_empty_segment_is_known_at_the_start() {
     let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 11);
