@@ -47,3 +47,13 @@ fn global_merge_needs_no_hedge_with_one_validator_in_each_region() {
         simulation.finish()
     });
 }
+
+/// The exit is due 10 s after SIGTERM, and the HTTP server and the last sync take up to 2 s of that.
+#[test]
+fn handover_of_the_only_validator_of_a_region_leaves_time_for_the_exit() -> TestResult {
+    let mut simulation = start_cluster(Config { regions: vec![0, 0, 1, 2], ..Config::new(4) })?;
+    simulation.start_handover(2);
+    simulation.run_for(8 * SECOND + 50 * MILLISECOND)?;
+    assert!(simulation.get_validator(2).unwrap().has_handed_over());
+    Ok(())
+}
