@@ -102,3 +102,16 @@ fn a_rolling_restart_and_a_restore_from_an_old_backup_lose_nothing() {
         proofs.iter().for_each(|proof| assert_retained(&api_url, proof));
     }
 }
+
+#[test]
+fn a_saved_certificate_survives_a_kill_before_the_next_block() {
+    let mut cluster = TestCluster::start_with(4, |spec| spec.block_interval_ms = 4000);
+    let api_url = cluster.get_api_url(0);
+    let earlier_height = wait_for_status(&api_url, |_| true).saved_height;
+    let saved_height = wait_for_status(&api_url, |status| status.saved_height > earlier_height).saved_height;
+    // The log's thread may be in a slow sync.
+    thread::sleep(Duration::from_secs(2));
+    cluster.processes.kill(&[0, 1, 2, 3]);
+    cluster.restart(&[0]);
+    assert!(wait_for_status(&api_url, |_| true).saved_height >= saved_height);
+}

@@ -103,3 +103,20 @@ fn blocks_of_skipped_views_pin_no_memory() -> TestResult {
     simulation.start(2);
     simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 120 * SECOND).map(drop)
 }
+
+/// A known bug: a saved certificate is served before its record is synced.
+#[test]
+#[should_panic(expected = "the saved height has fallen")]
+fn saved_height_survives_a_power_cut_without_a_quorum() {
+    let mut simulation = start_cluster(Config::new(4)).unwrap();
+    // A crash keeps the unsynced records at random.
+    for _ in 0..20 {
+        simulation.wait_for_new_block(&[0], Level::Saved, 30 * SECOND).unwrap();
+        let saved_height = simulation.get_height(0, Level::Saved);
+        (0..4).for_each(|process| simulation.crash(process));
+        simulation.start(0);
+        simulation.run_for(SECOND).unwrap();
+        assert!(simulation.get_height(0, Level::Saved) >= saved_height, "the saved height has fallen");
+        (1..4).for_each(|process| simulation.start(process));
+    }
+}
