@@ -57,7 +57,7 @@ async fn an_endpoint_that_pads_a_block_does_not_hold_the_client() {
     let chain = build_empty_chain();
     let (slow_url, _) = start_slow_link(&chain, 1200).await;
     let healthy = MockEndpoint::start(&chain, Behavior::Honest);
-    let options = Options { hedge_delay: Duration::from_millis(1500), ..get_options() };
+    let options = Options { hedge_delay: Duration::from_secs(2), ..get_options() };
     let client = Client::new(chain.keys.genesis.clone(), [&slow_url, &healthy.url], options).unwrap();
     let finality = chain.get_finality(1, Level::Full);
     assert_eq!(
