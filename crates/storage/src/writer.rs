@@ -135,7 +135,11 @@ impl Writer {
             Record::Floor(view) => drop(appender.push(Entry::Floor(*view), &())?),
             Record::StateLost => drop(appender.push(Entry::StateLost, &())?),
             Record::Proof(proof) => drop(appender.push(Entry::Proof, proof)?),
-            Record::Saved(saved) => drop(appender.push(Entry::Saved, saved)?),
+            Record::Saved(saved) => {
+                appender.push(Entry::Saved, saved)?;
+                // Clients have seen it, so it must outlast the process even before the next sync.
+                appender.flush()?;
+            }
             Record::Block(block) if block_extents.contains_key(&block.hash) => {}
             Record::Block(block) => {
                 let extent = appender.push(Entry::Block { view: block.header.get_view() }, block)?;
