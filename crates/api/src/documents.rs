@@ -4,12 +4,18 @@
 //! share. Of a block that was evicted, only the part at the offset is serialized again. So a slow reader takes neither
 //! memory nor time from the others. See `journal/slow-clients.md`.
 
-use std::{collections::HashMap, io, sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Weak},
+    time::Instant,
+};
 
 use axum::body::Body;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tiercert_types::Height;
+use tokio::sync::OnceCell;
 
 use crate::{
     block_layout::BlockLayout,
@@ -39,6 +45,7 @@ struct Entry {
     /// Empty until it is serialized, and after its eviction.
     document: Document,
     read_at: Instant,
+    first_read: Weak<OnceCell<Result<Document>>>,
 }
 
 pub(crate) struct Documents {
@@ -88,13 +95,15 @@ impl Documents {
     /// Returns the length and the JSON of a document. A block's height must be published.
     pub async fn open_document(self: &Arc<Self>, key: DocumentKey) -> Result<(usize, Body)> {
         let reader = Reader::new(self.clone(), key);
-        let Document { json, layout } = match self.get_cached_document(key) {
-            Some(document) => document,
+        let load_document = async || match self.get_cached_document(key) {
+            Some(document) => Ok(document),
             None => {
                 let documents = self.clone();
-                self.jobs.run_job_within(MAX_READ_DELAY, move || documents.load_document(key)).await?
+                self.jobs.run_job_within(MAX_READ_DELAY, move || documents.load_document(key)).await
             }
         };
+        let first_read = self.join_first_read(key);
+        let Document { json, layout } = first_read.get_or_init(load_document).await.clone()?;
         let length = json.len();
         if length <= CHUNK_BYTES {
             return Ok((length, json.into()));
@@ -115,6 +124,15 @@ impl Documents {
                 io::Result::Ok(Some((chunk, (reader, layout, end))))
             });
         Ok((length, Body::from_stream(chunks)))
+    }
+
+    /// Readers that arrive together share one job, so that the queue's length reflects its work.
+    fn join_first_read(&self, key: DocumentKey) -> Arc<OnceCell<Result<Document>>> {
+        let mut entries = self.entries.lock();
+        let entry = entries.get_mut(&key).expect("a reader keeps its entry");
+        let first_read = entry.first_read.upgrade().unwrap_or_default();
+        entry.first_read = Arc::downgrade(&first_read);
+        first_read
     }
 
     /// Returns some of the JSON from `offset` on.
@@ -177,7 +195,12 @@ struct Reader {
 
 impl Reader {
     fn new(documents: Arc<Documents>, key: DocumentKey) -> Self {
-        let entry = Entry { reader_count: 0, document: Document::default(), read_at: Instant::now() };
+        let entry = Entry {
+            reader_count: 0,
+            document: Document::default(),
+            read_at: Instant::now(),
+            first_read: Weak::new(),
+        };
         documents.entries.lock().entry(key).or_insert(entry).reader_count += 1;
         Self { documents, key }
     }

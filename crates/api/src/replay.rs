@@ -17,11 +17,15 @@ use futures::{
 use parking_lot::Mutex;
 use tiercert_types::{Height, Level};
 
-use crate::{error::Result, history::read_finality, jobs::JobQueue, json::encode_event, ledger::Ledger};
+use crate::{
+    error::Result,
+    history::read_finality,
+    jobs::JobQueue,
+    json::{encode_event, join_events},
+    ledger::Ledger,
+};
 
 const BATCH_HEIGHTS: u64 = 16;
-/// A chunk takes no further event once it has this size.
-const CHUNK_BYTES: usize = 4 << 10;
 /// Allows each of 12,000 subscribers a batch of its own.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(10);
 
@@ -99,15 +103,8 @@ impl Replays {
             let batch = self.find_batch(cache, key, index as usize).await?;
             // A read that began before the level reached `height` lacks it.
             let Some(first) = batch.get(index as usize) else { continue };
-            let (mut chunk, mut event_count) = (first.clone()?.to_vec(), 1);
-            for event in batch[index as usize + 1..].iter().map_while(|event| event.as_ref().ok()) {
-                if chunk.len() + event.len() > CHUNK_BYTES {
-                    break;
-                }
-                chunk.extend_from_slice(event);
-                event_count += 1;
-            }
-            return Ok((chunk.into(), event_count));
+            let events = batch[index as usize..].iter().map_while(|event| event.clone().ok());
+            return first.clone().map(|_| join_events(events).expect("the first event is readable"));
         }
     }
 

@@ -22,19 +22,23 @@ use crate::memory::{Account, Charge, HEADER_ENTRY_BYTES};
 
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
+const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
+const PRIORITY_FRAME: u8 = 2;
 const CONTINUATION_FRAME: u8 = 9;
 const END_HEADERS_FLAG: u8 = 4;
 /// The entries of one stream in the tables of streams, received frames and queued frames, which grow by doubling.
 const STREAM_BYTES: usize = 2560;
 /// The entries of a queued frame, or of the reset that it causes.
 const FRAME_BYTES: usize = 1024;
+/// Flow control allows only 128 unanswered DATA frames of this size.
+const LARGE_FRAME_BYTES: usize = 8 << 10;
 /// Longer than the 5 s for which the library keeps a stream that it has reset.
 const RESET_RETENTION: Duration = Duration::from_secs(6);
 /// The most that the library keeps of an incomplete header block, encoded and decoded.
 const MAX_HEADER_BLOCK_BYTES: usize = 256 << 10;
 
-/// Finds the frame headers in the bytes that a client sends.
+/// Finds the frame headers in one direction of a connection.
 #[derive(Default)]
 struct FrameCounter {
     preface_length: usize,
@@ -42,6 +46,7 @@ struct FrameCounter {
     header: [u8; FRAME_HEADER_BYTES],
     header_length: usize,
     remaining_payload_bytes: usize,
+    frame_count: usize,
     stream_count: usize,
     /// The encoded size of the latest header block.
     header_block_bytes: usize,
@@ -50,9 +55,9 @@ struct FrameCounter {
 }
 
 impl FrameCounter {
-    /// Returns the number of frames of a stream, other than those of header blocks, whose header ends in `bytes`.
+    /// Returns the number of small DATA and of PRIORITY frames whose header ends in `bytes`.
     fn count_frames(&mut self, mut bytes: &[u8]) -> usize {
-        let mut frame_count = 0;
+        let mut small_frame_count = 0;
         while !self.is_http1 {
             let skipped_bytes = self.remaining_payload_bytes.min(bytes.len());
             self.remaining_payload_bytes -= skipped_bytes;
@@ -65,9 +70,9 @@ impl FrameCounter {
             self.header[self.header_length] = byte;
             self.header_length = (self.header_length + 1) % FRAME_HEADER_BYTES;
             if self.header_length == 0 {
-                let [high, middle, low, kind, flags, stream_id @ ..] = self.header;
+                let [high, middle, low, kind, flags, ..] = self.header;
                 let length = u32::from_be_bytes([0, high, middle, low]) as usize;
-                self.remaining_payload_bytes = length;
+                (self.remaining_payload_bytes, self.frame_count) = (length, self.frame_count + 1);
                 let is_fragment = matches!(kind, HEADERS_FRAME | CONTINUATION_FRAME);
                 self.is_last_fragment = is_fragment.then_some(flags & END_HEADERS_FLAG != 0);
                 match kind {
@@ -75,11 +80,12 @@ impl FrameCounter {
                         (self.stream_count, self.header_block_bytes) = (self.stream_count + 1, length)
                     }
                     CONTINUATION_FRAME => self.header_block_bytes += length,
-                    _ => frame_count += usize::from(stream_id != [0; 4]),
+                    DATA_FRAME | PRIORITY_FRAME if length < LARGE_FRAME_BYTES => small_frame_count += 1,
+                    _ => {}
                 }
             }
         }
-        frame_count
+        small_frame_count
     }
 
     fn get_incomplete_block_bytes(&self) -> Option<usize> {
@@ -95,10 +101,9 @@ pub(crate) struct EndedRequests(Mutex<RequestCounts>);
 struct RequestCounts {
     open_count: usize,
     unwritten_count: usize,
-    written_count: usize,
     /// Since when the socket has accepted no bytes.
     blocked_at: Option<Instant>,
-    /// Whether a poll has ended since the last read with nothing left to write.
+    /// Whether the latest poll ended with nothing left to write, unless a read has followed.
     is_flushed: bool,
     /// Set by a read of HTTP/2 frames. The requests then take their frames before more are read.
     must_yield: bool,
@@ -120,10 +125,7 @@ impl EndedRequests {
     pub fn finish_poll(&self) {
         let mut counts = self.0.lock();
         counts.must_yield = false;
-        if counts.blocked_at.is_none() {
-            counts.written_count += std::mem::take(&mut counts.unwritten_count);
-            counts.is_flushed = true;
-        }
+        counts.is_flushed = counts.blocked_at.is_none();
     }
 
     pub fn get_blocked_duration(&self, now: Instant) -> Duration {
@@ -135,11 +137,15 @@ pub(crate) struct MeteredSocket {
     socket: TcpStream,
     account: Arc<Account>,
     frames: FrameCounter,
+    /// Its `frame_count` is that since the last read.
+    written_frames: FrameCounter,
     ended: Arc<EndedRequests>,
-    /// The frames without a header block since the last flush. The library may queue each, or a reset in reply.
+    /// The frames of which the library may hold each, or a reset in reply.
     queued_frame_count: usize,
-    /// A time at which every reset was written, and the number of streams that had no open request then.
+    /// A recent time, and the number of streams that had no request then.
     resets: (Instant, usize),
+    /// How many of those may still have an unwritten reset.
+    unwritten_reset_count: usize,
     /// The largest size that the tables have had.
     tables: Charge,
     header_block: Option<Charge>,
@@ -147,23 +153,47 @@ pub(crate) struct MeteredSocket {
 
 impl MeteredSocket {
     pub fn new(socket: TcpStream, account: Arc<Account>, ended: Arc<EndedRequests>) -> Self {
-        let (frames, tables, resets) =
-            (FrameCounter::default(), account.charge_bytes(0), (Instant::now(), 0));
-        Self { socket, account, frames, ended, queued_frame_count: 0, resets, tables, header_block: None }
+        Self {
+            socket,
+            frames: FrameCounter::default(),
+            written_frames: FrameCounter { preface_length: HTTP2_PREFACE.len(), ..FrameCounter::default() },
+            ended,
+            queued_frame_count: 0,
+            resets: (Instant::now(), 0),
+            unwritten_reset_count: 0,
+            tables: account.charge_bytes(0),
+            header_block: None,
+            account,
+        }
     }
 
     /// Subtracts the streams and frames that the library has released.
+    ///
+    /// A busy socket is never flushed. The library serves its streams in turn, so each written frame stands for one
+    /// that was queued, with an error of at most the number of open requests.
     fn release_streams(&mut self) {
         let (mut counts, stream_count) = (self.ended.0.lock(), &mut self.frames.stream_count);
-        *stream_count = stream_count.saturating_sub(std::mem::take(&mut counts.written_count));
-        if !std::mem::take(&mut counts.is_flushed) {
-            return;
-        }
-        self.queued_frame_count = 0;
-        if self.resets.0.elapsed() > RESET_RETENTION {
+        let frame_count = std::mem::take(&mut self.written_frames.frame_count);
+        let frame_count = if std::mem::take(&mut counts.is_flushed) { usize::MAX } else { frame_count };
+        let written_count = counts.unwritten_count.min(frame_count);
+        counts.unwritten_count -= written_count;
+        *stream_count = stream_count.saturating_sub(written_count);
+        self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
+        self.unwritten_reset_count = self.unwritten_reset_count.saturating_sub(frame_count);
+        if self.unwritten_reset_count == 0 && self.resets.0.elapsed() > RESET_RETENTION {
             let held_count = counts.open_count + counts.unwritten_count;
             *stream_count = stream_count.saturating_sub(self.resets.1).max(held_count);
-            self.resets = (Instant::now(), *stream_count - held_count);
+            self.unwritten_reset_count = *stream_count - held_count;
+            self.resets = (Instant::now(), self.unwritten_reset_count);
+        }
+    }
+
+    fn count_written_frames(&mut self, slices: &[io::IoSlice], mut byte_count: usize) {
+        self.written_frames.is_http1 = self.frames.is_http1;
+        for slice in slices {
+            let length = slice.len().min(byte_count);
+            self.written_frames.count_frames(&slice[..length]);
+            byte_count -= length;
         }
     }
 }
@@ -205,6 +235,9 @@ impl AsyncWrite for MeteredSocket {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        if let Poll::Ready(Ok(byte_count)) = result {
+            self.count_written_frames(slices, byte_count);
+        }
         let blocked_at = &mut self.ended.0.lock().blocked_at;
         *blocked_at = result.is_pending().then(|| blocked_at.unwrap_or_else(Instant::now));
         result

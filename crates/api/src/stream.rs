@@ -14,13 +14,13 @@ use bytes::Bytes;
 use tiercert_types::{Height, Level};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use crate::{
     budget::Reservation,
     error::{ApiError, Result},
-    json::{append_json, encode_event},
+    json::{append_json, encode_event, join_events},
     ledger::ListenerGuard,
     replay::ReplayCache,
     state::ApiState,
@@ -97,32 +97,45 @@ impl Subscriber {
             }
             match &self.ending {
                 Some((last_height, error)) if self.next_height > *last_height => return Err(error.clone()),
-                // A heartbeat tells the client that the validator is ready.
-                None if self.next_heartbeat <= Instant::now() => {
-                    self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
-                    return Ok(HEARTBEAT);
-                }
-                Some(_) => return self.load_events().await,
+                Some(_) => return self.load_events(latest_height).await,
                 None if self.next_height <= latest_height => {
-                    if let Ok(events) = timeout_at(self.next_heartbeat, self.load_events()).await {
-                        return events;
+                    // On a busy connection each chunk takes so long that a heartbeat is always due.
+                    let heartbeat = self.take_heartbeat();
+                    let deadline = if heartbeat.is_some() { Instant::now() } else { self.next_heartbeat };
+                    match (timeout_at(deadline, self.load_events(latest_height)).await, heartbeat) {
+                        (Ok(events), Some(heartbeat)) => return Ok([events?, heartbeat].concat().into()),
+                        (Ok(events), None) => return events,
+                        (Err(_), Some(heartbeat)) => return Ok(heartbeat),
+                        (Err(_), None) => {}
                     }
                 }
-                None => tokio::select! {
-                    _ = self.changes.changed() => {}
-                    () = sleep_until(self.next_heartbeat) => {}
+                None => match self.take_heartbeat() {
+                    Some(heartbeat) => return Ok(heartbeat),
+                    None => _ = timeout_at(self.next_heartbeat, self.changes.changed()).await,
                 },
             }
         }
     }
 
+    /// A heartbeat tells the client that the validator is ready.
+    fn take_heartbeat(&mut self) -> Option<Bytes> {
+        (self.next_heartbeat <= Instant::now()).then(|| {
+            self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
+            HEARTBEAT
+        })
+    }
+
     /// Returns one or more events from `next_height` on, and advances it. It may be cancelled.
-    async fn load_events(&mut self) -> Result<Bytes> {
+    async fn load_events(&mut self, latest_height: Height) -> Result<Bytes> {
         let (ledger, replays, level) = (&self.api.ledger, &self.api.replays, self.level);
-        if let Some(recent) = ledger.get_recent_finality(self.next_height) {
+        let recent_events = self.next_height.iter_through(latest_height).map_while(|height| {
+            let recent = ledger.get_recent_finality(height)?;
             let encode = || encode_event(&ledger.convert_to_level(recent.get_finality(), level));
-            (self.next_height, self.replay_cache) = (self.next_height + 1, None);
-            return Ok(recent.events[level as usize].get_or_init(encode).clone());
+            Some(recent.events[level as usize].get_or_init(encode).clone())
+        });
+        if let Some((events, event_count)) = join_events(recent_events) {
+            (self.next_height, self.replay_cache) = (self.next_height + event_count, None);
+            return Ok(events);
         }
         let cache = self.replay_cache.get_or_insert_with(|| replays.open_cache());
         let (events, event_count) = replays.load_events(cache, level, self.next_height).await?;

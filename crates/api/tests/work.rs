@@ -99,3 +99,17 @@ async fn more_resends_than_the_search_can_serve_get_proofs_or_refusals() {
     statuses.dedup();
     assert_eq!(statuses, [200, 429]);
 }
+
+#[tokio::test]
+async fn readers_that_request_one_block_together_are_all_served() {
+    let (_process, mut validator) = (PROCESS.lock().await, Validator::start());
+    validator.save_block(None, &build_transactions(20_000, 250));
+    validator.save_empty_blocks(2);
+    // These reads raise the mean duration of a job.
+    for _ in 0..4 {
+        assert_eq!(validator.get("/v1/blocks/1").await.status, 200);
+    }
+    let mut sender = connect_http2(validator.address, 0).await;
+    let responses = join_all((0..3000).map(|_| sender.send_request(build_get("/v1/blocks/1")))).await;
+    assert_eq!(responses.iter().filter(|response| response.as_ref().unwrap().status() != 200).count(), 0);
+}

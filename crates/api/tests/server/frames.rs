@@ -6,13 +6,14 @@ pub const RST_STREAM: u8 = 3;
 pub const SETTINGS: u8 = 4;
 pub const PING: u8 = 6;
 pub const GOAWAY: u8 = 7;
+pub const WINDOW_UPDATE: u8 = 8;
 pub const END_STREAM: u8 = 1;
 pub const END_HEADERS: u8 = 4;
 
 /// The type, flags and payload.
 pub type Frame = (u8, u8, Vec<u8>);
 
-fn encode_frame((kind, flags, payload): &Frame, stream_id: u32) -> Vec<u8> {
+pub fn encode_frame((kind, flags, payload): &Frame, stream_id: u32) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[*kind, *flags], &stream_id.to_be_bytes(), payload].concat()
 }
 

@@ -1,5 +1,7 @@
 //! One client of a proxy's HTTP/2 connection cannot end the requests of the others.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join_all;
 use http_body_util::BodyExt;
@@ -11,8 +13,11 @@ use tokio::{
 };
 
 use crate::{
-    client::{EventStream, TEST_TIMEOUT, build_get, connect_http2},
-    frames::{DATA, END_STREAM, Frame, GOAWAY, HEADERS, RST_STREAM, build_headers, encode_connection},
+    client::{EventStream, TEST_TIMEOUT, build_get, connect_http2, send_raw},
+    frames::{
+        DATA, END_STREAM, Frame, GOAWAY, HEADERS, RST_STREAM, SETTINGS, WINDOW_UPDATE, build_headers,
+        encode_connection, encode_frame,
+    },
     validator::{Validator, build_transactions},
 };
 
@@ -99,4 +104,34 @@ async fn a_stream_on_its_own_connection_is_charged_by_the_size_of_its_header() {
     let used_bytes = validator.get_metric("tiercert_http_connection_bytes").await.unwrap() as usize;
     let limits = Limits::default();
     assert!(used_bytes / STREAM_COUNT < limits.max_connection_bytes / limits.max_streams, "{used_bytes}");
+}
+
+#[tokio::test]
+async fn a_connection_whose_socket_is_always_full_is_not_charged_for_its_past() {
+    let limits = Limits { max_connection_bytes: 4 << 20, ..Limits::default() };
+    let mut validator = Validator::start_with_limits(limits);
+    validator.save_block(None, &build_transactions(1, 6000));
+    let mut socket = send_raw(&validator, "").await;
+    let (request, mut stream_id) = (build_headers("GET", "/v1/blocks/1", 0, END_STREAM), 1);
+    let mut bytes = encode_connection(0, &[]);
+    let window = (1u32 << 30).to_be_bytes();
+    bytes.extend(encode_frame(&(SETTINGS, 0, [&[0, 4][..], &window].concat()), 0));
+    bytes.extend(encode_frame(&(WINDOW_UPDATE, 0, window.into()), 0));
+    let mut request_count = 64;
+    while stream_id < 6000 {
+        for _ in 0..std::mem::take(&mut request_count) {
+            bytes.extend(encode_frame(&request, stream_id));
+            stream_id += 2;
+        }
+        socket.write_all(&std::mem::take(&mut bytes)).await.unwrap();
+        let mut header = [0; 9];
+        timeout(TEST_TIMEOUT, socket.read_exact(&mut header)).await.unwrap().unwrap();
+        socket.read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()]).await.unwrap();
+        if header[3] == DATA && header[4] & END_STREAM == 0 {
+            request_count = 1;
+            // The reader is slower than the server.
+            tokio::time::sleep(Duration::from_micros(1)).await;
+        }
+    }
+    assert_eq!(validator.get_metric(EVICTIONS).await, Some(0.0));
 }

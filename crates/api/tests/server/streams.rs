@@ -146,3 +146,19 @@ async fn a_heartbeat_that_is_overdue_is_not_sent_after_the_loss_of_the_quorum() 
         assert_ne!(record, ": heartbeat");
     }
 }
+
+/// A small window makes each chunk take longer than the heartbeat interval, as a busy connection does.
+#[tokio::test]
+async fn a_stream_whose_chunks_are_slow_gets_events_between_its_heartbeats() {
+    let mut validator = Validator::start();
+    let mut sender = connect_http2(validator.address, 8).await;
+    validator.save_empty_blocks(15);
+    let request = build_stream_request("from_height=1", None);
+    let mut stream = EventStream::new(sender.send_request(request).await.unwrap());
+    let mut heartbeat_count = 0;
+    for _ in 0..7 {
+        heartbeat_count += usize::from(stream.read_record().await.unwrap() == ": heartbeat");
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+    }
+    assert!(heartbeat_count <= 2, "{heartbeat_count}");
+}
