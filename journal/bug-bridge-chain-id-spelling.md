@@ -4,9 +4,9 @@ Found by an independent test of the clients, by a model. The bridge paid nothing
 
 **Cause.** The signed message held the text of `chain_id`, not its value.
 
-**Fix.** It holds lowercase hex without a prefix. The bridge also accepts its own genesis's spelling, because the chain may hold unpaid
+**Fix.** It holds lowercase hex without a prefix. The bridge also accepts the other spellings, because the chain may hold unpaid
 transfers that 0.3.0 signed that way.
 
 **Test.** "a transfer's signature covers the value of the chain id, not its spelling" in `clients/typescript/test/bridge.test.ts`.
 
-**Cost.** With an unusual spelling, a foreign payload takes two signature checks.
+**Cost.** A forged transfer takes four signature checks. Any other payload takes none.

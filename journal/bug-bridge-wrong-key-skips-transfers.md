@@ -5,8 +5,7 @@ Found by an independent test of open leads, by a model. After a run of 5 s with 
 **Cause.** The checkpoint did not record the key for which its blocks had been read.
 
 **Fix.** It records the key and the chain id, and the bridge refuses others. Reading again from height 1 without asking was rejected:
-it would pay a test custodian's transfers, and use up their nonces. A checkpoint of 0.3.0 takes the values of the first run. If those are
-wrong, the right key is refused next, and the message names the replay that pays the skipped transfers.
+it would pay a test custodian's transfers, and use up their nonces. For a checkpoint of 0.3.0, see `bug-bridge-upgrade-skips-transfers.md`.
 
 **Test.** "a state directory of release 0.3.0 opens, and then belongs to one chain and key" in `clients/typescript/test/bridge.test.ts`.
 

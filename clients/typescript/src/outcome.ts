@@ -5,7 +5,7 @@
 
 import { Attempt, sleep } from "./attempt.js";
 import { buildAuditPath, computeBlockHash } from "./encoding.js";
-import { combineErrors, type Served } from "./endpoints.js";
+import { combineErrors, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import { ApiError, type Endpoint, getErrorCode, Progress } from "./http.js";
 import { orderCandidates } from "./liveness.js";
 import {
@@ -57,7 +57,17 @@ export class OutcomeSearch {
       .requestAny(fetchProof, { timeoutMs: reader.timing.requestTimeoutMs, signal })
       .catch(() => undefined);
     if (lookup?.value) return { value: { ...lookup.value, outcome: "included" }, endpoint: lookup.endpoint };
-    return this.#searchWindow(await this.#findHighestHeader());
+    for (
+      const deadlineMs = performance.now() + reader.timing.operationTimeoutMs;
+      ;
+      await sleep(RETRY_DELAY_MS, signal)
+    ) {
+      const highest = await this.#findHighestHeader().catch((error) => {
+        const canRetry = error instanceof AggregateError && error.errors.some(isTransient);
+        if (!canRetry || performance.now() >= deadlineMs) throw error;
+      });
+      if (highest) return this.#searchWindow(highest);
+    }
   }
 
   /** Returns undefined, and reads no block, unless a certified header is past the expiry. */

@@ -160,6 +160,6 @@ test("a transfer's signature covers the value of the chain id, not its spelling"
     const json = Buffer.from(JSON.stringify(transfer));
     const olderSignature = ed25519.sign(Buffer.from(`bridge-example/v1/${spelling}${json}`), secretKey);
     const olderPayload = Buffer.concat([olderSignature, json]).toString("hex");
-    assert.deepEqual(parseTransfer(olderPayload, spelling, publicKey), transfer);
+    for (const other of spellings) assert.deepEqual(parseTransfer(olderPayload, other, publicKey), transfer);
   }
 });

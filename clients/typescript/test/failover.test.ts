@@ -362,8 +362,7 @@ test("a search outlasts the rate limit of a proxy", TEST_OPTIONS, async (context
   const chain = new MockChain([1, 2, 3, 4, 5].map((slot) => [slot, []]));
   const [validator, paths] = [new MockValidator(chain), new Set<unknown>()];
   const refuseOnce: RequestListener = (request, response) => {
-    if (paths.has(request.url) || request.url?.includes("latest"))
-      return validator.handler(request, response);
+    if (paths.has(request.url)) return validator.handler(request, response);
     paths.add(request.url);
     response.writeHead(429).end("Too many requests");
   };

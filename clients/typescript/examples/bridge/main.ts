@@ -33,10 +33,17 @@ async function runBridge(client: Client, chainId: string, custodianKey: string, 
     chainId: normalizeHash("chain_id", chainId),
     custodianKey: bytesToHex(publicKey),
   });
+  let checkpoint = state.readCheckpoint();
+  if (!state.isCheckpointBound() && checkpoint.fromHeight !== 1) {
+    // This throws if the checkpoint is of another chain. The nonces make the replay safe.
+    for await (const _ of client.followHeaders({ level: "saved", ...checkpoint })) break;
+    console.error("checkpoint.json names no key: reading the chain again from height 1");
+    checkpoint = { fromHeight: 1 };
+  }
   // Level saved, because a payout must not depend on a block that a crash could make unavailable.
   for await (const { value: block, endpoint } of client.followHeaders({
     level: "saved",
-    ...state.readCheckpoint(),
+    ...checkpoint,
   })) {
     const { height, transaction_count } = block.header;
     const transactions = transaction_count > 0 ? (await client.getTransactions(block, Infinity)).value : [];

@@ -168,6 +168,11 @@ export class BridgeState {
     return { fromHeight, parentHash };
   }
 
+  /** A checkpoint of release 0.3.0 names no key, so it may be past transfers that were never paid. */
+  isCheckpointBound(): boolean {
+    return this.#readStoredCheckpoint().custodianKey !== undefined;
+  }
+
   writeCheckpoint(checkpoint: Checkpoint): void {
     const stored: StoredCheckpoint = { ...checkpoint, ...this.#identity, releasesBytes: this.#releasesBytes };
     fs.writeFileSync(`${this.#checkpointPath}.new`, JSON.stringify(stored), { flush: true });

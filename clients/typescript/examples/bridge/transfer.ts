@@ -40,15 +40,17 @@ export function parseTransfer(
 ): Transfer | undefined {
   const bytes = Buffer.from(payload, "hex");
   const [signature, json] = [bytes.subarray(0, SIGNATURE_BYTES), bytes.subarray(SIGNATURE_BYTES)];
-  // The chain may hold transfers of release 0.3.0, which signed the chain id as its genesis file spelled it.
-  const messages = [...new Set([normalizeHash("chain_id", chainId), chainId])].map((text) =>
-    encodeMessage(text, json),
-  );
+  // The chain may hold transfers of release 0.3.0, which signed the chain id as the sender's genesis spelled it.
+  const lowercase = normalizeHash("chain_id", chainId);
+  const uppercase = lowercase.toUpperCase();
+  const spellings = new Set([lowercase, `0x${lowercase}`, uppercase, `0x${uppercase}`, chainId]);
   try {
-    if (!messages.some((message) => ed25519.verify(signature, message, custodianKey, { zip215: false })))
-      return undefined;
     const { nonce, recipient, amount } = JSON.parse(json.toString());
-    return isValidTransfer({ nonce, recipient, amount }) ? { nonce, recipient, amount } : undefined;
+    const isSigned = (text: string) =>
+      ed25519.verify(signature, encodeMessage(text, json), custodianKey, { zip215: false });
+    return isValidTransfer({ nonce, recipient, amount }) && [...spellings].some(isSigned)
+      ? { nonce, recipient, amount }
+      : undefined;
   } catch {
     return undefined;
   }

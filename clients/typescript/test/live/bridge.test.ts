@@ -102,12 +102,28 @@ test("the bridge releases each transfer once across its crashes and its endpoint
   await sendTransfers([23]);
   await bridge.waitForRelease(23);
 
+  // A checkpoint of release 0.3.0 that is past an unpaid transfer, after one of another chain.
+  await bridge.kill();
+  await sendTransfers([24]);
+  const { header, block_hash } = (await client.submit(createTransaction("later"), "saved", SUBMIT_TIMEOUT_MS))
+    .value.finality;
+  const writeCheckpoint = (parentHash: string) =>
+    writeFileSync(
+      join(directory, "checkpoint.json"),
+      JSON.stringify({ fromHeight: header.height + 1, parentHash }),
+    );
+  writeCheckpoint("00".repeat(32));
+  await assert.rejects(runCommand("run", publicKey, directory), /has parent_hash/);
+  writeCheckpoint(block_hash);
+  bridge = startBridge();
+  await bridge.waitForRelease(24);
+
   const releases = readFileSync(releasesPath, "utf8")
     .trimEnd()
     .split("\n")
     .map((line) => JSON.parse(line));
   assert.deepEqual(
     releases.map(({ nonce, amount }) => [nonce, amount]).sort(([left], [right]) => left - right),
-    Array.from({ length: 23 }, (_, index) => [index + 1, 10 * (index + 1)]),
+    Array.from({ length: 24 }, (_, index) => [index + 1, 10 * (index + 1)]),
   );
 });

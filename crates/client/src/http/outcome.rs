@@ -30,6 +30,7 @@ use crate::Height;
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON.
 const BATCH_BYTES: usize = 2 << 20;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
@@ -77,7 +78,13 @@ impl Client {
     }
 
     async fn search_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
-        let highest = self.find_highest_header(expires_at_ms, level).await?;
+        let should_retry = self.build_retry_policy();
+        let highest = loop {
+            match self.find_highest_header(expires_at_ms, level).await {
+                Err(Error::Endpoints(errors)) if should_retry(&errors) => sleep(RETRY_DELAY).await,
+                result => break result?,
+            }
+        };
         let height = highest.height;
         match self.search_window(id, expires_at_ms, level, highest).await {
             Ok(Some(proof)) => Ok(Outcome::Included { proof: Box::new(proof.value) }),

@@ -193,3 +193,14 @@ async fn a_search_outlasts_the_rate_limit_of_a_proxy() {
         assert_eq!(search.await.unwrap().unwrap(), Outcome::NeverIncluded { height: 101 });
     }
 }
+
+#[tokio::test]
+async fn a_search_that_begins_during_a_rate_limit_outlasts_it() {
+    let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::Refusing(429, "http_429")], get_options());
+    let search = tokio::spawn(async move { get_outcome(&client, "absent").await });
+    while endpoint.state.requests.lock().len() < 6 && !search.is_finished() {
+        tokio::time::sleep(SHORT_TIMEOUT).await;
+    }
+    endpoint.set_behavior(Behavior::Honest);
+    assert_eq!(search.await.unwrap().unwrap(), Outcome::NeverIncluded { height: 101 });
+}
