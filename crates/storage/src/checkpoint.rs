@@ -21,12 +21,15 @@ pub struct Checkpoint {
     pub is_restored: bool,
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
+    /// The blocks that are not final and gave a read error. They stay referenced, since that error may pass.
+    pub unreadable_blocks: Vec<(View, Extent)>,
 }
 
 impl Checkpoint {
     pub fn apply(&mut self, record: &Record) {
         self.state.apply(record);
-        if let Record::Final(_) = record {
+        if let Record::Final(stored) = record {
+            self.unreadable_blocks.retain(|(view, _)| *view > stored.block.header.get_view());
             self.block_extents.retain(|hash, _| self.state.blocks.contains_key(hash));
         }
     }
@@ -57,6 +60,9 @@ impl Checkpoint {
         for (hash, block) in &state.blocks {
             appender
                 .push(Entry::BlockReference { view: block.header.get_view() }, &self.block_extents[hash])?;
+        }
+        for (view, extent) in &self.unreadable_blocks {
+            appender.push(Entry::BlockReference { view: *view }, extent)?;
         }
         if let Some(saved) = &state.saved {
             appender.push(Entry::Saved, saved)?;

@@ -9,7 +9,7 @@ use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
     directory::{ACTIVE_NAME, Directory, NEXT_NAME, get_sealed_name},
-    error::{Error, Result},
+    error::{Error, Result, tolerate_corruption},
     file::NamedFile,
     first_log::activate_first_log,
     format::{Entry, Extent, Identity, SegmentHeader},
@@ -189,10 +189,19 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
         Entry::StateLost => Some(Record::StateLost),
         Entry::Proof => reader.read_value(extent)?.map(Record::Proof),
         Entry::Saved => reader.read_value(extent)?.map(Record::Saved),
-        Entry::Block { .. } => reader.read_value::<Arc<Block>>(extent)?.map(|block| {
-            checkpoint.block_extents.insert(block.hash, extent);
-            Record::Block(block)
-        }),
+        Entry::Block { view } => {
+            let read_block = || tolerate_corruption(reader.read_value::<Arc<Block>>(extent));
+            // After a single error, a second read spares the validator a restart to get the block back.
+            let Some(block) = read_block().transpose().or_else(|| read_block().transpose()).transpose()?
+            else {
+                checkpoint.unreadable_blocks.push((view, extent));
+                return Ok(false);
+            };
+            block.map(|block| {
+                checkpoint.block_extents.insert(block.hash, extent);
+                Record::Block(block)
+            })
+        }
         Entry::BlockReference { view } => {
             let Some(block_extent) = reader.read_value(extent)? else { return Ok(false) };
             return replay_entry(checkpoint, reader, Entry::Block { view }, block_extent);

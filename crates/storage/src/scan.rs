@@ -3,10 +3,10 @@
 //! After a crash, any part of the unsynced suffix may be missing, and what is missing reads as zeros. The
 //! log is cut at a frame only if it is not known to be synced and shows zeros that no bit flip can cause.
 //! Its sync then never returned, so no vote at or after it was sent. Every other defect is damage.
-//! A read error says nothing about the bytes, so it fails the scan.
+//! A read error says nothing about the bytes, so it never counts as zeros. In a page of headers it fails the scan.
 
 use crate::{
-    error::Result,
+    error::{Result, tolerate_corruption},
     file::NamedFile,
     format::{
         Entry, Extent, FIRST_FRAME_OFFSET, FRAME_HEADER_BYTES, FrameHeader, SegmentHeader, count_zero_words,
@@ -85,7 +85,10 @@ pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {
     let mut end = torn_gap_offset.unwrap_or(data_end);
     for (offset, header) in frames.iter().filter(|(offset, _)| (synced_offset..end).contains(offset)) {
         let extent = header.get_payload_extent(segment, *offset);
-        let payload = file.read_at(extent.offset.into(), extent.length as usize)?;
+        let Some(payload) = tolerate_corruption(file.read_at(extent.offset.into(), extent.length as usize))?
+        else {
+            continue;
+        };
         // A bit flip zeroes at most one word. Cutting the last frame drops no vote, whatever its defect.
         let is_last = Some(offset + header.get_frame_length()) == torn_gap_offset;
         let has_unwritten_words = count_zero_words(&payload).saturating_sub(header.zero_word_count) > 1;

@@ -101,6 +101,9 @@ fn unreadable_page_in_any_file_drops_no_vote_silently_and_is_repaired() {
             set_unreadable_page(&log, name, offset);
             if let Err(error) = log.try_open() {
                 assert!(matches!(error, Error::UnreadableSegment { path, .. } if path == log.get_path(name)));
+                let tip_bytes = borsh::to_vec(&CHAIN.build_final(12).block.header).unwrap();
+                let has_tip = bytes.windows(tip_bytes.len()).any(|window| window == tip_bytes);
+                assert!(name == ACTIVE || has_tip, "{name} has neither the votes nor the tip");
                 let unreadable_page = UNREADABLE_PAGE.take();
                 assert!(log.take_snapshot() == snapshot, "{name} at {offset}");
                 UNREADABLE_PAGE.set(unreadable_page);
@@ -128,7 +131,10 @@ fn unreadable_block_before_the_last_vote_keeps_that_vote() {
     let mut log = TestLog::create(usize::MAX);
     log.commit(&chain.build_batches(1)[0]);
     set_unreadable_page(&log, ACTIVE, 2 * PAGE_BYTES);
-    assert!(matches!(log.try_open(), Err(Error::UnreadableSegment { .. })));
+    for _ in 0..2 {
+        let (.., state) = log.open();
+        assert_eq!((state.is_lost, &state.votes, state.blocks.len()), (false, &log.model.votes, 0));
+    }
     UNREADABLE_PAGE.set(None);
     assert_eq!(log.open().2, log.model);
 }
