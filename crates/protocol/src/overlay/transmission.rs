@@ -26,6 +26,10 @@ impl Transmission {
             .saturating_add(self.skipped_attempt_count)
     }
 
+    pub fn get_recipients(&self) -> &[ValidatorIndex] {
+        &self.recipients
+    }
+
     pub fn is_started(&self) -> bool {
         self.revision.is_some()
     }

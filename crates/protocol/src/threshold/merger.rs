@@ -8,7 +8,7 @@ use tiercert_consensus::BlockId;
 use tiercert_crypto::CheckedShare;
 use tiercert_types::{Bitmap, Signature, ValidatorIndex};
 
-use super::session::BlockStatus;
+use super::{history::Requester, session::BlockStatus};
 use crate::{
     job::Task,
     message::{MergeRequest, Message, ShareRoute},
@@ -42,6 +42,9 @@ pub struct Merger {
     is_changed: bool,
     /// The validators to which this merger has reported. No other may request a merge.
     coordinators: BTreeSet<ValidatorIndex>,
+    /// Those of them that the routes selected before any timeout.
+    regular_coordinators: BTreeSet<ValidatorIndex>,
+    requester: Option<Requester>,
     /// The latest request of each coordinator, in order of arrival.
     requests: VecDeque<(ValidatorIndex, MergeRequest)>,
 
@@ -51,8 +54,18 @@ pub struct Merger {
 
 impl Merger {
     pub fn new(block_id: BlockId) -> Self {
-        let (shares, relayed, coordinators, requests) = Default::default();
-        Self { block_id, shares, relayed, is_changed: false, coordinators, requests, reports: Vec::new() }
+        let (shares, relayed, coordinators, regular_coordinators, requests, reports) = Default::default();
+        Self {
+            block_id,
+            shares,
+            relayed,
+            is_changed: false,
+            coordinators,
+            regular_coordinators,
+            requester: None,
+            requests,
+            reports,
+        }
     }
 
     fn get_usable(&self, owner: ValidatorIndex) -> Option<&MirroredShare> {
@@ -140,7 +153,16 @@ impl Merger {
         if self.coordinators.contains(&coordinator) {
             self.requests.retain(|(other, _)| *other != coordinator);
             self.requests.push_back((coordinator, request));
+            if !self.regular_coordinators.contains(&coordinator) {
+                self.requester.get_or_insert(Requester::Substitute(coordinator));
+            } else if self.reports.iter().all(|(_, transmission)| transmission.get_attempt() == 0) {
+                self.requester = Some(Requester::Regular);
+            }
         }
+    }
+
+    pub fn get_requester(&self) -> Option<Requester> {
+        self.requester
     }
 
     pub fn take_task(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Task> {
@@ -225,9 +247,10 @@ impl Merger {
         outbox.send(coordinators, Message::HeldShares { block_id: self.block_id, owners });
     }
 
-    /// Tells the coordinators what is held, after each change.
+    /// Tells the coordinators what is held, after each change. A report causes no check, so it is repeated at every height.
     pub fn report_shares(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) {
-        if std::mem::take(&mut self.is_changed) {
+        let is_changed = std::mem::take(&mut self.is_changed);
+        if is_changed {
             if self.reports.is_empty() {
                 let mut regions = context.get_roles(status.view).list_served_regions(context.config.index);
                 regions.extend(regions.is_empty().then_some(context.config.region));
@@ -243,14 +266,20 @@ impl Merger {
         for (route, transmission) in &mut self.reports {
             coordinators.extend(transmission.poll(
                 (*route, status.view),
-                status.allows_retry,
+                status.preliminary.is_some(),
                 context,
                 outbox,
             ));
+            if transmission.get_attempt() == 0 {
+                self.regular_coordinators.extend(transmission.get_recipients());
+            }
             if !coordinators.is_empty() && transmission.get_attempt() >= FALLBACK_ATTEMPT {
                 coordinators.extend(context.select_fallback_peers(COLLECTOR_COUNT));
             }
         }
+        coordinators.extend(status.substitute_coordinator.filter(|substitute| {
+            !self.reports.is_empty() && (is_changed || !self.coordinators.contains(substitute))
+        }));
         if !coordinators.is_empty() {
             self.send_report(coordinators, context, outbox);
         }

@@ -2,6 +2,7 @@
 
 mod checker;
 mod coordinator;
+mod history;
 mod merger;
 mod serial;
 mod session;
@@ -16,11 +17,12 @@ use std::{
 use tiercert_consensus::{BlockId, SharePermit, Verified};
 use tiercert_crypto::{CheckMethod, Share};
 use tiercert_types::{
-    Height, Statement, ValidatorIndex,
+    Statement, ValidatorIndex,
     development::{CombineMode, Statistics},
 };
 
 use self::{
+    history::MergeHistory,
     serial::Serial,
     session::{BlockStatus, Session, Strategy},
     sharded::Sharded,
@@ -35,8 +37,10 @@ use crate::{
     overlay::{context::Context, outbox::Outbox, transmission::Transmission},
 };
 
-/// Work is repeated for this many heights above the full one, since each repeated share is checked again.
-const REPEATED_HEIGHT_COUNT: u64 = 3;
+/// Work is repeated only for the lowest heights above the full one, since each repeated share is checked again. They
+/// span `REPEATED_SPAN_MS`, so that a timeout at every height does not limit the block rate.
+const MIN_REPEATED_HEIGHT_COUNT: u64 = 3;
+const REPEATED_SPAN_MS: u64 = 1500;
 /// The most unknown blocks of one height for which a sender's messages are kept.
 const MAX_UNKNOWN_BLOCK_COUNT: usize = 2;
 
@@ -69,7 +73,7 @@ pub struct Threshold {
     verifier: Verifier,
     own_shares: BTreeMap<BlockId, OwnShare>,
     sessions: BTreeMap<BlockId, OpenSession>,
-    unanswered_heights: BTreeMap<ValidatorIndex, Height>,
+    history: MergeHistory,
     job: Option<Job>,
     is_worker_busy: bool,
     counters: Counters,
@@ -78,17 +82,20 @@ pub struct Threshold {
 fn get_status<'a>(
     id: BlockId,
     chain: &'a Chain,
-    unanswered_heights: &'a BTreeMap<ValidatorIndex, Height>,
+    history: &'a MergeHistory,
+    context: &Context,
 ) -> BlockStatus<'a> {
     let (statement, depth) = (id.to_statement(), id.height.distance_from(chain.get_full_height()));
     let preliminary = chain.get_certificate(&statement);
+    let repeated_count = (REPEATED_SPAN_MS / context.config.slots.interval_ms).max(MIN_REPEATED_HEIGHT_COUNT);
     BlockStatus {
         preliminary,
         view: chain.get_statement_view(&statement),
         is_known: chain.is_known(&statement),
         is_oldest: depth == 1,
-        allows_retry: preliminary.is_some() && depth <= REPEATED_HEIGHT_COUNT,
-        unanswered_heights,
+        allows_retry: preliminary.is_some() && depth <= repeated_count,
+        unanswered_heights: &history.unanswered_heights,
+        substitute_coordinator: history.get_substitute_coordinator(context),
     }
 }
 
@@ -100,7 +107,7 @@ impl Threshold {
             CombineMode::NaiveRetry => Box::new(Sharded(CheckMethod::NaiveRetry)),
             CombineMode::Serial => Box::new(Serial),
         };
-        let (own_shares, sessions, unanswered_heights, counters) = Default::default();
+        let (own_shares, sessions, history, counters) = Default::default();
         Self {
             config,
             strategy,
@@ -108,7 +115,7 @@ impl Threshold {
             verifier,
             own_shares,
             sessions,
-            unanswered_heights,
+            history,
             job: None,
             is_worker_busy: false,
             counters,
@@ -193,7 +200,7 @@ impl Threshold {
             self.strategy.send_share(
                 (id, share),
                 transmission,
-                get_status(id, chain, &self.unanswered_heights),
+                get_status(id, chain, &self.history, context),
                 context,
                 outbox,
             );
@@ -201,14 +208,10 @@ impl Threshold {
         }
     }
 
-    fn close_sessions(&mut self, chain: &Chain) {
+    fn close_sessions(&mut self, chain: &Chain, context: &Context) {
         for (id, mut open) in self.sessions.extract_if(.., |&id, _| !chain.needs_shares(id)) {
-            for (merger, has_answered) in open.session.take_answers() {
-                match has_answered {
-                    true => self.unanswered_heights.remove(&merger),
-                    false => self.unanswered_heights.insert(merger, id.height),
-                };
-            }
+            self.history.record_answers(id.height, open.session.take_answers());
+            self.history.record_requester(open.session.get_requester(), context);
         }
     }
 
@@ -219,11 +222,11 @@ impl Threshold {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<FullProof>> {
-        self.close_sessions(chain);
+        self.close_sessions(chain, context);
         self.send_own_shares(chain, context, outbox);
         for (&id, open) in &mut self.sessions {
             if let Some(proof) = open.session.poll(
-                get_status(id, chain, &self.unanswered_heights),
+                get_status(id, chain, &self.history, context),
                 &self.verifier,
                 context,
                 outbox,
@@ -234,7 +237,7 @@ impl Threshold {
         if !self.is_worker_busy {
             self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
                 let task = open.session.take_task(
-                    get_status(block_id, chain, &self.unanswered_heights),
+                    get_status(block_id, chain, &self.history, context),
                     context,
                     outbox,
                 )?;

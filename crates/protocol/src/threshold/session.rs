@@ -6,6 +6,7 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
 use tiercert_types::{Certificate, Height, ValidatorIndex, View};
 
+use super::history::Requester;
 use crate::{
     job::{Outcome, Task},
     keys::Verifier,
@@ -28,6 +29,8 @@ pub struct BlockStatus<'a> {
     pub allows_retry: bool,
     /// The mergers that sent no sum for the last block for which this validator asked them, with its height.
     pub unanswered_heights: &'a BTreeMap<ValidatorIndex, Height>,
+    /// The coordinator that merged the latest heights in place of the regular ones. It gets each report at once.
+    pub substitute_coordinator: Option<ValidatorIndex>,
 }
 
 pub trait Strategy: Send {
@@ -62,6 +65,10 @@ pub trait Session: Send {
     /// Returns the mergers that got a request, and whether each has sent a sum.
     fn take_answers(&mut self) -> BTreeMap<ValidatorIndex, bool> {
         BTreeMap::new()
+    }
+
+    fn get_requester(&self) -> Option<Requester> {
+        None
     }
 
     /// Returns the full certificate once it is complete.

@@ -17,6 +17,7 @@ use tiercert_types::ValidatorIndex;
 use super::{
     checker::Checker,
     coordinator::Coordinator,
+    history::Requester,
     merger::Merger,
     session::{BlockStatus, Session, Strategy},
 };
@@ -123,6 +124,10 @@ impl Session for ShardedSession {
 
     fn take_answers(&mut self) -> BTreeMap<ValidatorIndex, bool> {
         std::mem::take(&mut self.coordinator.answers)
+    }
+
+    fn get_requester(&self) -> Option<Requester> {
+        self.merger.get_requester()
     }
 
     fn poll(

@@ -1,8 +1,8 @@
 //! Role holders fail, leave or change, while every new connection takes its round trips.
 
 use rand::RngExt;
-use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Violation};
-use tiercert_types::{Level, development::Faults};
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
+use tiercert_types::{Level, State, development::Faults};
 
 use crate::{
     load::{Run, Sender},
@@ -134,4 +134,42 @@ fn f_silent_validators_of_a_large_set_cost_one_failover() {
 #[test]
 fn silent_transit_region_costs_one_failover() {
     check_silent_validators(3, 1700);
+}
+
+/// Blocks `links`, each from its first to its second processes. After 20 s, `quorum` must stay ready.
+fn check_partial_cut(mut config: Config, links: &[(&[ProcessId], &[ProcessId])], quorum: &[ProcessId]) {
+    config.parameters.global_merge = true;
+    run_trials(6, |trial| {
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..config.clone() })?;
+        for (senders, recipients) in links {
+            drop_traffic(&mut simulation, senders, recipients, &Traffic::ALL);
+        }
+        simulation.run_for(20 * SECOND)?;
+        let (start_us, mut unready_count) = (simulation.get_time_us(), 0);
+        for _ in 0..1000 {
+            simulation.run_for(100 * MILLISECOND)?;
+            unready_count +=
+                u64::from(quorum.iter().any(|&process| simulation.get_state(process) != Some(State::Ready)));
+        }
+        let rounds = measure_past_rounds(&mut simulation, quorum, Level::Full, start_us)?;
+        trial.record_figure("polls per 1,000 with an unready validator", unready_count, 0);
+        trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 3000);
+        simulation.finish()
+    });
+}
+
+/// The last region still reaches the regular coordinators, which never learn of t shares.
+#[test]
+fn global_merge_survives_a_partial_cut_of_the_coordinating_region() {
+    let regions = [vec![0; 4], vec![1; 3], vec![2; 3], vec![3; 3]].concat();
+    let delays_ms = [[0, 20, 80, 50], [20, 0, 100, 60], [80, 100, 0, 110], [50, 60, 110, 0]];
+    let config = Config { regions, delays_ms: delays_ms.map(Vec::from).into(), ..Config::new(13) };
+    let (first, middle) = (Vec::from_iter(0..4), Vec::from_iter(4..10));
+    check_partial_cut(config, &[(&first, &middle), (&middle, &first)], &Vec::from_iter(4..13));
+}
+
+#[test]
+fn global_merge_survives_two_blocked_directions_at_a_short_block_interval() {
+    let config = Config { regions: vec![1, 0, 1, 1], block_interval_ms: 100, ..Config::new(4) };
+    check_partial_cut(config, &[(&[1], &[2]), (&[3], &[1])], &[0, 2, 3]);
 }
