@@ -336,13 +336,20 @@ impl Agreement {
             return;
         }
         let (view, latest_us) = (chain.get_view(), context.get_deadline_us(context.timeouts.proposal_us));
-        let may_get_vote = proposals.iter_blocks(view).any(|block| {
-            !self.view_state.invalid_hashes.contains(&block.hash)
-                && timers.now.to_monotonic_us(self.config.slots.get_time_ms(block.header.slot)) <= latest_us
-        });
-        let is_rejected = (proposals.get_arrival(view) == Arrival::Complete && !may_get_vote)
-            || self.equivocation.is_proven(view);
-        if is_rejected || timers.poll(self.pacemaker.get_deadline_us(proposals, chain, context)) {
+        let blocks =
+            proposals.iter_blocks(view).filter(|block| !self.view_state.invalid_hashes.contains(&block.hash));
+        let first_slot = blocks.map(|block| block.header.slot).min();
+        let may_get_vote = first_slot
+            .is_some_and(|slot| timers.now.to_monotonic_us(self.config.slots.get_time_ms(slot)) <= latest_us);
+        let is_equivocated = self.equivocation.is_proven(view);
+        let is_rejected =
+            (proposals.get_arrival(view) == Arrival::Complete && !may_get_vote) || is_equivocated;
+        // The next proposer has no earlier slot to offer, so without a timeout the views would pass at network speed.
+        let is_earliest = first_slot.is_some_and(|slot| slot <= chain.get_latest().block.header.slot + 1);
+        if (is_rejected && !is_earliest)
+            || is_equivocated
+            || timers.poll(self.pacemaker.get_deadline_us(proposals, chain, context))
+        {
             self.pacemaker.record_skip(is_rejected, proposals, chain, context);
             self.dispatch(Event::Timeout(view), chain, log);
         }

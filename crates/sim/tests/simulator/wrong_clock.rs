@@ -1,6 +1,6 @@
 //! A proposer whose clock is wrong proposes by the cluster's time.
 
-use tiercert_sim::{Config, MILLISECOND, SECOND};
+use tiercert_sim::{Config, MILLISECOND, Property, SECOND};
 use tiercert_types::Level;
 
 use crate::support::*;
@@ -30,4 +30,36 @@ fn finality_resumes_after_all_clocks_are_set_back() -> TestResult {
     simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = -2_000_000);
     simulation.run_for(SECOND)?;
     simulation.wait_for_new_block(&[0], Level::Full, 4 * SECOND).map(drop)
+}
+
+/// No proposer can offer an earlier slot than the one after the last block's.
+#[test]
+fn views_last_for_their_timeout_while_the_chain_waits_for_its_next_slot() -> TestResult {
+    let mut simulation = start_cluster(Config { regions: vec![0; 4], ..Config::new(4) })?;
+    simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = -30_000_000);
+    let first_view = get_diagnostics(&simulation, 0).roles.view;
+    simulation.run_for(29 * SECOND)?;
+    let view_count = get_diagnostics(&simulation, 0).roles.view - first_view;
+    assert!(view_count <= 29, "{view_count} views in 29 s");
+    let height = simulation.get_height(0, Level::Full);
+    simulation
+        .wait_until("finality resumes", 4 * SECOND, |simulation| {
+            simulation.get_height(0, Level::Full) > height
+        })
+        .map(drop)
+}
+
+/// A known issue: `journal/bug-k10-halt-after-clock-correction.md`.
+#[test]
+#[should_panic(expected = "no block became final after the correction")]
+fn finality_resumes_after_all_clocks_were_one_hour_ahead() {
+    let mut simulation =
+        start_cluster(Config { only_property: Some(Property::P1), ..Config::new(5) }).unwrap();
+    for offset_us in [3_600_000_000, 0] {
+        simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = offset_us);
+        simulation.run_for(4 * SECOND).unwrap();
+    }
+    let block_count = simulation.get_chain().len();
+    simulation.run_for(45 * SECOND).unwrap();
+    assert!(simulation.get_chain().len() > block_count, "no block became final after the correction");
 }
