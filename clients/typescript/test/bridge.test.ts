@@ -69,6 +69,13 @@ test("a running bridge of release 0.3.0 keeps its state directory", async (conte
   await assert.rejects(runBridge("pay(1)"), /is another bridge using it/);
 });
 
+test("another writer's payout is neither repeated nor overwritten", async (context) => {
+  const { releasesPath, readReleases, runBridge } = createStateDirectory(context);
+  const append = `fs.appendFileSync(${JSON.stringify(releasesPath)}, ${JSON.stringify(formatLine(2, "bob"))})`;
+  await assert.rejects(runBridge(`[pay(1), ${append}, pay(2)]`), /is another bridge using it/);
+  assert.equal(readReleases(), formatLine(1) + formatLine(2, "bob"));
+});
+
 test("a failed sync is no payout", async (context) => {
   const { readReleases, runBridge } = createStateDirectory(context);
   const setup = `

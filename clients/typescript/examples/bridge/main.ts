@@ -9,6 +9,7 @@ import { normalizeHash } from "../../src/encoding.js";
 import { Client, type Genesis } from "../../src/index.js";
 import { BridgeState } from "./state.js";
 import { parseTransfer, signTransfer } from "./transfer.js";
+import { prepareUpgrade } from "./upgrade.js";
 
 const USAGE = `usage:
   keygen SECRET_FILE                               print the custodian's public key
@@ -29,17 +30,13 @@ async function readText(path: string, maxBytes: number): Promise<string> {
 async function runBridge(client: Client, chainId: string, custodianKey: string, directory: string) {
   const publicKey = hexToBytes(custodianKey);
   if (!ed25519.utils.isValidPublicKey(publicKey)) throw new Error("PUBLIC_KEY is not an Ed25519 public key");
+  await prepareUpgrade(client, directory);
   const state = await BridgeState.open(directory, {
     chainId: normalizeHash("chain_id", chainId),
     custodianKey: bytesToHex(publicKey),
   });
-  let checkpoint = state.readCheckpoint();
-  if (!state.isCheckpointBound() && checkpoint.fromHeight !== 1) {
-    // This throws if the checkpoint is of another chain. The nonces make the replay safe.
-    for await (const _ of client.followHeaders({ level: "saved", ...checkpoint })) break;
-    console.error("checkpoint.json names no key: reading the chain again from height 1");
-    checkpoint = { fromHeight: 1 };
-  }
+  // The nonces make a replay safe.
+  const checkpoint = state.isCheckpointBound() ? state.readCheckpoint() : { fromHeight: 1 };
   // Level saved, because a payout must not depend on a block that a crash could make unavailable.
   for await (const { value: block, endpoint } of client.followHeaders({
     level: "saved",

@@ -143,6 +143,9 @@ export class BridgeState {
   /** Returns false if the transfer's nonce has been released before. After an error, the process must exit. */
   releaseTransfer(transfer: Transfer, height: number): boolean {
     if (this.#nonces.has(transfer.nonce)) return false;
+    // The lock does not exclude release 0.3.0, or a host whose mount keeps its locks to itself.
+    if (fs.fstatSync(this.#releases).size !== this.#releasesBytes)
+      throw new Error("releases.jsonl has changed; is another bridge using it?");
     const line = Buffer.from(`${JSON.stringify({ ...transfer, height })}\n`);
     try {
       this.#writeAndSync(line, this.#releasesBytes);
@@ -175,7 +178,7 @@ export class BridgeState {
 
   writeCheckpoint(checkpoint: Checkpoint): void {
     const stored: StoredCheckpoint = { ...checkpoint, ...this.#identity, releasesBytes: this.#releasesBytes };
-    fs.writeFileSync(`${this.#checkpointPath}.new`, JSON.stringify(stored), { flush: true });
-    fs.renameSync(`${this.#checkpointPath}.new`, this.#checkpointPath);
+    fs.writeFileSync(`${this.#checkpointPath}.tmp`, JSON.stringify(stored), { flush: true });
+    fs.renameSync(`${this.#checkpointPath}.tmp`, this.#checkpointPath);
   }
 }

@@ -115,8 +115,14 @@ test("the bridge releases each transfer once across its crashes and its endpoint
   writeCheckpoint("00".repeat(32));
   await assert.rejects(runCommand("run", publicKey, directory), /has parent_hash/);
   writeCheckpoint(block_hash);
+  // The bridge of that release shows only by its writes, and must fail at the next one after the upgrade.
+  const timer = setInterval(() => appendFileSync(join(directory, "checkpoint.json"), " "), 100);
+  await assert
+    .rejects(runCommand("run", publicKey, directory), /another bridge/)
+    .finally(() => clearInterval(timer));
   bridge = startBridge();
   await bridge.waitForRelease(24);
+  assert.throws(() => writeFileSync(join(directory, "checkpoint.json.new"), ""), /EISDIR/);
 
   const releases = readFileSync(releasesPath, "utf8")
     .trimEnd()
