@@ -44,7 +44,7 @@ pub fn change_address(
 ) -> Result<AddressChange> {
     let (mut config, mut genesis) = read_config_and_genesis(config_path)?;
     check_range("index", index as usize, 0..=genesis.validators.len() - 1).map_err(Error::Invalid)?;
-    let old_address = std::mem::replace(&mut genesis.validators[index as usize].address, address.to_owned());
+    let old_address = genesis.validators[index as usize].replace_address(address);
     check_genesis(&genesis).map_err(Error::Invalid)?;
     let is_own = index == config.index;
     if is_own {

@@ -44,6 +44,7 @@ pub fn create_genesis(
         proof_of_possession: Some(entry.proof_of_possession),
         transport_key: Some(entry.transport_key),
         share_keys: Vec::new(),
+        initial_host: None,
     });
     let mut genesis = Genesis {
         version: Genesis::VERSION,

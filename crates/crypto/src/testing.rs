@@ -46,6 +46,7 @@ impl TestChain {
             proof_of_possession: Some(vote_secrets[index].prove_possession()),
             transport_key: Some(transport_secrets[index].get_public_key()),
             share_keys,
+            initial_host: None,
         };
         let threshold = get_threshold(validator_count);
         let genesis = Genesis {

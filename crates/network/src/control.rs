@@ -1,7 +1,9 @@
 //! The frames that the transport sends for itself. Each has one of the highest lengths as its header.
 
+use std::collections::HashMap;
+
 use bytes::{Buf, BufMut};
-use tiercert_types::Parameters;
+use tiercert_types::{Genesis, Hash};
 
 const KEEP_OPEN_HEADER: u32 = u32::MAX;
 const ALLOW_CLOSE_HEADER: u32 = u32::MAX - 1;
@@ -11,7 +13,7 @@ const PONG_HEADER: u32 = u32::MAX - 4;
 const PROBE_HEADER: u32 = u32::MAX - 5;
 const PROBE_REPLY_HEADER: u32 = u32::MAX - 6;
 pub const MIN_CONTROL_HEADER: u32 = PROBE_REPLY_HEADER;
-const PARAMETER_COUNT: usize = 7;
+const PARAMETER_COUNT: usize = 8;
 
 /// The first frame of each side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +24,18 @@ pub struct Hello {
     pub parameters: [u64; PARAMETER_COUNT],
 }
 
-pub fn list_parameters(parameters: &Parameters) -> [(&'static str, u64); PARAMETER_COUNT] {
+/// Covers which validators share a host, and not the names of the hosts.
+fn compute_host_digest(genesis: &Genesis) -> u64 {
+    let (mut first_indices, mut bytes) = (HashMap::new(), Vec::new());
+    for validator in &genesis.validators {
+        bytes.put_u32(*first_indices.entry(validator.get_initial_host()).or_insert(validator.index));
+    }
+    Hash::compute(&[&bytes]).0.as_slice().get_u64()
+}
+
+/// The settings on which validators must agree, and that the chain id does not cover.
+pub fn list_parameters(genesis: &Genesis) -> [(&'static str, u64); PARAMETER_COUNT] {
+    let parameters = &genesis.parameters;
     [
         ("combine_mode", parameters.combine_mode as u64),
         ("max_block_bytes", parameters.max_block_bytes as u64),
@@ -31,6 +44,7 @@ pub fn list_parameters(parameters: &Parameters) -> [(&'static str, u64); PARAMET
         ("stripe_bytes", parameters.stripe_bytes as u64),
         ("global_merge", parameters.global_merge.into()),
         ("max_delay_ms", parameters.max_delay_ms),
+        ("the digest of the initial hosts", compute_host_digest(genesis)),
     ]
 }
 
@@ -97,7 +111,7 @@ mod tests {
 
     #[test]
     fn each_frame_decodes_only_when_it_is_complete() {
-        let hello = Control::Hello(Hello { instance_id: 9, parameters: [1, 2, 3, 4, 5, 6, u64::MAX] });
+        let hello = Control::Hello(Hello { instance_id: 9, parameters: [1, 2, 3, 4, 5, 6, 7, u64::MAX] });
         for frame in [
             Control::KeepOpen(true),
             Control::KeepOpen(false),

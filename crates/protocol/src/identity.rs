@@ -45,10 +45,10 @@ impl From<&Genesis> for ChainIdentity {
 
 impl From<&Genesis> for ValidatorSet {
     fn from(genesis: &Genesis) -> Self {
-        let members = genesis
-            .validators
-            .iter()
-            .map(|validator| Member { region: validator.region.clone(), host: validator.get_host().into() });
+        let members = genesis.validators.iter().map(|validator| Member {
+            region: validator.region.clone(),
+            host: validator.get_initial_host().into(),
+        });
         Self {
             epoch: EPOCH,
             members: members.collect(),

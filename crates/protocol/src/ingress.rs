@@ -79,6 +79,7 @@ impl Ingress<'_> {
                 self.budget.charge_work(account, sender, cost_us, now_us);
             }
             require(self.is_well_formed(sender, &message), Invalid)?;
+            require(self.matches_shards(sender, &message), Unneeded)?;
             if is_large && self.has_all_stripes(&message) {
                 self.budget.charge_work(Account::Unneeded, sender, cost_us, now_us);
             }
@@ -114,28 +115,13 @@ impl Ingress<'_> {
     fn is_well_formed(&self, sender: ValidatorIndex, message: &Message) -> bool {
         let Config { validator_count, threshold, share_width, topology, .. } = self.config;
         let is_set = |bitmap: &Bitmap| bitmap.is_valid_for(*validator_count);
-        let is_in_shard_of = |member: ValidatorIndex, other: ValidatorIndex| {
-            member.as_usize() < *validator_count && topology.get_shard(member) == topology.get_shard(other)
-        };
-        let is_in_one_shard =
-            |bitmap: &Bitmap, other| bitmap.iter_validators().all(|member| is_in_shard_of(member, other));
         match message {
-            Message::Vote { is_direct: false, .. } | Message::Nonce { hop: Hop::Shard, .. } => {
-                self.config.is_shard_member(sender)
-            }
             Message::NoncePath(path) => path.is_well_formed(),
             Message::Votes(Certificate { aggregate: Aggregate { signers, .. }, .. }) => {
                 signers.iter_validators().next().filter(|_| is_set(signers)).is_some_and(|first| {
                     let origin = topology.get_region(first);
-                    match topology.get_region(sender) == self.config.region {
-                        true => is_in_one_shard(signers, sender),
-                        false => {
-                            origin != self.config.region
-                                && signers
-                                    .iter_validators()
-                                    .all(|signer| topology.get_region(signer) == origin)
-                        }
-                    }
+                    (origin == self.config.region) == self.config.is_region_member(sender)
+                        && signers.iter_validators().all(|signer| topology.get_region(signer) == origin)
                 })
             }
             Message::Activity(votes) => {
@@ -143,10 +129,9 @@ impl Ingress<'_> {
             }
             Message::ProbeReply { delays_us, .. } => delays_us.len() == topology.region_count,
             Message::Share { share, .. } => share.0.len() == *share_width,
-            Message::CheckedShares { shares, route, .. } => shares.iter().all(|(owner, share)| {
-                let member = if *route == ShareRoute::Relayed { shares[0].0 } else { sender };
-                is_in_shard_of(*owner, member) && share.0.len() == *share_width
-            }),
+            Message::CheckedShares { shares, .. } => shares
+                .iter()
+                .all(|(owner, share)| owner.as_usize() < *validator_count && share.0.len() == *share_width),
             Message::HeldShares { owners, .. } => is_set(owners),
             Message::MergeRequest { request, .. } => {
                 is_set(&request.contributors)
@@ -154,11 +139,8 @@ impl Ingress<'_> {
                     && request.part.is_subset(&request.contributors)
                     && !request.part.is_empty()
             }
-            Message::Transactions { transactions, hop, .. } => {
-                (*hop != Hop::Shard || self.config.is_shard_member(sender))
-                    && transactions
-                        .iter()
-                        .all(|(_, transaction)| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
+            Message::Transactions { transactions, .. } => {
+                transactions.iter().all(|(_, transaction)| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
             }
             Message::Stripes { proposal, stripes, announced, .. } => {
                 proposal.header.get_proposer().as_usize() < *validator_count
@@ -182,6 +164,25 @@ impl Ingress<'_> {
             Message::Survey { step, certificates } => {
                 certificates.len() <= 3 && step.is_well_formed(*validator_count)
             }
+            _ => true,
+        }
+    }
+
+    /// Whether the well-formed `message` fits this validator's shards. A correct peer whose genesis has other hosts
+    /// or another `shard_size` has other shards.
+    fn matches_shards(&self, sender: ValidatorIndex, message: &Message) -> bool {
+        let topology = &self.config.topology;
+        let is_in_shard_of = |member, other| topology.get_shard(member) == topology.get_shard(other);
+        match message {
+            Message::Vote { is_direct: false, .. }
+            | Message::Nonce { hop: Hop::Shard, .. }
+            | Message::Transactions { hop: Hop::Shard, .. } => self.config.is_shard_member(sender),
+            Message::Votes(votes) if self.config.is_region_member(sender) => {
+                votes.aggregate.signers.iter_validators().all(|signer| is_in_shard_of(signer, sender))
+            }
+            Message::CheckedShares { shares, route, .. } => shares.iter().all(|(owner, _)| {
+                is_in_shard_of(*owner, if *route == ShareRoute::Relayed { shares[0].0 } else { sender })
+            }),
             _ => true,
         }
     }

@@ -169,6 +169,7 @@ fn build_keyless_genesis(config: &Config) -> Genesis {
         proof_of_possession: None,
         transport_key: None,
         share_keys: Vec::new(),
+        initial_host: None,
     };
     Genesis {
         version: Genesis::VERSION,

@@ -10,8 +10,8 @@ use rand::RngExt;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Validator};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, ClientId, FinalBlock, Genesis, Hash, Height, Level, Parameters, Record,
-    Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
+    Aggregate, Bitmap, Block, ClientId, FinalBlock, Genesis, GenesisValidator, Hash, Height, Level,
+    Parameters, Record, Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
 };
 
 use crate::{
@@ -125,6 +125,11 @@ impl Simulation {
         let max_block_bytes = &mut self.checker.memory_budget.max_block_bytes;
         *max_block_bytes = parameters.max_block_bytes.max(*max_block_bytes);
         Arc::make_mut(&mut self.genesis).parameters = parameters;
+    }
+
+    /// The entry of validator `index` in the genesis that later starts read.
+    pub fn get_genesis_entry_mut(&mut self, index: ValidatorIndex) -> &mut GenesisValidator {
+        &mut Arc::make_mut(&mut self.genesis).validators[index]
     }
 
     /// Stops `process`, and adds `record` to its synced log.

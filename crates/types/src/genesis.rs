@@ -51,12 +51,28 @@ pub struct GenesisValidator {
     /// The public key of each of the `share_width` points of the validator's share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub share_keys: Vec<PublicKey>,
+    /// The host that `address` had before the validator moved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_host: Option<String>,
 }
 
 impl GenesisValidator {
     /// The address without its port.
     pub fn get_host(&self) -> &str {
         self.address.rsplit_once(':').map_or("", |(host, _)| host)
+    }
+
+    /// The host by which shards, cells and roles are arranged. All validators must agree on it.
+    pub fn get_initial_host(&self) -> &str {
+        self.initial_host.as_deref().unwrap_or(self.get_host())
+    }
+
+    /// Returns the previous address. Operators apply a move at different times, so it keeps the initial host.
+    pub fn replace_address(&mut self, address: &str) -> String {
+        let initial_host = self.get_initial_host().to_owned();
+        let previous_address = std::mem::replace(&mut self.address, address.to_owned());
+        self.initial_host = (initial_host != self.get_host()).then_some(initial_host);
+        previous_address
     }
 }
 

@@ -69,3 +69,14 @@ fn files_that_root_replaces_keep_their_owner() {
     change_address(&config_path, 2, "new:1", None).unwrap();
     assert_eq!(paths.map(|path| path.metadata().unwrap().uid()), [SERVICE_USER; 2]);
 }
+
+#[test]
+fn a_moved_validator_keeps_its_initial_host() {
+    let (_ceremony, config_path) = initialize_one();
+    for (address, expected) in [("first:1", Some("host-2")), ("second:1", Some("host-2")), ("host-2:1", None)]
+    {
+        change_address(&config_path, 2, address, None).unwrap();
+        let genesis = load_validator(&config_path).unwrap().genesis;
+        assert_eq!(genesis.validators[2].initial_host.as_deref(), expected);
+    }
+}

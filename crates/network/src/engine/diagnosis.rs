@@ -109,7 +109,7 @@ impl Engine {
         let has_other_parameters = hello.parameters != self.hello.parameters;
         self.connections[id].instance.has_other_parameters = has_other_parameters;
         if has_other_parameters && self.warnings.acquire_permit(Warning::OtherParameters) {
-            let pairs = list_parameters(&self.genesis.parameters).into_iter().zip(hello.parameters);
+            let pairs = list_parameters(&self.genesis).into_iter().zip(hello.parameters);
             let differences: Vec<_> = pairs
                 .filter(|((_, own), other)| own != other)
                 .map(|((name, own), other)| format!("{name} is {other} there and {own} here"))

@@ -243,7 +243,7 @@ impl Engine {
             .validators
             .iter()
             .map(|validator| Peer { is_cross_region: validator.region != *region, ..Peer::default() });
-        let parameters = list_parameters(&genesis.parameters).map(|(_, value)| value);
+        let parameters = list_parameters(&genesis).map(|(_, value)| value);
         let instance_id = rand::random();
         let mut engine = Self {
             index,

@@ -67,6 +67,25 @@ async fn other_parameters_are_logged_by_name_and_do_not_stop_delivery() {
 }
 
 #[tokio::test]
+async fn other_initial_hosts_are_logged_and_a_moved_validator_is_not() {
+    let (log, mut cluster) = (Log::capture(), Cluster::new(4));
+    cluster.start_node(0);
+    cluster.start_node_with(1, |config| {
+        Arc::make_mut(&mut config.genesis).validators[3].replace_address("127.0.0.9:1");
+    });
+    cluster.start_node_with(2, |config| {
+        Arc::make_mut(&mut config.genesis).validators[3].address = "127.0.0.9:1".into();
+    });
+    cluster.send_control(1, 0, "moved");
+    cluster.wait_for_messages(0, 1).await;
+    assert_eq!(log.count_lines(""), 0);
+    cluster.send_control(2, 0, "edited");
+    cluster.wait_for_messages(0, 2).await;
+    assert_eq!(log.count_lines("validator 2 has other `parameters`"), 1);
+    assert!(log.count_lines("the digest of the initial hosts is") > 0);
+}
+
+#[tokio::test]
 async fn one_key_in_two_processes_is_reported_until_one_stops() {
     for (twin, other) in [(0, 1), (1, 0)] {
         let (log, mut cluster) = (Log::capture(), Cluster::start_all(2));

@@ -75,6 +75,7 @@ impl Cluster {
             proof_of_possession: None,
             transport_key: Some(derive_key(index)),
             share_keys: Vec::new(),
+            initial_host: None,
         });
         let genesis = Genesis {
             version: Genesis::VERSION,

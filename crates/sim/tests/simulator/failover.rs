@@ -173,3 +173,33 @@ fn global_merge_survives_two_blocked_directions_at_a_short_block_interval() {
     let config = Config { regions: vec![1, 0, 1, 1], block_interval_ms: 100, ..Config::new(4) };
     check_partial_cut(config, &[(&[1], &[2]), (&[3], &[1])], &[0, 2, 3]);
 }
+
+fn start_on_two_hosts() -> Result<Simulation, Violation> {
+    start_cluster(Config { regions: vec![0; 40], ..Config::new(40) }.with_hosts(2, 32))
+}
+
+/// Without `initial_host`, the restarted validators have other shards. `finish` checks the blame.
+#[test]
+fn address_that_is_edited_by_hand_blames_nobody() -> TestResult {
+    let mut simulation = start_on_two_hosts()?;
+    simulation.get_genesis_entry_mut(to_index(0)).address = "moved:1".into();
+    restart_processes(&mut simulation, &Vec::from_iter(0..13));
+    simulation.run_for(10 * SECOND)?;
+    simulation.finish()
+}
+
+/// 13 operators have applied the move, 13 are stopped, and 14 still have the old address.
+#[test]
+fn address_change_with_f_validators_stopped_blames_nobody_and_keeps_finality() -> TestResult {
+    let mut simulation = start_on_two_hosts()?;
+    let (moved, stopped) = (Vec::from_iter(0..13), Vec::from_iter(13..26));
+    let running = list_others(&simulation, &stopped);
+    simulation.get_genesis_entry_mut(to_index(0)).replace_address("moved:1");
+    restart_processes(&mut simulation, &moved);
+    wait_until_ready(&mut simulation, &running, 10 * SECOND)?;
+    simulation.run_for(3 * SECOND)?;
+    stopped.iter().for_each(|&process| simulation.crash(process));
+    let rounds = measure_rounds(&mut simulation, &running, 20 * SECOND)?;
+    assert!(rounds.max_latency_ms < 3000, "{rounds:?}");
+    simulation.finish()
+}
