@@ -263,7 +263,7 @@ mod tests {
     #[test]
     fn frame_counts_do_not_depend_on_the_read_size() {
         let mut bytes = HTTP2_PREFACE.to_vec();
-        for (kind, length) in [(1, 3), (0, 0), (0, 40), (1, 5), (9, 7)] {
+        for (kind, length) in [(4, 0), (8, 4), (1, 3), (0, 0), (0, 40), (1, 5), (9, 7)] {
             bytes.extend([0, 0, length, kind, 0, 0, 0, 0, 1]);
             bytes.extend(vec![1; length.into()]);
         }

@@ -33,7 +33,7 @@ async fn exchange_frames(validator: &Validator, stream_count: u32, frames: &[Fra
             reader.read_exact(&mut header).await?;
             let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
             reader.read_exact(&mut payload).await?;
-            assert_ne!(header[3], GOAWAY, "{:?}", Bytes::from(payload));
+            assert_ne!(header[3], GOAWAY, "the server closed the connection: {:?}", Bytes::from(payload));
             reply_count += u32::from(header[3] == expected_kind);
         }
         Ok(())
@@ -134,4 +134,13 @@ async fn a_connection_whose_socket_is_always_full_is_not_charged_for_its_past() 
         }
     }
     assert_eq!(validator.get_metric(EVICTIONS).await, Some(0.0));
+}
+
+/// The HTTP/2 library takes an invalid field for an error of the connection's header compression.
+#[tokio::test]
+#[should_panic(expected = "the server closed the connection")]
+async fn an_invalid_byte_in_a_header_resets_only_its_stream() {
+    let mut request = build_headers("GET", "/v1/status", 0, END_STREAM);
+    request.2.extend(b"\x00\x01x\x01\x01");
+    exchange_frames(&Validator::start(), 2, &[request], RST_STREAM).await;
 }

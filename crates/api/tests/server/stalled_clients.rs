@@ -1,17 +1,19 @@
 //! Clients that stop reading or sending take nothing from the others, and memory stays within its limits.
 
+use std::{convert::Infallible, time::Duration};
+
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{join_all, select_all},
-    stream,
-};
+use futures::{future::join_all, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{body::Frame, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use tiercert_api::Limits;
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
     client::{
@@ -25,6 +27,8 @@ const REQUEST_BYTES: &str = "tiercert_http_request_bytes";
 const RESPONSE_BYTES: &str = "tiercert_http_response_bytes";
 /// The requests in progress that a server without streams and waits allows.
 const MAX_SHORT_REQUESTS: usize = 4096;
+/// A little more than the time after which a transfer counts as stalled.
+const STALL_DURATION: Duration = Duration::from_millis(1100);
 
 /// No timeout frees anything during a test.
 fn build_limits() -> Limits {
@@ -137,9 +141,12 @@ async fn stalled_readers_are_reset_for_others_at_the_limit_of_requests() {
     let responses =
         join_all((0..MAX_SHORT_REQUESTS).map(|_| sender.send_request(build_get("/v1/status")))).await;
     assert!(responses.iter().all(|response| response.as_ref().unwrap().status() == 200));
+    sleep(STALL_DURATION).await;
     assert_eq!(validator.get("/v1/status").await.status, 200);
-    let bodies = responses.into_iter().map(|response| response.unwrap().into_body().collect().boxed());
-    assert!(timeout(TEST_TIMEOUT, select_all(bodies)).await.unwrap().0.is_err());
+    for response in responses {
+        assert!(timeout(TEST_TIMEOUT, response.unwrap().into_body().collect()).await.unwrap().is_err());
+    }
+    assert_eq!(sender.send_request(build_get("/v1/status")).await.unwrap().status(), 200);
 }
 
 #[tokio::test]
@@ -149,16 +156,17 @@ async fn stalled_uploads_are_reset_for_others_at_the_limit_of_requests() {
     let (mut sender, connection) = http2::handshake(TokioExecutor::new(), socket).await.unwrap();
     tokio::spawn(connection);
     let build_upload = || {
-        let body = StreamBody::new(stream::pending::<std::io::Result<Frame<Bytes>>>());
-        build_submission("", &"").map(|_| body)
+        let body = StreamBody::new(stream::pending::<Result<Frame<Bytes>, Infallible>>());
+        build_submission("", &"").map(|_| BodyExt::boxed(body))
     };
-    let mut uploads =
-        select_all((0..MAX_SHORT_REQUESTS).map(|_| sender.send_request(build_upload()).boxed()));
-    wait_until("the eviction", async || {
-        assert_eq!(validator.get("/v1/status").await.status, 200);
-        (&mut uploads).now_or_never().is_some_and(|(response, ..)| response.is_err())
-    })
-    .await;
+    let build_status = || build_get("/v1/status").map(BodyExt::boxed);
+    let uploads: Vec<_> = (1..MAX_SHORT_REQUESTS).map(|_| sender.send_request(build_upload())).collect();
+    // The answer shows that the uploads have arrived. The next one takes the last request of the limit.
+    Reply::read(sender.send_request(build_status()).await.unwrap()).await;
+    let _last_upload = sender.send_request(build_upload());
+    sleep(STALL_DURATION).await;
+    assert_eq!(sender.send_request(build_status()).await.unwrap().status(), 200);
+    assert!(timeout(TEST_TIMEOUT, join_all(uploads)).await.unwrap().iter().all(Result::is_err));
 }
 
 #[tokio::test]
