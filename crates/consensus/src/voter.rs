@@ -57,8 +57,7 @@ pub enum Event {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Append the records, sync the log, and answer with [`Event::Synced`]. [`Record::StateLost`] revokes the earlier
-    /// permits for which [`can_conflict`] holds.
+    /// Append the records, sync the log, and answer with [`Event::Synced`].
     Persist(Vec<Record>),
     Propose(ProposalPermit),
     SignVote(VotePermit),
@@ -82,8 +81,8 @@ pub struct Voter {
     /// would erase the evidence that a slower peer still brings.
     horizon: (View, Height),
     unsynced: VecDeque<Unsynced>,
-    /// How many entries at the front of `unsynced` precede the discovery that the log is old.
-    revoked_count: usize,
+    /// Once the log is found old: how many entries at the front of `unsynced` precede that discovery.
+    revoked_count: Option<usize>,
     proposed_view: View,
     /// A bound on the store votes that the log accounts for.
     stored_height: Height,
@@ -104,7 +103,7 @@ impl Voter {
             votes: log.votes.clone(),
             horizon: (tree.get_root().header.get_view(), tree.get_root_height()),
             unsynced: VecDeque::new(),
-            revoked_count: 0,
+            revoked_count: None,
             proposed_view: View::ZERO,
             stored_height: log.get_tip_height(),
             floor_height: bound_height(log.floor, &tree.get_root().header),
@@ -124,6 +123,12 @@ impl Voter {
 
     pub fn get_recovery(&self) -> &Recovery {
         &self.recovery
+    }
+
+    /// Whether the log has been found old since the start, which happens at most once. That revokes the earlier permits
+    /// for which [`can_conflict`] holds.
+    pub fn has_revoked_permits(&self) -> bool {
+        self.revoked_count.is_some()
     }
 
     pub fn handle(&mut self, event: Event, tree: &mut BlockTree) -> Vec<Action> {
@@ -255,8 +260,8 @@ impl Voter {
     }
 
     fn release(&mut self, tree: &BlockTree) -> Vec<Action> {
-        let is_revoked = self.revoked_count > 0;
-        self.revoked_count -= usize::from(is_revoked);
+        let is_revoked = self.revoked_count > Some(0);
+        self.revoked_count = self.revoked_count.map(|count| count.saturating_sub(1));
         match self.unsynced.pop_front() {
             // The log that allowed it was found old during its sync.
             Some(Unsynced::Vote(statement)) if is_revoked && can_conflict(&statement, tree) => {}
@@ -338,7 +343,7 @@ impl Voter {
 
     fn record_loss(&mut self) -> Action {
         self.recovery.mark_log_lost();
-        self.revoked_count = self.unsynced.len();
+        self.revoked_count = Some(self.unsynced.len());
         self.persist(vec![Record::StateLost], Unsynced::Loss)
     }
 }

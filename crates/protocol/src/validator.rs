@@ -64,6 +64,7 @@ pub struct Validator {
     health: Health,
     traces: Traces,
     handover: Option<Handover>,
+    has_revoked_votes: bool,
     deadline_us: u64,
     /// `deadline_us`, while the driver waits for it.
     awaited_at_us: Option<u64>,
@@ -121,6 +122,7 @@ impl Validator {
             awaited_at_us: None,
             settled_at: None,
             handover: None,
+            has_revoked_votes: false,
             sync_started_at_us: None,
             max_backlog: 0,
             outbox: Outbox::new(config.clone(), now),
@@ -421,6 +423,12 @@ impl Validator {
                 }
                 Permit::Share(permit) => self.threshold.cast_share(permit),
             }
+        }
+        if self.agreement.get_voter().has_revoked_permits()
+            && !std::mem::replace(&mut self.has_revoked_votes, true)
+        {
+            overlay.revoke_votes(chain);
+            self.threshold.revoke_shares(chain);
         }
     }
 

@@ -37,7 +37,16 @@ impl Origin {
         Ok(match self {
             // The backup of the keys of an earlier release holds such a log.
             Self::Unknown => *state == DurableState::default(),
-            Self::File(identity) => identity.differs_from(FileIdentity::read(file)?),
+            Self::File(identity) => {
+                let actual = FileIdentity::read(file)?;
+                if actual.birth_time_ns.is_none() && actual.generation.is_none() {
+                    tracing::warn!(
+                        "{} has no birth time or generation number, so only `mark-restored` reliably tells it from a backup",
+                        file.path.display()
+                    );
+                }
+                identity.differs_from(actual)
+            }
             Self::Copy | Self::Restored => true,
         })
     }

@@ -93,11 +93,15 @@ fn node_refuses_a_data_directory_of_another_chain_validator_or_format() {
     }
     // Every format version begins a segment with the magic and its little-endian number.
     let newer_segment = [&b"tiercert"[..], &99_u32.to_le_bytes(), &[0; 500]].concat().repeat(2);
-    let segment_path = workspace.get_path("2/data/first.log");
-    assert!(segment_path.exists());
-    fs::write(&segment_path, &newer_segment).unwrap();
-    workspace.spawn("node --config 2/config.toml").assert_exit(2, "newer format version 99");
-    assert_eq!(fs::read(segment_path).unwrap(), newer_segment);
+    let [first_path, active_path] =
+        ["first", "active"].map(|name| workspace.get_path(&format!("2/data/{name}.log")));
+    assert!(first_path.exists());
+    for segment_path in [first_path, active_path] {
+        fs::write(&segment_path, &newer_segment).unwrap();
+        workspace.spawn("node --config 2/config.toml").assert_exit(2, "newer format version 99");
+        assert_eq!(fs::read(&segment_path).unwrap(), newer_segment);
+        fs::remove_file(segment_path).unwrap();
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use tiercert_config::{
     InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current, mark_log_restored,
     read_genesis,
 };
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{DurableState, ValidatorIndex};
 
 use crate::{Ceremony, assert_refused, edit_json, edit_text};
 
@@ -17,16 +17,15 @@ pub fn initialize_one() -> (Ceremony, PathBuf) {
     (ceremony, config_path)
 }
 
-/// Whether the log is lost or a copy.
-fn is_log_lost(config_path: &std::path::Path) -> bool {
+fn read_log_state(config_path: &std::path::Path) -> DurableState {
     let setup = load_validator(config_path).unwrap();
-    let (.., state) = tiercert_storage::open(
-        &setup.config.data_dir,
-        setup.genesis.chain_id,
-        ValidatorIndex(setup.config.index),
-    )
-    .unwrap();
-    state.is_lost || state.is_copy
+    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, ValidatorIndex(setup.config.index))
+        .unwrap()
+        .2
+}
+
+fn is_log_lost(config_path: &std::path::Path) -> bool {
+    read_log_state(config_path).is_lost
 }
 
 #[test]
@@ -38,7 +37,7 @@ fn an_initialized_directory_is_self_contained_and_has_safe_defaults() {
     let config = load_validator(&config_path).unwrap().config;
     assert_eq!((config.index, config.listen_address.to_string().as_str()), (1, "[::]:9000"));
     assert!(config.api.address.ip().is_loopback());
-    assert!(!is_log_lost(&config_path));
+    assert_eq!(read_log_state(&config_path), DurableState::default());
     assert!(fs::read_to_string(config_path).unwrap().contains("\n# max_connections = "));
 }
 
@@ -83,7 +82,7 @@ fn init_completes_a_run_that_was_killed_after_it_wrote_the_first_log() {
         fs::remove_file(ceremony.get_path(name)).unwrap();
     }
     assert!(initialize_validator(&ceremony.get_init_options(1)).unwrap().is_first_log_written);
-    assert!(!is_log_lost(&config_path));
+    assert_eq!(read_log_state(&config_path), DurableState::default());
 }
 
 #[test]
@@ -93,9 +92,9 @@ fn a_copied_first_log_is_marked_current_only_for_a_validator_that_never_started(
     fs::copy(&path, &copy_path).unwrap();
     fs::rename(copy_path, path).unwrap();
     assert_refused(mark_log_current(&config_path, false, false), "--never-started");
-    assert!(is_log_lost(&config_path));
+    assert!(read_log_state(&config_path).is_copy);
     mark_log_current(&config_path, true, false).unwrap();
-    assert!(!is_log_lost(&config_path));
+    assert_eq!(read_log_state(&config_path), DurableState::default());
 }
 
 #[test]
@@ -106,9 +105,9 @@ fn a_log_that_is_marked_restored_is_marked_current_only_on_request_also_after_a_
     fs::copy(&path, &copy_path).unwrap();
     fs::rename(copy_path, path).unwrap();
     assert_refused(mark_log_current(&config_path, true, false), "--undo-mark-restored");
-    assert!(is_log_lost(&config_path));
+    assert!(read_log_state(&config_path).is_copy);
     mark_log_current(&config_path, true, true).unwrap();
-    assert!(!is_log_lost(&config_path));
+    assert_eq!(read_log_state(&config_path), DurableState::default());
 }
 
 #[test]

@@ -103,6 +103,10 @@ impl Aggregation {
         }
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&Statement) -> bool) {
+        self.tallies.retain(|statement, _| is_kept(statement));
+    }
+
     /// Stops as soon as there is something to send. Returns a certificate if one was formed.
     pub fn poll(
         &mut self,

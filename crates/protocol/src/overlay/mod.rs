@@ -29,7 +29,7 @@ pub mod transmission;
 
 use std::sync::Arc;
 
-use tiercert_consensus::{Verified, VotePermit};
+use tiercert_consensus::{Verified, VotePermit, can_conflict};
 use tiercert_crypto::Claim;
 use tiercert_types::{
     Certificate, Header, Signature, Statement, ValidatorIndex,
@@ -85,6 +85,13 @@ impl Overlay {
         if context.get_current_roles().get_aggregator_rank(self.config.index).is_some() {
             self.activity.observe_own_vote(&permit.get_statement(), context);
         }
+    }
+
+    /// Discards this validator's votes that can conflict, and every sum that may contain one.
+    pub fn revoke_votes(&mut self, chain: &Chain) {
+        let is_kept = |statement: &Statement| !can_conflict(statement, chain.get_tree());
+        self.own_votes.retain(is_kept);
+        self.aggregation.retain(is_kept);
     }
 
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {

@@ -68,6 +68,10 @@ impl OwnVotes {
         }
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&Statement) -> bool) {
+        self.votes.retain(|statement, _| is_kept(statement));
+    }
+
     /// The time since the vote for `statement` was sent, unless it had to bypass the overlay.
     pub fn get_elapsed_us(&self, statement: &Statement, context: &Context) -> Option<u64> {
         self.votes

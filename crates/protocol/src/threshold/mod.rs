@@ -130,6 +130,13 @@ impl Threshold {
         });
     }
 
+    /// Discards all shares of blocks that are not known to be final. No merge of those has begun.
+    pub fn revoke_shares(&mut self, chain: &Chain) {
+        let is_final = |id: &BlockId| chain.get_final_hash(id.height) == Some(id.block_hash);
+        self.own_shares.retain(|id, _| is_final(id));
+        self.sessions.retain(|id, _| is_final(id));
+    }
+
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
         if let Some(block_id) = BlockId::from_statement(&statement)
             && let Some(share) = self.own_shares.get(&block_id).and_then(|own| own.share.clone())

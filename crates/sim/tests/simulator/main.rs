@@ -17,6 +17,7 @@ mod history_peers;
 mod hostile_input;
 mod hosts;
 mod load;
+mod lost_logs;
 mod nonces;
 mod outages;
 mod overlay;

@@ -1,0 +1,69 @@
+//! What a validator sends once its log is lost, and what too many lost logs cost.
+
+use tiercert_protocol::{Message, RecoveryResponse};
+use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND};
+use tiercert_types::{Bitmap, Certificate, Hash, Level, Statement, View, VoteLogState};
+
+use crate::support::*;
+
+/// Validator 0 repeats its logged skip vote after a restart, until a late answer shows a vote that its log lacks.
+/// Alone in its region, it sends that vote as the sum of its shard.
+#[test]
+fn log_that_is_found_old_repeats_no_vote() -> TestResult {
+    [vec![0; 4], vec![0, 1, 1, 2]].into_iter().try_for_each(check_revocation)
+}
+
+fn check_revocation(regions: Vec<usize>) -> TestResult {
+    let config = Config { regions, reports_reachability: false, ..Config::new(4) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(200 * MILLISECOND)?;
+    (1..4).for_each(|process| simulation.crash(process));
+    simulation.run_for(10 * SECOND)?;
+    let view = View(get_diagnostics(&simulation, 0).roles.view);
+    let messages = record_messages(&mut simulation, |_, message| Some(message.clone()));
+    let is_skip = |message: &Message| {
+        matches!(
+            message,
+            Message::Vote { statement: Statement::Skip { .. }, .. }
+                | Message::Votes(Certificate { statement: Statement::Skip { .. }, .. })
+        )
+    };
+    restart_processes(&mut simulation, &[0]);
+    simulation.start(1);
+    simulation.run_for(30 * SECOND)?;
+    simulation.crash(1);
+    let get_nonce = |message: &Message| match message {
+        Message::RecoveryRequest { nonce } => Some(*nonce),
+        _ => None,
+    };
+    let nonces = Vec::from_iter(messages.take().iter().filter_map(get_nonce));
+    simulation.run_for(30 * SECOND)?;
+    assert!(messages.take().iter().any(is_skip));
+
+    let statement = Statement::Prepare { view, block_hash: Hash::default() };
+    let aggregate = simulation.assemble_aggregate(&statement, Bitmap::from_indices(4, [0u32])).unwrap();
+    for nonce in nonces {
+        let evidence = vec![Certificate { statement, aggregate: aggregate.clone() }];
+        let response = RecoveryResponse { nonce, certificates: Vec::new(), evidence };
+        simulation.deliver_message(to_index(2), 0, Message::RecoveryResponse(response));
+    }
+    simulation.run_for(100 * MILLISECOND)?;
+    assert_eq!(simulation.get_validator(0).unwrap().get_health().vote_log, VoteLogState::Lost);
+    messages.take();
+    simulation.run_for(30 * SECOND)?;
+    assert!(!messages.take().iter().any(is_skip), "a lost log repeats its skip vote");
+    Ok(())
+}
+
+/// A known issue beyond the fault bound: nothing tells which votes the two validators have sent.
+#[test]
+#[should_panic(expected = "finality does not resume")]
+fn more_than_f_lost_logs_do_not_halt_the_chain() {
+    let mut simulation = start_cluster(Config::new(4)).unwrap();
+    (0..2).for_each(|process| simulation.replace_disk(process, DiskFault::Empty));
+    (0..2).for_each(|process| simulation.start(process));
+    simulation.run_for(5 * SECOND).unwrap();
+    let height = simulation.get_height(2, Level::Preliminary);
+    simulation.run_for(60 * SECOND).unwrap();
+    assert!(simulation.get_height(2, Level::Preliminary) > height, "finality does not resume");
+}
