@@ -9,3 +9,6 @@
 that a mistaken mark cannot halt a chain for good. The manual moves only a `confirmed` log.
 
 **Test.** `a_log_that_is_marked_restored_is_marked_current_only_on_request_also_after_a_move`. **Cost.** None.
+
+The same test found that `mark-restored` reported success on a disk that was not mounted, whose log then started unmarked. It fails if it finds
+no segment: `a_missing_or_empty_data_directory_is_not_reported_as_marked`.

@@ -7,12 +7,13 @@ use tiercert_types::{DurableState, Height, ValidatorIndex};
 
 use crate::{Error, NodeConfig, Result};
 
-/// Marks the log as a copy, from which the validator never resumes. A missing log needs no mark.
+/// Marks the log as a copy, from which the validator never resumes.
 pub fn mark_log_restored(config_path: &Path) -> Result<()> {
-    match open_log(&NodeConfig::read(config_path)?)? {
-        Some((mut writer, _)) => Ok(writer.set_restored(true)?),
-        None => Ok(()),
-    }
+    let config = NodeConfig::read(config_path)?;
+    let cause = "there is no vote log to mark. If the disk is not mounted, mount it and repeat this command. A validator \
+                 that starts with an empty data directory needs no mark";
+    let (mut writer, _) = open_log(&config)?.ok_or_else(|| Error::reject_file(&config.data_dir, cause))?;
+    Ok(writer.set_restored(true)?)
 }
 
 /// Removes the mark of a copy, and returns the stored height. `has_never_started` confirms a log without a vote, which
@@ -45,7 +46,7 @@ pub fn mark_log_current(
     Ok(state.get_tip_height())
 }
 
-/// Returns `None` if the data directory does not exist.
+/// Returns `None` if the data directory does not exist or holds no segment.
 fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
     let path = &config.data_dir;
     let owner = match path.metadata() {
@@ -53,6 +54,10 @@ fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
         Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         Err(cause) => return Err(Error::Read { path: path.clone(), cause }),
     };
+    let mut entries = path.read_dir().map_err(|cause| Error::Read { path: path.clone(), cause })?;
+    if !entries.any(|entry| entry.is_ok_and(|entry| entry.path().extension() == Some("log".as_ref()))) {
+        return Ok(None);
+    }
     if owner != 0 && rustix::process::geteuid().is_root() {
         let cause = format!(
             "run this command as the directory's owner, user {owner}, who could not write a log of root"

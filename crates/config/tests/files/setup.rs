@@ -111,6 +111,17 @@ fn a_log_that_is_marked_restored_is_marked_current_only_on_request_also_after_a_
 }
 
 #[test]
+fn a_missing_or_empty_data_directory_is_not_reported_as_marked() {
+    let (ceremony, config_path) = initialize_one();
+    let data_directory = ceremony.get_path("1/data");
+    fs::remove_dir_all(&data_directory).unwrap();
+    assert_refused(mark_log_restored(&config_path), "no vote log to mark");
+    fs::create_dir(&data_directory).unwrap();
+    assert_refused(mark_log_restored(&config_path), "no vote log to mark");
+    assert_eq!(fs::read_dir(data_directory).unwrap().count(), 0);
+}
+
+#[test]
 fn init_accepts_files_that_are_already_at_their_destination() {
     let ceremony = Ceremony::new();
     let options = ceremony.get_init_options(1);
