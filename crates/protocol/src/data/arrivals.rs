@@ -14,6 +14,10 @@ use crate::{chain::Chain, config::Config, message::VerifiedProposal, overlay::co
 const HISTORY_LENGTH: usize = 8;
 /// One block raises the delay from its region by at most this.
 const MAX_DELAY_INCREASE_US: u64 = 500;
+/// Faulty proposers can stall their own blocks. So stalls count for `STALL_VIEW_COUNT` views from the first one, and
+/// then no more until `STALL_PERIOD_VIEWS` have passed.
+const STALL_VIEW_COUNT: u64 = 6;
+const STALL_PERIOD_VIEWS: u64 = 128;
 
 /// The latest values of one measurement.
 #[derive(Default)]
@@ -105,6 +109,8 @@ struct ViewTimes {
 #[derive(Default)]
 pub struct Arrivals {
     views: BTreeMap<View, ViewTimes>,
+    /// The first view of the latest period of stalls.
+    stall_view: Option<View>,
     /// From a block's proof to its preliminary certificate.
     vote_rounds_us: Samples,
     /// From a block's slot on this validator's wall clock to its first stripe.
@@ -163,11 +169,11 @@ impl Arrivals {
         }
     }
 
-    /// `due_at_us` is the time at which the proposal of the current view is due. Returns the measurement of an
-    /// earlier view's block, once for each.
+    /// `due_at_us` is the time at which the proposal of the current view is due, and `limit` the size of a full block.
+    /// Returns the measurement of an earlier view's block, once for each.
     pub fn take_delivery(
         &mut self,
-        due_at_us: u64,
+        (due_at_us, limit): (u64, usize),
         proposals: &Proposals,
         chain: &Chain,
         context: &Context,
@@ -177,6 +183,7 @@ impl Arrivals {
         while self.views.first_key_value().is_some_and(|(&first, _)| first + (HISTORY_LENGTH as u64) < view) {
             self.views.pop_first();
         }
+        self.stall_view = self.find_stall(limit, chain, context).or(self.stall_view);
         self.views.range_mut(..view).find_map(|(&ended, times)| {
             if times.delivered_at_us.is_some()
                 || (ended + 1 == view && proposals.get_arrival(ended) != Arrival::Complete)
@@ -200,9 +207,34 @@ impl Arrivals {
                 delay_us: train.map_or(0, |train| train.delay_us),
                 quorum_delay_us: train.map_or(0, |train| train.quorum_delay_us),
                 is_skipped: chain.get_tree().get_skip_proof(ended).is_some(),
+                follows_stall: self
+                    .stall_view
+                    .is_some_and(|first| first < ended && ended < first + STALL_VIEW_COUNT),
                 is_own: own.is_some() && context.config.validator_count > 1,
             })
         })
+    }
+
+    /// If a view above the root was skipped, or its stripes took longer than its timeout, returns the first view of
+    /// this period of stalls. The links may have lost their capacity, which a sample shows only two views later.
+    ///
+    /// A view without any stripe usually has a failed proposer, so it counts only while blocks are near their `limit`.
+    pub fn find_stall(&self, limit: usize, chain: &Chain, context: &Context) -> Option<View> {
+        let (tree, view, now_us) = (chain.get_tree(), chain.get_view(), context.now.monotonic_us);
+        let timeout_us = context.timeouts.body_us + context.timeouts.view_slack_us;
+        let (&stalled_view, _) =
+            self.views.range(tree.get_root().header.get_view() + 1..).find(|(view, times)| {
+                (tree.get_skip_proof(**view).is_some()
+                    && (times.train.is_some() || 2 * self.latest_body_bytes >= limit))
+                    || times.train.as_ref().is_some_and(|train| {
+                        train.first_at_us + timeout_us <= now_us
+                            && (train.received_bytes < train.body_bytes
+                                || train.get_dispersion_us(now_us) > Some(timeout_us))
+                    })
+            })?;
+        let first_view =
+            self.stall_view.filter(|&first| view < first + STALL_PERIOD_VIEWS).unwrap_or(stalled_view);
+        (view < first_view + STALL_VIEW_COUNT).then_some(first_view)
     }
 
     /// Notes the preliminary certificate of the block of `view`.

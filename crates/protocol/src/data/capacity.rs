@@ -15,6 +15,8 @@ const INITIAL_BYTES_PER_MS: u64 = 216;
 /// A sample is extrapolated to at most this multiple of its block's size, and at least this fraction.
 const MAX_GROWTH: u64 = 16;
 const MAX_REDUCTION: u64 = 4;
+/// Divides the limit while a stalled block may still fill the links.
+const STALL_DIVISOR: usize = 16;
 /// The transfer to a quorum takes at most this multiple of the dispersion at one validator. The rest of a duration is
 /// delay, whatever its cause: a late proposer, a wrong clock, or a slow disk or processor.
 const MAX_DISPERSION_FACTOR: u64 = 8;
@@ -46,6 +48,8 @@ pub struct Delivery {
     pub quorum_delay_us: u64,
     pub is_own: bool,
     pub is_skipped: bool,
+    /// Whether one of the views just before it has stalled.
+    pub follows_stall: bool,
 }
 
 impl Delivery {
@@ -163,6 +167,11 @@ impl Capacity {
         best_bytes.unwrap_or(u64::MAX).clamp(self.initial_bytes / 2, self.initial_bytes)
     }
 
+    /// The size of a full block while a stalled one is not final.
+    pub fn get_stall_limit(&self) -> usize {
+        (self.get_limit() / STALL_DIVISOR).max(self.initial_bytes as usize / 4)
+    }
+
     /// The size of a full block of this validator.
     pub fn get_own_limit(&self) -> usize {
         self.get_limit().min(if self.own_limit.1 > 0 { self.own_limit.0 as usize } else { usize::MAX })
@@ -218,6 +227,10 @@ impl Capacity {
             // A nearly full block whose stripes alone took longer is precise enough.
             let is_disproved = 2 * body_bytes >= self.min_bytes && delivery.dispersion_us > Some(target_us);
             self.min_bytes = (self.min_bytes * if is_disproved { 1 } else { 2 } / 3).max(MIN_BYTES);
+        }
+        // A late block of another proposer confirms that the links have changed since the earlier samples.
+        if delivery.follows_stall && capacity_bytes < body_bytes {
+            self.samples.clear();
         }
         // No error of measurement explains a larger difference, so those blocks were slow for another reason.
         self.samples.retain(|sample| sample.capacity_bytes * MAX_DISPERSION_FACTOR > capacity_bytes);
@@ -292,6 +305,7 @@ mod tests {
             quorum_delay_us: delay_us,
             is_own: false,
             is_skipped: false,
+            follows_stall: false,
         };
         capacity.record_delivery(delivery, VOTE_ROUND_US);
         capacity.get_limit()

@@ -81,6 +81,12 @@ impl Transactions {
         self.region_limits.apply_proposed_limit(limit, &self.capacity)
     }
 
+    fn find_stall_limit(&self, chain: &Chain, context: &Context) -> usize {
+        self.arrivals
+            .find_stall(self.capacity.get_limit(), chain, context)
+            .map_or(usize::MAX, |_| self.capacity.get_stall_limit())
+    }
+
     /// The backlog up to which a transaction of `size` bytes is accepted.
     fn compute_window(&self, size: usize, lifetime_us: u64, context: &Context) -> Window {
         let delivered_bytes = self.usage.get_peak_bytes(|block| block.body_bytes);
@@ -236,7 +242,9 @@ impl Transactions {
         };
         let mut entries = select_entries(
             eligible,
-            self.region_limits.compute_own_limit(&self.capacity, context),
+            self.region_limits
+                .compute_own_limit(&self.capacity, context)
+                .min(self.find_stall_limit(chain, context)),
             get_weight,
         );
         let mut body_bytes = 0;
@@ -260,7 +268,9 @@ impl Transactions {
         outbox: &mut Outbox,
     ) {
         let (view, now_us, timeouts) = (chain.get_view(), context.now.monotonic_us, &context.timeouts);
-        while let Some(delivery) = self.arrivals.take_delivery(due_at_us, proposals, chain, context) {
+        while let Some(delivery) =
+            self.arrivals.take_delivery((due_at_us, self.capacity.get_limit()), proposals, chain, context)
+        {
             self.capacity.record_delivery(delivery, self.arrivals.get_vote_round_us());
         }
         self.claims.send_own_claim(context, outbox);
@@ -269,6 +279,7 @@ impl Transactions {
             .chain(proposals.iter_proposals(view))
             .for_each(|proposal| self.region_limits.record_proposal(proposal));
         let limit = self.apply_region_limit(self.capacity.predict_next_limit());
+        let stall_limit = self.find_stall_limit(chain, context);
         self.record_usage(&chain.get_latest().block, context);
         let Self {
             config,
@@ -305,6 +316,7 @@ impl Transactions {
         let forecast = Forecast { open_view, sealed_at_us, period_us };
         // The network has just delivered those blocks, even if they reached this validator late.
         let limit = usage.get_peak_bytes(|block| block.body_bytes).clamp(limit, 2 * limit);
+        let limit = limit.min(stall_limit);
         let rate = BlockRate { limit, period_us: period_us.min(timeouts.body_us) };
 
         let clock_us = usage.get_inclusion_clock_us(now_us);

@@ -6,12 +6,13 @@ use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, Violation};
+use tiercert_types::Level;
 
 use crate::{
     admission::build_four_regions,
     load::*,
     packets::start_on_links,
-    support::to_index,
+    support::{measure_past_rounds, to_index},
     trials::{Trial, run_trials},
 };
 
@@ -101,5 +102,46 @@ fn simultaneous_batches_at_all_idle_validators_do_not_expire() {
             run.simulation.run_for(run.trial.rng.random_range(0..40))?;
         }
         run.finish().map(drop)
+    });
+}
+
+/// The blocks that are in flight at the change are sized for the earlier rate.
+fn check_capacity_loss(seed_count: u64, max_round_ms: u64) {
+    run_trials(seed_count, |trial| {
+        let senders = [Sender::new(0..6, 2_080_000, MEDIUM_BYTES)];
+        let mut run = start_run(trial, Config::new(6), &[40; 3])?;
+        run.apply_load(&senders, 5)?;
+        let network = run.simulation.network.packet_network.as_mut().unwrap();
+        network.links.topology.node_mbit_s.fill(Some(4.0));
+        run.apply_load(&senders, 30)?;
+        let rounds =
+            measure_past_rounds(&mut run.simulation, &senders[0].entries, Level::Full, run.start_us)?;
+        run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, max_round_ms);
+        Ok(())
+    });
+}
+
+#[test]
+fn overloaded_links_that_lose_nine_tenths_of_their_rate_time_out_no_round() {
+    check_capacity_loss(get_seed_count(), 10_000);
+}
+
+/// A known issue: `journal/bug-k6-halt-after-capacity-loss.md`. The limit is that of any other overload.
+#[test]
+#[should_panic(expected = "misses in 2 seeds")]
+fn overloaded_links_that_lose_nine_tenths_of_their_rate_keep_rounds_within_1500_ms() {
+    check_capacity_loss(2, 1500);
+}
+
+/// The same known issue. Small blocks fit in the bucket, and so overstate the rate.
+#[test]
+#[should_panic(expected = "misses in 2 seeds")]
+fn overload_behind_policers_keeps_rounds_within_1500_ms() {
+    run_trials(2, |trial| {
+        let policy = ExcessPolicy::Policer { bucket_bytes: 500_000 };
+        let mut run = start_on_links(trial, Config::new(13), &[10; 3], Path::default(), policy)?;
+        run.apply_load(&[Sender::new(0..13, 100_000, MEDIUM_BYTES)], 6)?;
+        run.apply_load(&[Sender::new(0..13, 1_000_000, MEDIUM_BYTES)], 15)?;
+        run.check_finality(&Vec::from_iter(0..13))
     });
 }
