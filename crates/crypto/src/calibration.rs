@@ -76,10 +76,15 @@ pub fn measure_share_cost(share_width: usize) -> f64 {
     };
     // Separate threads leave the caller's affinity as it is.
     thread::scope(|scope| {
-        let threads =
-            Vec::from_iter((0..thread_count).map(|index| scope.spawn(move || find_fastest_ms(index))));
+        let spawn_sampler =
+            |index| thread::Builder::new().spawn_scoped(scope, move || find_fastest_ms(index));
+        let threads = Vec::from_iter((0..thread_count).filter_map(|index| spawn_sampler(index).ok()));
+        // The calling thread takes the samples of each thread that cannot start, without changing its core.
+        let missing_count =
+            (thread_count - threads.len()) * visit_count.div_ceil(thread_count) * SAMPLES_PER_CORE;
+        let own_ms = (0..missing_count).map(|_| measure_point()).fold(f64::INFINITY, f64::min);
         let results_ms = threads.into_iter().map(|thread| thread.join().expect("a sample does not panic"));
-        share_width as f64 * results_ms.fold(f64::INFINITY, f64::min)
+        share_width as f64 * results_ms.fold(own_ms, f64::min)
     })
 }
 

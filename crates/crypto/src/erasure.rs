@@ -4,7 +4,7 @@
 //! serializers leave copies on the stack, and `memcpy` leaves copies in vector registers.
 
 use std::{
-    panic,
+    io, panic,
     thread::{self, Scope, ScopedJoinHandle},
 };
 
@@ -18,26 +18,31 @@ fn call_in_new_frame<T>(operation: impl FnOnce() -> T) -> T {
     operation()
 }
 
+/// Runs `operation` on the calling thread, whose registers keep their contents.
+pub(crate) fn call_and_erase<T>(operation: impl FnOnce() -> T) -> T {
+    let result = call_in_new_frame(operation);
+    zeroize::zeroize_stack::<ERASED_BYTES>();
+    result
+}
+
 pub(crate) fn spawn_erasing<'scope, T: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
     operation: impl FnOnce() -> T + Send + 'scope,
-) -> ScopedJoinHandle<'scope, T> {
-    let run_and_erase = || {
-        let result = call_in_new_frame(operation);
-        zeroize::zeroize_stack::<ERASED_BYTES>();
-        result
-    };
-    let builder = thread::Builder::new().stack_size(STACK_BYTES);
-    builder.spawn_scoped(scope, run_and_erase).expect("cannot start a thread")
+) -> io::Result<ScopedJoinHandle<'scope, T>> {
+    thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || call_and_erase(operation))
 }
 
 pub(crate) fn join_thread<T>(handle: ScopedJoinHandle<'_, T>) -> T {
     handle.join().unwrap_or_else(|payload| panic::resume_unwind(payload))
 }
 
-/// Runs `operation` on a new thread, and then overwrites the 512 KiB of stack below it.
+/// Runs `operation` on a new thread, or on the calling one if none can start, and then overwrites the 512 KiB of
+/// stack below it.
 ///
 /// The captures and the result are not erased. They may hold this crate's secret keys, which are boxed.
 pub fn run_and_erase_stack<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
-    thread::scope(|scope| join_thread(spawn_erasing(scope, operation)))
+    let mut operation = Some(operation);
+    let mut run_once = || operation.take().expect("a thread that did not start has run nothing")();
+    thread::scope(|scope| spawn_erasing(scope, &mut run_once).map(join_thread))
+        .unwrap_or_else(|_| call_and_erase(run_once))
 }
