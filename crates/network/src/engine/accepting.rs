@@ -2,21 +2,45 @@
 //!
 //! Their number is capped. At the cap, a connection that has not sent a ClientHello is closed first. One that
 //! has is closed only after a grace period, and until then new connections wait in the kernel's backlog.
+//! A source with more handshakes than the validators of one host can have gets no grace period, so it cannot
+//! keep others in that backlog.
 
 use std::{
+    collections::HashMap,
     io::{self, ErrorKind},
+    net::{IpAddr, Ipv6Addr},
     time::{Duration, Instant},
 };
+
+use tiercert_types::Genesis;
 
 use super::{Engine, LISTENER, SocketId, Timer};
 use crate::socket;
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// A dial may reach a listener at two addresses at once.
+const HANDSHAKES_PER_VALIDATOR: usize = 2;
+
+/// Returns the number of unfinished handshakes that the host with the most validators can have.
+pub(super) fn compute_source_limit(genesis: &Genesis) -> usize {
+    let mut counts = HashMap::<_, usize>::new();
+    genesis.validators.iter().for_each(|validator| *counts.entry(validator.get_host()).or_default() += 1);
+    HANDSHAKES_PER_VALIDATOR * counts.into_values().max().unwrap_or(1)
+}
+
+/// One IPv6 host usually has a whole /64.
+fn get_source(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V4(_) => address,
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+    }
+}
 
 impl Engine {
     pub(super) fn accept_connection(&mut self) {
         let is_at_limit = self.unauthenticated.len() >= self.limits.connection_count;
-        let evicted = is_at_limit.then(|| self.find_stalled_handshake());
+        let evicted =
+            is_at_limit.then(|| self.find_stalled_handshake().or_else(|| self.find_excess_handshake()));
         if evicted == Some(None) {
             return self.pause_accepting();
         }
@@ -46,6 +70,16 @@ impl Engine {
 
     fn pause_accepting(&mut self) {
         self.timers.insert((Instant::now() + ACCEPT_PAUSE, Timer::ResumeAccepting));
+    }
+
+    /// Returns the oldest handshake of the source that has the most, if those exceed `source_handshake_limit`.
+    fn find_excess_handshake(&self) -> Option<SocketId> {
+        let mut sources = HashMap::new();
+        for &id in &self.unauthenticated {
+            sources.entry(get_source(self.connections[id].remote_address.ip())).or_insert((0, id)).0 += 1;
+        }
+        let (count, oldest_id) = sources.into_values().max()?;
+        (count > self.source_handshake_limit).then_some(oldest_id)
     }
 
     pub(super) fn find_stalled_handshake(&self) -> Option<SocketId> {

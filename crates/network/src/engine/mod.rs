@@ -184,6 +184,8 @@ pub struct Engine {
     is_udp_readable: bool,
     /// Accepted connections that are not yet authenticated, oldest first.
     unauthenticated: VecDeque<SocketId>,
+    /// How many of those one source address keeps while others wait.
+    source_handshake_limit: usize,
     connections: Slab<Connection>,
     peers: Vec<Peer>,
     queues: SendQueues,
@@ -265,6 +267,7 @@ impl Engine {
             is_datagram_socket_scheduled: false,
             is_udp_readable: false,
             unauthenticated: VecDeque::new(),
+            source_handshake_limit: accepting::compute_source_limit(&genesis),
             connections: Slab::new(),
             peers: peers.collect(),
             queues: SendQueues::new(genesis.validators.len(), limits.lane_bytes),

@@ -1,9 +1,16 @@
 //! Bounded memory, priorities and fairness.
 
-use std::{env, fs::File, process::Command};
+use std::{
+    env,
+    fs::File,
+    io::Read,
+    net::{SocketAddr, TcpListener},
+    process::Command,
+};
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
 use tiercert_network::{Event, Priority};
 use tiercert_types::ValidatorIndex;
 
@@ -119,17 +126,21 @@ async fn incomplete_frames_cost_bounded_memory_and_block_nobody() {
         .await;
 }
 
-/// Runs the calling test in a process of its own, and returns true in that process.
-fn enter_own_process() -> bool {
+/// Runs the calling test in a process of its own, and returns its output. Returns `None` in that process.
+fn run_in_own_process() -> Option<String> {
     const MARKER: &str = "TIERCERT_TEST_IN_OWN_PROCESS";
     if env::var_os(MARKER).is_some() {
-        return true;
+        return None;
     }
     let name = std::thread::current().name().unwrap().to_owned();
-    let output = Command::new(env::current_exe().unwrap()).args(["--exact", &name]).env(MARKER, "1").output();
-    let stdout = String::from_utf8(output.unwrap().stdout).unwrap();
-    assert!(stdout.contains("1 passed"), "{stdout}");
-    false
+    let mut command = Command::new(env::current_exe().unwrap());
+    let output = command.args(["--exact", &name, "--show-output"]).env(MARKER, "1").output();
+    Some(String::from_utf8(output.unwrap().stdout).unwrap())
+}
+
+/// Runs the calling test in a process of its own, and returns true in that process.
+fn enter_own_process() -> bool {
+    run_in_own_process().inspect(|stdout| assert!(stdout.contains("1 passed"), "{stdout}")).is_none()
 }
 
 /// Returns the previous limit.
@@ -161,6 +172,62 @@ async fn unauthenticated_connections_are_capped_and_lock_nobody_out() {
     cluster.wait_for_messages(0, 1).await;
     assert!(streams.iter().filter(|stream| !is_closed(stream)).count() <= 16);
     assert_eq!(cluster.nodes[1].reachability, []);
+}
+
+/// Returns the ClientHello with which node 1 dials validator 2, which must not be running.
+async fn capture_client_hello(cluster: &mut Cluster) -> Vec<u8> {
+    let listener = TcpListener::bind(cluster.get_address(2)).unwrap();
+    let reader = std::thread::spawn(move || {
+        let mut streams = listener.incoming().map(Result::unwrap);
+        let read_hello = |mut stream: std::net::TcpStream| {
+            let mut bytes = vec![0; 2048];
+            let length = stream.read(&mut bytes).ok().filter(|&length| length > 0)?;
+            Some(bytes[..length].to_vec())
+        };
+        streams.find_map(read_hello).unwrap()
+    });
+    cluster.nodes[1].network.set_persistent_peers(&[ValidatorIndex(2)]);
+    cluster.run_until(|_| reader.is_finished()).await;
+    cluster.nodes[1].network.set_persistent_peers(&[]);
+    reader.join().unwrap()
+}
+
+/// A peer dials behind 250 handshakes that never finish. With a grace period of 2 s for each 16, those take 30 s.
+async fn assert_delivery_behind_unfinished_handshakes(source_count: u8) {
+    let mut cluster = start_with_low_limit(3);
+    cluster.nodes.pop();
+    let hello = capture_client_hello(&mut cluster).await;
+    let start_handshake = |index: u8| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 1, 1 + index % source_count], 0)).into()).unwrap();
+        socket.connect(&cluster.get_address(0).into()).unwrap();
+        assert_eq!(socket.send(&hello).unwrap(), hello.len());
+        socket
+    };
+    let _sockets = Vec::from_iter((0..250).map(start_handshake));
+    cluster.send_control(1, 0, "valid");
+    let has_failed =
+        |cluster: &Cluster| cluster.nodes[1].reachability.contains(&Event::Unreachable(ValidatorIndex(0)));
+    cluster.run_until(|cluster| has_failed(cluster) || !cluster.nodes[0].messages.is_empty()).await;
+    assert!(!has_failed(&cluster), "the dial timed out behind unfinished handshakes");
+}
+
+#[tokio::test]
+async fn unfinished_handshakes_of_one_source_lock_nobody_out() {
+    if enter_own_process() {
+        assert_delivery_behind_unfinished_handshakes(1).await;
+    }
+}
+
+/// A known issue: `journal/bug-k16-unfinished-handshakes.md`.
+#[tokio::test]
+#[should_panic(expected = "the dial timed out behind unfinished handshakes")]
+async fn unfinished_handshakes_of_many_sources_lock_nobody_out() {
+    match run_in_own_process() {
+        None => assert_delivery_behind_unfinished_handshakes(250).await,
+        // The output holds the message of the panic in that process.
+        Some(stdout) => assert!(!stdout.contains("1 passed"), "{stdout}"),
+    }
 }
 
 #[tokio::test]
