@@ -11,4 +11,5 @@ The commands no longer wait for such a lookup when they exit.
 **Test.** "the requests to a name whose server is silent share one lookup" in `clients/typescript/test/failover.test.ts`. The commands'
 exit has no test, because it needs a private `resolv.conf`.
 
-**Cost.** One more lookup after each pause. Two silent names still take both turns.
+**Cost.** One more lookup after each pause. Two silent names still take both turns. The test "two names whose servers are silent do not block a
+healthy endpoint" shows that as a `todo`, with a mock of the two turns. With a third turn it passes in 0.7 s.

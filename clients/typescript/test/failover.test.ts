@@ -324,6 +324,24 @@ test("the requests to a name whose server is silent share one lookup", TEST_OPTI
   assert.equal(silentCount, 1);
 });
 
+test("two names whose servers are silent do not block a healthy endpoint", {
+  ...TEST_OPTIONS,
+  todo: "a known issue: journal/bug-typescript-dns-outage-blocks-failover.md",
+}, async (context) => {
+  const { lookup } = dns;
+  // As in Node.js, two lookups run at a time. A silent one keeps its turn for longer than this test runs.
+  let silentCount = 0;
+  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) => {
+    if (hostname.startsWith("silent")) silentCount++;
+    else if (silentCount < 2) Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]);
+  });
+  const url = await startServer(context, serveProof);
+  const hostnames = ["silent-1.test", "silent-2.test", "healthy.test"];
+  const urls = hostnames.map((hostname) => url.replace("127.0.0.1", hostname));
+  const { endpoint } = await new Client(vectors.genesis, urls).submit(provedTransaction, "full", 10_000);
+  assert.equal(endpoint, urls[2]);
+});
+
 /** Sends `chunkCount` times 256 KiB of spaces before each block. All its responses together send one chunk in 200 ms. */
 function createSlowLink(context: TestContext, chunkCount: number): RequestListener {
   const queue: (() => void)[] = [];
