@@ -1,5 +1,6 @@
 use std::{
     fs,
+    io::Write,
     os::unix::fs::{MetadataExt, PermissionsExt, chown},
 };
 
@@ -62,7 +63,8 @@ fn files_that_root_replaces_keep_their_owner() {
     let (ceremony, config_path) = initialize_one();
     let paths = ["1/genesis.json", "1/share.key"].map(|name| ceremony.get_path(name));
     if paths.iter().any(|path| chown(path, Some(SERVICE_USER), None).is_err()) {
-        return eprintln!("skipped: only root can change an owner");
+        // The test runner would hide the output of `eprintln!`.
+        return std::io::stderr().write_all(b"skipped: only root can change an owner\n").unwrap();
     }
     fs::remove_file(&config_path).unwrap();
     initialize_validator(&ceremony.get_init_options(1)).unwrap();
