@@ -43,8 +43,13 @@ impl Simulation {
         let (correct, byzantine): (Vec<_>, Vec<_>) =
             (0..self.processes.len()).partition(|&process| self.is_correct(process));
         self.drop_traffic(&byzantine, &correct, &[Traffic::Merging], 3 * (SETTLING_US + MEASURED_US));
+        self.measure_flood_delay_us(Flood::FalseReports)
+    }
+
+    /// Returns how much longer merges take during `flood` than both before and after.
+    pub fn measure_flood_delay_us(&mut self, flood: Flood) -> Result<u64, Violation> {
         let before_us = self.measure_merge_delay_us()?;
-        self.start_flood(Flood::FalseReports, SETTLING_US + MEASURED_US);
+        self.start_flood(flood, SETTLING_US + MEASURED_US);
         let during_us = self.measure_merge_delay_us()?;
         let after_us = self.measure_merge_delay_us()?;
         Ok(during_us.saturating_sub(before_us.max(after_us)))

@@ -67,6 +67,16 @@ fn long_interval_carries_an_ordinary_load() {
     });
 }
 
+#[test]
+fn long_interval_refuses_nothing_from_the_start_of_a_load_at_one_validator() {
+    run_trials(get_seed_count(), |trial| {
+        let config = Config { block_interval_ms: 5000, delays_ms: vec![vec![30; 3]; 3], ..Config::new(4) };
+        let mut run = Run::start(trial, config, None)?;
+        run.apply_load(&[Sender::new([0], 125_000, 250..=250)], 10)?;
+        run.finish_without_refusal(11_000)
+    });
+}
+
 /// Measures from the sixth second of the load on.
 fn check_steady_load(config: Config, mbit_s: u64, sender: Sender, duration_s: u64) {
     run_trials(get_seed_count() / 2, |trial| {

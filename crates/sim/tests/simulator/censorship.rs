@@ -1,9 +1,10 @@
 //! Faulty validators cannot keep the transactions of correct ones out of the chain.
 
-use tiercert_sim::{Config, ProcessId, ProposalTactic, SECOND, Simulation, Tactics};
+use rand::RngExt;
+use tiercert_sim::{Config, ProcessId, Property, ProposalTactic, SECOND, Simulation, Tactics, Traffic};
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 
-use crate::support::*;
+use crate::{support::*, trials::run_trials};
 
 const VALIDATOR_COUNT: usize = 40;
 
@@ -60,4 +61,24 @@ fn faulty_proposers_cannot_keep_the_turn_until_a_transaction_expires() -> TestRe
     let max_gap_ms = slots.windows(2).map(|pair| (pair[1] - pair[0]) * 10_000).max().unwrap();
     assert!(max_gap_ms < MAX_SUBMISSION_EXPIRY_MS, "{max_gap_ms} ms without a block of a correct proposer");
     simulation.finish()
+}
+
+/// A known issue: `journal/bug-k8-late-inclusion.md`.
+#[test]
+#[should_panic(expected = "misses in 24 seeds")]
+fn withholding_forwarders_do_not_delay_inclusion_with_blocks_every_2_s() {
+    run_trials(24, |trial| {
+        let byzantine = trial.select(0..13, 4);
+        let config =
+            Config { seed: trial.rng.random(), block_interval_ms: 2000, ..build_config(13, &byzantine) };
+        let mut simulation = Simulation::new(config);
+        let (all, correct) = (list_others(&simulation, &[]), list_others(&simulation, &byzantine));
+        // That class includes the transactions, and no proposal or vote.
+        drop_traffic(&mut simulation, &all, &byzantine, &[Traffic::Other]);
+        simulation.run_for(trial.rng.random_range(20 * SECOND..22 * SECOND))?;
+        let result = (0..4).try_for_each(|_| simulation.require_inclusion(&correct));
+        let is_late = result.as_ref().is_err_and(|violation| violation.property == Property::Inclusion);
+        trial.record_figure("late inclusions", is_late.into(), 0);
+        if is_late { Ok(()) } else { result }
+    });
 }

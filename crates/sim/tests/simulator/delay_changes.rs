@@ -69,17 +69,35 @@ fn sudden_delay_of_one_validator_causes_no_gap_over_10_s() {
     check_delay_jump(|_, [sender, _], victim| sender == victim);
 }
 
+/// Returns a cluster whose syncs took up to 15 s for 300 s, and have just become fast.
+fn start_after_slow_disks(trial: &mut Trial) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(5) })?;
+    simulation.processes.iter_mut().for_each(|process| process.max_sync_us = 15 * SECOND);
+    simulation.run_for(300 * SECOND)?;
+    simulation.processes.iter_mut().for_each(|process| process.max_sync_us = 4 * MILLISECOND);
+    let view = get_diagnostics(&simulation, 0).roles.view;
+    simulation.wait_until("all have synced a vote quickly", 100 * SECOND, |simulation| {
+        get_diagnostics(simulation, 0).roles.view > view + 1
+    })?;
+    Ok(simulation)
+}
+
+#[test]
+fn lost_shares_are_repeated_quickly_after_slow_disks_recover() {
+    run_trials(24, |trial| {
+        let mut simulation = start_after_slow_disks(trial)?;
+        let all = list_others(&simulation, &[]);
+        simulation.drop_traffic(&all, &all, &[Traffic::Shares], 600 * MILLISECOND);
+        let gap_us = simulation.measure_max_gap_us(10 * SECOND)?;
+        trial.record_figure("longest gap (ms)", gap_us / MILLISECOND, 1300);
+        simulation.finish()
+    });
+}
+
 #[test]
 fn lost_votes_are_repeated_quickly_after_slow_disks_recover() {
     run_trials(24, |trial| {
-        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(5) })?;
-        simulation.processes.iter_mut().for_each(|process| process.max_sync_us = 15 * SECOND);
-        simulation.run_for(300 * SECOND)?;
-        simulation.processes.iter_mut().for_each(|process| process.max_sync_us = 4 * MILLISECOND);
-        let view = get_diagnostics(&simulation, 0).roles.view;
-        simulation.wait_until("all have synced a vote quickly", 100 * SECOND, |simulation| {
-            get_diagnostics(simulation, 0).roles.view > view + 1
-        })?;
+        let mut simulation = start_after_slow_disks(trial)?;
         let all = list_others(&simulation, &[]);
         drop_traffic(&mut simulation, &all, &all, &[Traffic::CommitVotes]);
         let senders = record_messages(&mut simulation, |sender, message| {

@@ -5,7 +5,11 @@ use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics};
 use tiercert_types::development::{Faults, RoleAssignment};
 
-use crate::{load::*, support::*, trials::run_trials};
+use crate::{
+    load::*,
+    support::*,
+    trials::{Trial, run_trials},
+};
 
 #[test]
 fn late_small_blocks_do_not_shrink_the_blocks_of_correct_proposers() {
@@ -56,17 +60,30 @@ fn transaction_index_stays_small_under_a_proposer_of_tiny_transactions() -> Test
     simulation.finish()
 }
 
+/// Pauses 13 of the first `candidate_count` of 40 validators under load.
+fn check_sudden_silence(trial: &mut Trial, config: Config, candidate_count: usize) -> TestResult {
+    let (silent, phase_us) =
+        (trial.select(0..candidate_count, 13), trial.rng.random_range(0..500 * MILLISECOND));
+    let mut run = Run::start(trial, config, Some(1000))?;
+    let senders = [Sender::new(list_others(&run.simulation, &silent), 262_000, 2000..=3000)];
+    run.apply_load(&senders, 3)?;
+    run.simulation.run_for(phase_us)?;
+    silent.iter().for_each(|&process| run.simulation.pause(process));
+    run.apply_load(&senders, 10)?;
+    run.finish_without_refusal(3000)
+}
+
 #[test]
 fn no_transaction_fails_when_f_validators_fall_silent() {
-    run_trials(get_seed_count(), |trial| {
-        let (silent, phase_us) = (trial.select(0..40, 13), trial.rng.random_range(0..500 * MILLISECOND));
-        let mut run = Run::start(trial, Config::new(40), Some(1000))?;
-        let senders = [Sender::new(list_others(&run.simulation, &silent), 262_000, 2000..=3000)];
-        run.apply_load(&senders, 3)?;
-        run.simulation.run_for(phase_us)?;
-        silent.iter().for_each(|&process| run.simulation.pause(process));
-        run.apply_load(&senders, 10)?;
-        run.finish_without_refusal(3000)
+    run_trials(get_seed_count(), |trial| check_sudden_silence(trial, Config::new(40), 40));
+}
+
+/// A known issue: `journal/bug-k9-silent-middle-region.md`. The others reach each other fastest through the first region.
+#[test]
+#[should_panic(expected = "misses in 8 seeds")]
+fn no_transaction_fails_or_is_late_when_f_validators_of_the_middle_region_fall_silent() {
+    run_trials(8, |trial| {
+        check_sudden_silence(trial, Config { models_connections: true, ..Config::new(40) }, 14)
     });
 }
 

@@ -139,3 +139,19 @@ fn forged_relayed_shares_cause_no_check_for_most_blocks() -> TestResult {
     assert!((1..usage.block_count).contains(&usage.total.failed_checks), "{:?}", usage.total);
     Ok(())
 }
+
+#[test]
+fn floods_do_not_delay_merges() -> TestResult {
+    let config = build_config(31, &list_byzantine(31));
+    let one_shard = Config { regions: vec![0; 31], ..config.clone() };
+    for (flood, config) in [
+        (Flood::InventedShares, &config),
+        (Flood::InventedVotes, &one_shard),
+        (Flood::ForgedAggregates, &config),
+        (Flood::Requests, &config),
+    ] {
+        let added_us = start_cluster(config.clone())?.measure_flood_delay_us(flood)?;
+        assert!(added_us <= 25 * MILLISECOND, "{flood:?} adds {added_us} us to a merge");
+    }
+    Ok(())
+}

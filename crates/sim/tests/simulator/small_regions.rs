@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tiercert_sim::{Config, MILLISECOND, SECOND};
-use tiercert_types::Parameters;
+use tiercert_types::{Level, Parameters};
 
 use crate::{support::*, trials::*};
 
@@ -56,4 +56,27 @@ fn handover_of_the_only_validator_of_a_region_leaves_time_for_the_exit() -> Test
     simulation.run_for(8 * SECOND + 50 * MILLISECOND)?;
     assert!(simulation.get_validator(2).unwrap().has_handed_over());
     Ok(())
+}
+
+/// A known issue: no other validator witnesses that its commit votes have stopped, so it keeps its turns until the limit of
+/// 8 s, and the first one after its exit is late. Other validators hand over in about 4 s, and slow no round.
+#[test]
+#[should_panic(expected = "misses in 8 seeds")]
+fn only_validator_of_a_region_loses_its_roles_before_it_exits() {
+    run_trials(8, |trial| {
+        let config = Config { seed: trial.rng.random(), regions: vec![0, 0, 1, 2], ..Config::new(4) };
+        let (mut simulation, stopping) = (start_cluster(config)?, trial.rng.random_range(2..4));
+        simulation.run_for(trial.rng.random_range(0..2 * SECOND))?;
+        let (start_us, observers) = (simulation.get_time_us(), list_others(&simulation, &[stopping]));
+        simulation.start_handover(stopping);
+        let handover_us = simulation.wait_until("it has handed over", 10 * SECOND, |simulation| {
+            simulation.get_validator(stopping).unwrap().has_handed_over()
+        })?;
+        simulation.crash(stopping);
+        simulation.run_for(4 * SECOND)?;
+        let rounds = measure_past_rounds(&mut simulation, &observers, Level::Full, start_us)?;
+        trial.record_figure("handover (ms)", handover_us / MILLISECOND, 7000);
+        trial.record_figure("missed slots", rounds.missed_slot_count as u64, 0);
+        simulation.finish()
+    });
 }
