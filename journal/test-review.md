@@ -39,3 +39,20 @@ simulator's checker and campaign, and the lists of mutants. Pure renames of mess
 | `reply_without_a_probe_is_ignored` | `peer_is_silent_only_after_a_true_reply_of_another` |
 | 1 of `answers.rs`, 2 of `clock.rs` | 4 there, `clock_bounds.rs`, and the mutant `clock-bound-from-one-peer` |
 | The mutants `any-redraw`, `early-redraw` and `unproven-proposers` | The metadata lacks those fields. `misstated-parent` covers its new ones |
+
+## Four later loosenings, and three tests in real time
+
+A model that wrote none of the four commits ran each old check again, with its old limit and seeds.
+
+| Commit | Was the old check wrong? | Now |
+|---|---|---|
+| 87eb167 replaced the gap in finality after lost shares by a count of repetitions | No. Users see the gap | Restored beside its replacement. The worst of 24 seeds is 829 ms, against 1,300 |
+| 5bbd85a compared merge times only under false reports | Not for the scripted floods | Restored as `floods_do_not_delay_merges`. The worst flood adds 0.9 ms, against 25 |
+| The same, in the random campaign | Yes, by argument. It compared a period in which the flooders are ignored with periods in which they help. In a small or uneven cluster their help can save a wide-area hop, and no promise says that f silent validators cost under 25 ms | Left as it is |
+| a099adf reset the checked work at each start | Yes. The budget protects the CPU of a running process, and its debts are in memory. The old check charged a new process for the burst of its predecessor, and passing it would take a durable write for each answer. No peer can cause a restart | Left as it is. Each process has the old limits |
+
+| Test | Dependence on the machine | Now |
+|---|---|---|
+| `hosts_run_one_cluster_and_a_killed_host_rejoins` | The hosts had 8 s to start | If a host launches its validators too late, the run is dropped before any check, and all times are doubled |
+| `assert_path_in_use_survives_a_short_outage_but_not_a_partition` | A late thread lengthened the outage, or skipped it unnoticed | The outage is measured, and repeated before any check if it was off schedule. It lasts 1.4 s instead of 1 |
+| `a_block_interval_of_5_s_accepts_an_ordinary_load` | 90% had to be accepted in the first 10 s | In any 10 s, with no refusal but 503 in all of them. A simulator test of that load allows no refusal from its start |

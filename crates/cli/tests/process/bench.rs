@@ -222,8 +222,9 @@ fn disks_hold_the_saved_blocks_after_the_harness_is_killed() {
     assert!(bench.read_summary().saved_disk_count >= 2);
 }
 
-#[test]
-fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
+/// Runs three hosts for `duration_s`, which they also get to start, and kills and restarts host 1. `--start-at` fixes
+/// that schedule in real time, so this returns `None` if the machine starts a process too late for it.
+fn run_hosts_with_restart(duration_s: u64) -> Option<Bench> {
     let (bench, ports) = (Bench::new(""), PortRange::reserve(3 * 8, None).unwrap());
     let describe_host = |host: usize| {
         let (port, clients) = (ports.get_port(8 * host), host != 1);
@@ -232,19 +233,42 @@ fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
         )
     };
     fs::write(bench.workspace.get_path("hosts.toml"), [0, 1, 2].map(describe_host).concat()).unwrap();
-    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
+    let get_unix_time_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let start_time = get_unix_time_s() + duration_s;
     let start_host = |host| {
-        let settings = "--set duration_s=8 --set deadline_ms=5000";
+        let settings = format!("--set duration_s={duration_s} --set deadline_ms={}", duration_s * 625);
         bench.start(&format!("{settings} --hosts hosts.toml --host {host} --start-at {start_time}"))
     };
+    // An exit before `end_time` is on schedule, so that its status is checked.
+    let is_started_before = |process: &mut Process, end_time| {
+        wait_for("the start of a host", || {
+            let has_started = process.read_stderr().contains("starting ") || process.poll_exit().is_some();
+            let is_late = get_unix_time_s() >= end_time;
+            (has_started || is_late).then_some(!is_late)
+        })
+    };
     let mut processes = [0, 1, 2].map(start_host);
+    if !processes.iter_mut().all(|process| is_started_before(process, start_time - duration_s / 4)) {
+        return None;
+    }
     bench.wait_until_measuring("history-0-0.jsonl.gz");
     processes[1].send_signal(Signal::KILL);
     wait_for("an exit", || processes[1].poll_exit());
     processes[1] = start_host(1);
+    if !is_started_before(&mut processes[1], start_time + duration_s) {
+        return None;
+    }
     processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
     assert!(processes[1].read_stderr().contains("resuming"));
+    Some(bench)
+}
 
+#[test]
+fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
+    let (bench, duration_s) = [8, 16, 32, 64]
+        .into_iter()
+        .find_map(|duration_s| Some((run_hosts_with_restart(duration_s)?, duration_s)))
+        .expect("the hosts did not start within 48 s");
     bench.workspace.run("bench merge out --out out");
     let summary = bench.read_summary();
     assert!(summary.rounds.completed > 0 && summary.transactions.completed > 0, "{summary:?}");
@@ -256,7 +280,7 @@ fn hosts_run_one_cluster_and_a_killed_host_rejoins() {
     let partial_merge = "bench merge out/history-0-0.jsonl.gz --out out";
     bench.workspace.spawn(partial_merge).assert_exit(2, "no history of hosts [1, 2]");
     bench.workspace.run(&format!("{partial_merge} --allow-missing-hosts"));
-    assert_eq!(bench.read_summary().rounds.timed_out, 32);
+    assert_eq!(bench.read_summary().rounds.timed_out, 4 * duration_s);
 }
 
 #[test]

@@ -109,24 +109,47 @@ async fn assert_longest_delay_is_tolerated() {
     assert_eq!(cluster.get_statistics(0).handshakes, 3);
 }
 
-/// The outage of TCP covers the time at which TCP would probe a stream that has been idle since it opened.
-async fn assert_path_in_use_survives_a_short_outage_but_not_a_partition() {
-    let mut cluster = Cluster::new(2);
-    (0..2).for_each(|index| start_node(&mut cluster, index));
-    cluster.connect_nodes(0, 1).await;
-    let start = Instant::now();
-    wait_for_paths(&mut cluster, 1).await;
+/// Sends a message every 100 ms until `end_ms` after `start`. Returns their number.
+async fn send_votes_until(cluster: &mut Cluster, start: Instant, end_ms: u128) -> usize {
     let mut message_count = 0;
-    while start.elapsed().as_secs() < 13 {
-        set_packet_loss_by_type(
-            cluster.get_address(1),
-            Type::STREAM,
-            (9900..10_900).contains(&start.elapsed().as_millis()),
-        );
+    while start.elapsed().as_millis() < end_ms {
         cluster.send_control(0, 1, "vote");
         message_count += 1;
         cluster.run_for(100).await;
     }
+    message_count
+}
+
+/// Drops TCP for 1.4 s, around the time at which it probes a stream that has been idle since it opened. Returns the
+/// number of messages sent, or `None` if the test's thread ran so late that the outage missed that probe, or was long.
+async fn run_short_outage() -> Option<(Cluster, usize)> {
+    let mut cluster = Cluster::new(2);
+    (0..2).for_each(|index| start_node(&mut cluster, index));
+    let dialed_at = Instant::now();
+    cluster.connect_nodes(0, 1).await;
+    let start = Instant::now();
+    wait_for_paths(&mut cluster, 1).await;
+    let mut message_count = send_votes_until(&mut cluster, start, 9500).await;
+    set_packet_loss_by_type(cluster.get_address(1), Type::STREAM, true);
+    let covers_probe = dialed_at.elapsed().as_millis() < 10_000;
+    message_count += send_votes_until(&mut cluster, start, 10_900).await;
+    set_packet_loss_by_type(cluster.get_address(1), Type::STREAM, false);
+    if !covers_probe || start.elapsed().as_millis() >= 11_900 {
+        return None;
+    }
+    message_count += send_votes_until(&mut cluster, start, 13_000).await;
+    Some((cluster, message_count))
+}
+
+async fn assert_path_in_use_survives_a_short_outage_but_not_a_partition() {
+    let mut outcome = None;
+    for _ in 0..10 {
+        outcome = run_short_outage().await;
+        if outcome.is_some() {
+            break;
+        }
+    }
+    let (mut cluster, message_count) = outcome.expect("10 outages were off schedule");
     cluster.wait_for_messages(1, message_count).await;
     assert_eq!((cluster.nodes[1].messages.len(), cluster.get_statistics(0).handshakes), (message_count, 1));
     set_packet_loss(cluster.get_address(1), true);
