@@ -19,16 +19,12 @@ const MAX_CLOCK_LAG_US: i64 = 1_000_000;
 const MAX_CLOCK_LEAD_US: i64 = 2_500_000;
 /// Of the promised staleness, this much is left for the drift of the monotonic clock and the writing of a response.
 const STALENESS_MARGIN_US: u64 = 50_000;
-/// A longer view is a stall, however long the last ones were.
-const MAX_SLOW_VIEW_US: u64 = 30_000_000;
 /// A margin of 0 is logged again only after it has had other values for this long.
 const MARGIN_LOG_INTERVAL_US: u64 = 60_000_000;
 
 pub struct Readiness {
     /// When the proof of a new view last arrived.
     progress_at_us: Option<u64>,
-    /// The last times between two such proofs.
-    gaps_us: [u64; 2],
     /// When the first such proof arrived after the quorum was lost.
     resumed_at_us: u64,
     /// The saved height, and when it was reached.
@@ -73,7 +69,6 @@ impl Readiness {
     pub fn new() -> Self {
         Self {
             progress_at_us: None,
-            gaps_us: [0; 2],
             resumed_at_us: 0,
             saved: (Height::ZERO, 0),
             up_validators: Bitmap::default(),
@@ -101,12 +96,7 @@ impl Readiness {
         if self.health.not_ready_reason == Some(NotReadyReason::NoQuorum) {
             self.resumed_at_us = now_us;
         }
-        self.gaps_us = [now_us - self.progress_at_us.replace(now_us).unwrap_or(now_us), self.gaps_us[0]];
-    }
-
-    /// The monotonic time from which the current view is too long for a cluster that is only slow.
-    pub fn get_long_view_time_us(&self) -> u64 {
-        self.get_progress_expiry_us((3 * self.gaps_us[0].max(self.gaps_us[1])).min(MAX_SLOW_VIEW_US))
+        self.progress_at_us = Some(now_us);
     }
 
     /// The monotonic time `timeout_us` after the last new proof, however old that proof is, or 0 without one.
@@ -116,7 +106,7 @@ impl Readiness {
 
     pub fn update(
         &mut self,
-        is_voting: bool,
+        (is_voting, is_voter): (bool, bool),
         (surveys, freshness): (&Surveys, &Freshness),
         chain: &Chain,
         context: &Context,
@@ -132,7 +122,7 @@ impl Readiness {
             (is_voting, clock.get_error_us(context.now) / 1000);
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
-        self.update_up_validators(reason, surveys.get_responsive_peers(), chain, context);
+        self.update_up_validators(reason, (surveys.get_voters(), is_voter), chain, context);
         if reason.is_none() && self.health.quorum_margin == 0 && context.config.get_fault_bound() > 0 {
             self.report_zero_margin(context.now.monotonic_us);
         }
@@ -179,31 +169,35 @@ impl Readiness {
         })
     }
 
-    /// Blocks report who votes. Without a quorum they are outdated, and the transport and the surveys know better.
+    /// `voters` come from the surveys, and `is_voter` is the same fact for this validator.
     fn update_up_validators(
         &mut self,
         reason: Option<NotReadyReason>,
-        responsive_peers: Option<&Bitmap>,
+        (voters, is_voter): (&Bitmap, bool),
         chain: &Chain,
         context: &Context,
     ) {
-        let config = &context.config;
-        let mut up_validators =
-            responsive_peers.cloned().unwrap_or_else(|| chain.get_latest().metadata.get_active());
-        if matches!(reason, Some(NotReadyReason::NoQuorum | NotReadyReason::Recovering))
-            && responsive_peers.is_none()
+        let (config, tree, mut up_validators) = (&context.config, chain.get_tree(), voters.clone());
+        if is_voter {
+            up_validators.insert(config.index)
+        } else {
+            up_validators.remove(config.index)
+        };
+        let mut margin = up_validators.count() as i64 - config.threshold as i64;
+        // The latest block of a ready validator shows a quorum, even if the surveys have omitted some of it.
+        if margin < 0
+            && reason.is_none()
+            && let Some(proof) = tree.get_prepare_proof(tree.get_latest_block().header.get_view())
         {
-            up_validators.subtract(context.failures.get_unreachable());
+            up_validators.union_with(&proof.aggregate.signers);
+            margin = 0;
         }
-        up_validators.insert(config.index);
-        if up_validators != self.up_validators {
+        if (&up_validators, margin) != (&self.up_validators, self.health.quorum_margin) {
             let validators = ValidatorIndex::iter_all(config.validator_count);
             self.health.down_validators =
                 validators.filter(|&validator| !up_validators.contains(validator)).collect();
-            self.health.quorum_margin = up_validators.count() as i64 - config.threshold as i64;
-            self.up_validators = up_validators;
-            let is_confirmed = responsive_peers.is_some() || reason == Some(NotReadyReason::NoQuorum);
-            if is_confirmed && self.health.quorum_margin < 0 {
+            (self.up_validators, self.health.quorum_margin) = (up_validators, margin);
+            if margin < 0 && (!voters.is_empty() || self.has_quorum.is_some()) {
                 let Health { down_validators, quorum_margin, .. } = &self.health;
                 tracing::warn!(quorum_margin, ?down_validators, "too few validators answer for a quorum");
             }

@@ -293,6 +293,24 @@ impl Validator {
         self.agreement.is_voting(&self.chain)
     }
 
+    /// Whether this validator would cast a prepare vote in time, or waits only for enough peers to end a halt.
+    fn is_voter(&self) -> bool {
+        let Self { chain, context: Context { timeouts, now, clock_error_us, .. }, .. } = self;
+        let is_halted = now.monotonic_us >= self.readiness.get_progress_expiry_us(timeouts.quorum_us);
+        let can_resume = is_halted
+            && self.agreement.get_voter().get_recovery().can_resume()
+            && !chain.get_windows().is_far_behind();
+        let is_disk_hung =
+            self.sync_started_at_us.is_some_and(|time_us| time_us + timeouts.quorum_us < now.monotonic_us);
+        (self.is_voting() || can_resume)
+            && self.handover.is_none()
+            && chain.damage.is_index_complete()
+            && !is_disk_hung
+            // It votes to skip a block whose slot is further ahead of its clock.
+            && -clock_error_us <= timeouts.proposal_us as i64
+            && !matches!(self.get_health().not_ready_reason, Some(NotReadyReason::CatchingUp | NotReadyReason::WrongClock))
+    }
+
     /// The driver adds the statistics of the network, the disk and the worker.
     pub fn get_diagnostics(&self) -> Diagnostics {
         let mut statistics = Statistics {
@@ -475,11 +493,7 @@ impl Validator {
 
     fn advance_recovery(&mut self) {
         let stalled_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us);
-        let cluster = ClusterStatus {
-            has_recent_progress: !self.outbox.timers.poll(stalled_at_us),
-            has_long_view: self.outbox.timers.poll(self.readiness.get_long_view_time_us())
-                && self.get_health().not_ready_reason != Some(NotReadyReason::BeforeGenesis),
-        };
+        let cluster = ClusterStatus { has_recent_progress: !self.outbox.timers.poll(stalled_at_us) };
         let recovery = self.agreement.get_voter().get_recovery();
         if let Some(event) =
             self.surveys.poll(recovery, cluster, &self.chain, &self.context, &mut self.outbox)
@@ -507,7 +521,7 @@ impl Validator {
             self.freshness.poll(&self.chain, &self.context, &mut self.outbox);
         }
         self.readiness.update(
-            self.is_voting(),
+            (self.is_voting(), self.is_voter()),
             (&self.surveys, &self.freshness),
             &self.chain,
             &self.context,

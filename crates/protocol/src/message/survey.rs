@@ -6,7 +6,7 @@
 //! Nonce      upwards: each gatherer sends the Merkle root of what it received
 //! Challenge  downwards: each gatherer extends the path to the origin's root
 //! Answers    upwards: each gatherer verifies and adds the signatures on that root
-//! Result     downwards, to the validators that need it
+//! Result     downwards, to every validator that gave a nonce
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,9 +32,22 @@ pub enum Fact {
     State { highest_view: View, condition: Condition },
     /// The signer's wall clock shows at most `wall_us`.
     Clock { wall_us: u64 },
+    /// The signer would cast a prepare vote for a valid proposal, or waits only for enough peers to start.
+    Voter,
 }
 
 impl Fact {
+    pub const KIND_COUNT: usize = 3;
+
+    /// Facts are ordered by this index.
+    pub fn get_kind_index(&self) -> usize {
+        match self {
+            Self::State { .. } => 0,
+            Self::Clock { .. } => 1,
+            Self::Voter => 2,
+        }
+    }
+
     /// Returns the digest that is signed. A validator signs only a `root` that covers a nonce of its own process.
     pub fn compute_digest(&self, chain_id: &Hash, root: &Hash) -> Hash {
         let fact = borsh::to_vec(self).expect("encoding into a vector cannot fail");
@@ -113,7 +126,6 @@ pub enum SurveyStep {
     Nonce {
         id: u64,
         nonce: Hash,
-        needs_result: bool,
     },
     /// No answer names a view below `min_view`, the origin's highest.
     Challenge {
@@ -134,7 +146,7 @@ pub enum SurveyStep {
 impl SurveyStep {
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
         let are_sets = |groups: &[AnswerGroup]| {
-            groups.len() <= 2 * MAX_GROUPS_PER_KIND
+            groups.len() <= 2 * MAX_GROUPS_PER_KIND + 1
                 && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
         };
         match self {

@@ -141,10 +141,6 @@ impl Failures {
         self.unreachable.contains(peer)
     }
 
-    pub fn get_unreachable(&self) -> &Bitmap {
-        &self.unreachable
-    }
-
     pub fn count_invalid_input(&mut self, peer: ValidatorIndex) {
         *self.invalid_input_counts.entry(peer.0).or_default() += 1;
     }

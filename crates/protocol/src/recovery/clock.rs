@@ -2,7 +2,7 @@
 //!
 //! A peer reads its clock after the nonce of the request was issued. Its clock is therefore at most that reading
 //! plus the monotonic time since then, however the messages were delayed, until it is set forward. The upper bound
-//! is that of a survey, which has f+1 signers. A final block's slot is a lower bound, and a ping gives an estimate
+//! is that of most signers of a survey, and at least f+1. A final block's slot is a lower bound, and a ping gives an estimate
 //! between the two. Delays only move the bounds apart, so they cause no clock error. See `journal/readiness.md`.
 
 use crate::{config::Config, time::Time};

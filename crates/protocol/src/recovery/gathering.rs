@@ -32,7 +32,6 @@ struct Contributor {
     subset: Subset,
     peer: ValidatorIndex,
     nonce: Hash,
-    needs_result: bool,
     has_answered: bool,
 }
 
@@ -90,18 +89,14 @@ impl Gathering {
         (self.stage, self.stage_started_at_us) = (stage, environment.context.now.monotonic_us);
     }
 
-    fn needs_result(&self) -> bool {
-        self.contributors.iter().any(|contributor| contributor.needs_result)
-    }
-
     /// The first member of a subset that responds gathers for it.
-    pub fn handle_nonce(&mut self, peer: ValidatorIndex, nonce: Hash, needs_result: bool) {
+    pub fn handle_nonce(&mut self, peer: ValidatorIndex, nonce: Hash) {
         if let Stage::Nonces(children) = &mut self.stage
             && let Some(index) =
                 children.iter().position(|child| child.candidates[..child.call_count].contains(&peer))
         {
             let subset = children.swap_remove(index).subset;
-            self.contributors.push(Contributor { subset, peer, nonce, needs_result, has_answered: false });
+            self.contributors.push(Contributor { subset, peer, nonce, has_answered: false });
         }
     }
 
@@ -152,9 +147,7 @@ impl Gathering {
         outbox: &mut Outbox,
     ) {
         let Stage::Result(tree) = &self.stage else { return };
-        for (index, contributor) in
-            self.contributors.iter().enumerate().filter(|(_, other)| other.needs_result)
-        {
+        for (index, contributor) in self.contributors.iter().enumerate() {
             let step = SurveyStep::Result { path: tree.build_path(index, upper), groups: groups.to_vec() };
             environment.send_step([contributor.peer], step, outbox);
         }
@@ -228,17 +221,14 @@ impl Gathering {
         let nonces = self.contributors.iter().map(|contributor| contributor.nonce);
         // The id makes the root differ from that of any other gathering, so that a path addresses only one.
         let tree = NonceTree::new(nonces, Hash::compute(&[&self.id.to_be_bytes()]));
-        let (nonce, needs_result) = (tree.get_root(), self.needs_result());
+        let nonce = tree.get_root();
         self.enter_stage(Stage::Challenge(tree), environment);
         match self.caller {
-            Some((caller, id)) => {
-                environment.send_step([caller], SurveyStep::Nonce { id, nonce, needs_result }, outbox)
-            }
-            None if needs_result => {
+            Some((caller, id)) => environment.send_step([caller], SurveyStep::Nonce { id, nonce }, outbox),
+            None => {
                 let path = NoncePath { nonce, siblings: Vec::new() };
                 self.handle_challenge(&path, environment.get_highest_view(), environment, outbox)
             }
-            None => self.stage = Stage::Finished,
         }
     }
 
@@ -251,9 +241,7 @@ impl Gathering {
     ) {
         let groups = tally.add_groups(environment.get_highest_view(), environment.verifier, outbox);
         let path = NoncePath { nonce: tree.get_root(), siblings: Vec::new() };
-        if self.needs_result() {
-            self.enter_stage(Stage::Result(tree), environment);
-        }
+        self.enter_stage(Stage::Result(tree), environment);
         match self.caller {
             Some((caller, id)) => environment.send_step([caller], SurveyStep::Answers { id, groups }, outbox),
             None => self.handle_result(&path, &groups, environment, outbox),

@@ -10,10 +10,6 @@ use crate::{
     overlay::outbox::Outbox,
 };
 
-fn is_clock(fact: &Fact) -> bool {
-    matches!(fact, Fact::Clock { .. })
-}
-
 pub struct AnswerTally {
     root: Hash,
     min_view: View,
@@ -27,9 +23,9 @@ impl AnswerTally {
 
     /// Takes at most one fact of each kind for each of the `members` for which `sender` answers.
     pub fn insert_groups(&mut self, sender: ValidatorIndex, members: Bitmap, groups: Vec<AnswerGroup>) {
-        let mut remaining = [members.clone(), members];
+        let mut remaining = vec![members; Fact::KIND_COUNT];
         for AnswerGroup { fact, aggregate } in groups {
-            let remaining = &mut remaining[usize::from(is_clock(&fact))];
+            let remaining = &mut remaining[fact.get_kind_index()];
             let is_too_low = matches!(fact, Fact::State { highest_view, .. } if highest_view < self.min_view);
             if !is_too_low && !aggregate.signers.is_empty() && aggregate.signers.is_subset(remaining) {
                 remaining.subtract(&aggregate.signers);
@@ -55,9 +51,9 @@ impl AnswerTally {
                 Reverse(signer_count),
             )
         });
-        let mut groups = [Vec::new(), Vec::new()];
+        let mut groups = vec![Vec::new(); Fact::KIND_COUNT];
         for (&fact, parts) in candidates {
-            let groups = &mut groups[usize::from(is_clock(&fact))];
+            let groups = &mut groups[fact.get_kind_index()];
             if groups.len() < MAX_GROUPS_PER_KIND {
                 let aggregates = Vec::from_iter(parts.iter().map(|(_, part)| part));
                 let sum = verifier.aggregate_answers(&self.root, &fact, &aggregates);

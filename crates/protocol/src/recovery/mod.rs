@@ -1,6 +1,6 @@
 //! Surveys: fresh answers of all validators, for all validators, with work that is linear in their number.
 //!
-//! The answers serve the restart rule, show who is down during a stall, and bound the cluster's time.
+//! The answers serve the restart rule, show who can vote, and bound the cluster's time.
 //! `message/survey.rs` has the steps. Gatherers are untrusted, and can only omit answers.
 
 mod answers;
@@ -15,6 +15,7 @@ mod requester;
 mod requests;
 mod restart;
 mod tree;
+mod voters;
 mod witnesses;
 
 use rand::{RngExt, SeedableRng};
@@ -67,9 +68,9 @@ impl Surveys {
         }
     }
 
-    /// The peers that have answered lately, during a stall.
-    pub fn get_responsive_peers(&self) -> Option<&Bitmap> {
-        self.requester.get_responsive_peers()
+    /// The validators that have lately signed that they can cast a prepare vote.
+    pub fn get_voters(&self) -> &Bitmap {
+        self.requester.voters.get_signers()
     }
 
     /// See [`Requester::is_starting`].
@@ -134,11 +135,11 @@ impl Surveys {
         is_admitted
     }
 
-    /// `condition` is that of this validator.
+    /// `condition` is that of this validator, and `is_voter` whether it signs [`Fact::Voter`] if it is not behind.
     pub fn handle_step(
         &mut self,
         (sender, step): (ValidatorIndex, SurveyStep),
-        condition: Condition,
+        (condition, is_voter): (Condition, bool),
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
@@ -152,36 +153,40 @@ impl Surveys {
             }
             SurveyStep::Call { id, scope: Scope::Validator, .. } => {
                 gatherer.record_call(environment);
-                let (nonce, needs_result) =
-                    (key.issue_nonce(now.monotonic_us), requester.handle_call(context));
-                environment.send_step([sender], SurveyStep::Nonce { id, nonce, needs_result }, outbox);
+                requester.record_call(context);
+                let nonce = key.issue_nonce(now.monotonic_us);
+                environment.send_step([sender], SurveyStep::Nonce { id, nonce }, outbox);
             }
             SurveyStep::Call { id, scope, options } => {
                 let level = if scope == Scope::Shard { Level::Shard } else { Level::Region };
                 gatherer.handle_call((sender, id), level, options, environment, outbox);
             }
-            SurveyStep::Nonce { id, nonce, needs_result } => {
+            SurveyStep::Nonce { id, nonce } => {
                 if let Some(gathering) = gatherer.find_by_id(id) {
-                    gathering.handle_nonce(sender, nonce, needs_result);
+                    gathering.handle_nonce(sender, nonce);
                 }
             }
             SurveyStep::Challenge { id, path, min_view } => {
                 if let Some(gathering) = gatherer.find_by_path(sender, &path) {
                     gathering.handle_challenge(&path, min_view, environment, outbox);
                 } else if key.get_issue_time_us(&path.nonce).is_some() {
-                    let facts = [
+                    let mut facts = vec![
                         Fact::State { highest_view: environment.get_highest_view().max(min_view), condition },
                         Fact::Clock { wall_us: now.wall_us.next_multiple_of(CLOCK_RESOLUTION_US) },
                     ];
+                    // A validator that has just started does not know yet how far behind it is.
+                    let is_behind =
+                        condition == Condition::Recovering && environment.get_highest_view() < min_view;
+                    facts.extend((is_voter && !is_behind).then_some(Fact::Voter));
                     let (root, signers) =
                         (path.compute_root(), Bitmap::from_indices(config.validator_count, [config.index]));
-                    let groups = facts.map(|fact| {
+                    let groups = facts.into_iter().map(|fact| {
                         let signature = signer.sign_answer(&root, &fact);
                         AnswerGroup { fact, aggregate: Aggregate { signers: signers.clone(), signature } }
                     });
                     environment.send_step(
                         [sender],
-                        SurveyStep::Answers { id, groups: groups.into() },
+                        SurveyStep::Answers { id, groups: groups.collect() },
                         outbox,
                     );
                 }

@@ -9,9 +9,9 @@ use super::{
     answers::{StateGroup, get_credible_count},
     clock::{ClusterClock, Reading},
     environment::Environment,
-    requests::{PERIODIC_TERM_PERIOD, Requests, Urgency},
+    requests::{Requests, Urgency},
     restart::Restart,
-    tree::get_period_us,
+    voters::Voters,
 };
 use crate::{
     config::Config,
@@ -27,16 +27,6 @@ const RUNNING_BLOCK_COUNT: u64 = 4;
 pub struct ClusterStatus {
     /// Whether the proof of a new view arrived within the quorum timeout.
     pub has_recent_progress: bool,
-    /// Whether the genesis time has passed, and the current view has lasted much longer than the last ones.
-    pub has_long_view: bool,
-}
-
-/// Who answers during a stall, when no block reports who is voting.
-struct Probe {
-    /// The peers that answered in this period, and in this or the last one.
-    answered: Bitmap,
-    responsive: Option<Bitmap>,
-    period_started_at_us: u64,
 }
 
 pub struct Requester {
@@ -46,9 +36,8 @@ pub struct Requester {
     pub restart: Option<Restart>,
     /// Only nonces since this time count for `restart`.
     restart_started_at_us: u64,
-    probe: Option<Probe>,
-    /// `None` if no survey is needed.
-    urgency: Option<Urgency>,
+    pub voters: Voters,
+    urgency: Urgency,
     requests: Requests,
     /// See [`Requester::is_starting`].
     is_starting: bool,
@@ -64,8 +53,8 @@ impl Requester {
             clock: ClusterClock::new(config),
             restart: Some(Restart::new(rng.random(), config)),
             restart_started_at_us: 0,
-            probe: None,
-            urgency: Some(Urgency::Required),
+            voters: Voters::new(config.validator_count),
+            urgency: Urgency::Required,
             requests: Requests::default(),
             is_starting: true,
             first_height: None,
@@ -75,11 +64,6 @@ impl Requester {
         }
     }
 
-    /// The peers that have answered lately, during a stall.
-    pub fn get_responsive_peers(&self) -> Option<&Bitmap> {
-        self.probe.as_ref()?.responsive.as_ref()
-    }
-
     /// Whether the first surveys of this process are in progress. Its logged votes wait meanwhile: if all validators
     /// are starting, no recipient would respond in time, and the repetitions would delay the surveys.
     pub fn is_starting(&self) -> bool {
@@ -87,13 +71,11 @@ impl Requester {
     }
 
     pub fn is_survey_required(&self) -> bool {
-        self.urgency == Some(Urgency::Required)
+        self.urgency == Urgency::Required
     }
 
-    /// Returns whether this validator needs the result of the survey that calls it.
-    pub fn handle_call(&mut self, context: &Context) -> bool {
+    pub fn record_call(&mut self, context: &Context) {
         self.requests.record_call(context.now.monotonic_us);
-        self.urgency.is_some()
     }
 
     /// Takes the result with `root`, which covers this validator's nonce of `issued_at_us`. Gatherers pass a result
@@ -112,11 +94,18 @@ impl Requester {
             })
         };
         groups.sort_by_key(|group| group.fact);
-        let (states, clocks) =
+        let (states, others) =
             groups.split_at(groups.partition_point(|group| matches!(group.fact, Fact::State { .. })));
+        let (clocks, voters) = others.split_at(others.partition_point(|group| group.fact != Fact::Voter));
+        if let [group] = voters
+            && are_valid(voters)
+        {
+            self.voters.insert_result(&group.aggregate.signers, issued_at_us, environment.context);
+        }
 
-        let is_credible =
-            |&index: &usize| join_peers(&clocks[..=index], config).count() >= get_credible_count(config);
+        // A minority of clocks that are behind does not make this one wrong.
+        let min_count = get_credible_count(config).max(join_peers(clocks, config).count() / 2 + 1);
+        let is_credible = |&index: &usize| join_peers(&clocks[..=index], config).count() >= min_count;
         if let Some(index) = (0..clocks.len()).find(is_credible)
             && let Fact::Clock { wall_us } = clocks[index].fact
             && let reading = (Reading { wall_us, at_us: issued_at_us })
@@ -131,23 +120,14 @@ impl Requester {
             |group: &AnswerGroup| matches!(group.fact, Fact::State { condition: Condition::Recovering, .. });
         let can_serve_restart = issued_at_us >= self.restart_started_at_us
             && (peers.count() + 1 >= config.threshold || !states.iter().all(is_recovering));
-        let restart = self.restart.as_mut().filter(|_| can_serve_restart);
-        let probe = self.probe.as_mut().filter(|probe| !peers.is_subset(&probe.answered));
-        if (restart.is_none() && probe.is_none()) || !are_valid(states) {
-            return;
-        }
-        if let Some(Probe { answered, responsive, .. }) = probe {
-            answered.union_with(&peers);
-            responsive.get_or_insert(peers).union_with(answered);
-        }
-        if let Some(restart) = restart {
+        if let Some(restart) = self.restart.as_mut().filter(|_| can_serve_restart && are_valid(states)) {
             let to_state_group = |group: &AnswerGroup| match group.fact {
                 Fact::State { highest_view, condition } => Some(StateGroup {
                     highest_view,
                     condition,
                     peers: join_peers(std::slice::from_ref(group), config),
                 }),
-                Fact::Clock { .. } => None,
+                Fact::Clock { .. } | Fact::Voter => None,
             };
             restart.insert_result(states.iter().filter_map(to_state_group).collect());
         }
@@ -166,25 +146,6 @@ impl Requester {
                 tracing::info!(view = %(view + 1), "fewer than t peers are running: voting resumes from the log")
             }
             _ => {}
-        }
-    }
-
-    fn update_probe(&mut self, is_needed: bool, environment: Environment, outbox: &mut Outbox) {
-        if !is_needed {
-            self.probe = None;
-            return;
-        }
-        let (context, now_us) = (environment.context, environment.context.now.monotonic_us);
-        let nobody = Bitmap::new(context.config.validator_count);
-        let probe = self.probe.get_or_insert_with(|| Probe {
-            answered: nobody.clone(),
-            responsive: None,
-            period_started_at_us: now_us,
-        });
-        let period_us = PERIODIC_TERM_PERIOD * get_period_us(context) + 12 * environment.timeout_us;
-        if outbox.timers.poll(probe.period_started_at_us + period_us) {
-            (probe.responsive, probe.period_started_at_us) =
-                (Some(std::mem::replace(&mut probe.answered, nobody)), now_us);
         }
     }
 
@@ -219,17 +180,17 @@ impl Requester {
             self.restart = needs_answers.then(|| Restart::new(self.rng.random(), &context.config));
             (self.restart_started_at_us, self.requests) = (now.monotonic_us, Requests::default());
         }
-        self.update_probe(is_stalled && cluster.has_long_view, environment, outbox);
-
+        self.voters.poll(context, &mut outbox.timers);
         let urgency = if needs_answers || !self.clock.has_bound() {
-            Some(Urgency::Required)
+            Urgency::Required
+        } else if self.voters.is_overdue(context) {
+            Urgency::Overdue
         } else {
-            self.probe.is_some().then_some(Urgency::Periodic)
+            Urgency::Periodic
         };
-        if std::mem::replace(&mut self.urgency, urgency) != urgency && urgency == Some(Urgency::Required) {
+        if std::mem::replace(&mut self.urgency, urgency) != urgency && urgency == Urgency::Required {
             self.requests = Requests::default();
         }
-        let urgency = urgency?;
         if is_connected {
             self.requests.poll(urgency, self.clock.get_peer_time_us(now), environment, outbox);
         }

@@ -8,23 +8,23 @@ use super::{
 };
 use crate::{
     message::{RequestKind, SurveyOptions, SurveyStep},
-    overlay::{backoff::Backoff, outbox::Outbox},
+    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
 };
 
 /// The number of shard members that pass a request on.
 const FORWARDER_COUNT: usize = 2;
 /// After this many attempts, faulty gatherers may be the cause, and a flat survey is requested too.
 const TREE_ATTEMPT_COUNT: u32 = 4;
-/// A survey that is not required is also requested as a flat one in one of this many terms.
+/// An overdue survey is also requested as a flat one in one of this many terms.
 const FLAT_TERM_PERIOD: u64 = 14;
-/// A periodic survey is requested in one of this many terms.
-pub const PERIODIC_TERM_PERIOD: u64 = 2;
 
 /// How much this validator depends on the next survey.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// It shows which validators are down.
+    /// It shows which validators are down. The regions take turns to request it.
     Periodic,
+    /// The last one has failed, so every region requests the next.
+    Overdue,
     /// The validator cannot vote or serve without it.
     Required,
 }
@@ -38,8 +38,17 @@ pub struct Requests {
     /// peer can send them.
     called_at_us: Option<u64>,
     result_at_us: Option<u64>,
-    /// The term of the last request that was not required.
+    /// The last term in which a survey was not required.
     term: Option<u64>,
+}
+
+/// Whether this validator's region requests the survey of `term`. Regions without an active validator get no turn.
+fn is_own_turn(term: u64, context: &Context) -> bool {
+    let (roles, topology) = (context.get_current_roles(), &context.config.topology);
+    let is_active =
+        |&region: &usize| topology.regions[region].iter().any(|&member| roles.active.contains(member));
+    let regions = Vec::from_iter((0..topology.region_count).filter(is_active));
+    regions[term as usize % regions.len()] == context.config.region
 }
 
 impl Requests {
@@ -67,7 +76,7 @@ impl Requests {
         let Environment { context, timeout_us, .. } = environment;
         let period_us = get_period_us(context);
         let uses_peer_time = urgency == Urgency::Required && self.backoff.get_attempt_count() % 2 == 1;
-        let wall_us = if uses_peer_time { peer_time_us } else { context.now.wall_us };
+        let wall_us = if uses_peer_time { peer_time_us } else { context.get_cluster_time().wall_us };
         let (term, elapsed_us) = (wall_us / period_us, wall_us % period_us);
         let (rotation, timeout_factor, is_flat) = if urgency == Urgency::Required {
             let was_omitted = self.called_at_us.is_some() && self.result_at_us.is_none();
@@ -80,17 +89,15 @@ impl Requests {
                 is_late || is_too_slow,
             )
         } else {
-            // However often slow blocks renew the need, requests fall only into the first third of a term. The first one
-            // is exempt, since it replaces the bound from a crowded start.
+            // Requests fall only into the first third of a term, so that one survey serves all of them.
             outbox.timers.start(period_us - elapsed_us);
-            let is_due = self.term.is_none_or(|last_term| {
-                last_term != term && elapsed_us < period_us / 3 && term.is_multiple_of(PERIODIC_TERM_PERIOD)
-            });
-            if !is_due {
+            if self.term.replace(term).is_none_or(|last_term| last_term == term)
+                || elapsed_us >= period_us / 3
+                || (urgency == Urgency::Periodic && !is_own_turn(term, context))
+            {
                 return;
             }
-            let is_repeated = self.term.replace(term).is_some();
-            (term as u32, 1, is_repeated && term.is_multiple_of(FLAT_TERM_PERIOD))
+            (term as u32, 1, urgency == Urgency::Overdue && term.is_multiple_of(FLAT_TERM_PERIOD))
         };
         let options = SurveyOptions { rotation, timeout_us: timeout_us * u64::from(timeout_factor) };
         let shard = Subset::Shard(context.config.shard);

@@ -197,7 +197,7 @@ impl Validator {
                 if !self.surveys.admit_step(sender, &step, &mut self.budget, &self.context) {
                     return;
                 }
-                let condition = self.get_condition();
+                let condition = (self.get_condition(), self.is_voter());
                 self.surveys.handle_step(
                     (sender, step),
                     condition,

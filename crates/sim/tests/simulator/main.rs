@@ -18,6 +18,7 @@ mod hostile_input;
 mod hosts;
 mod load;
 mod lost_logs;
+mod margin;
 mod nonces;
 mod outages;
 mod overlay;

@@ -1,6 +1,6 @@
 //! Late blocks look recent on a clock that is behind. The checker judges the heights of every `ready` validator.
 
-use tiercert_protocol::Message;
+use tiercert_protocol::{Message, Scope, SurveyStep};
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation};
 use tiercert_types::{Level, State};
 
@@ -56,17 +56,31 @@ fn validator_is_ready_soon_after_its_requests_were_slow() -> TestResult {
 }
 
 #[test]
-fn healthy_cluster_sends_no_queries_for_ten_minutes() -> TestResult {
+fn healthy_cluster_sends_one_survey_a_period_and_no_other_query() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
     let requests = record_messages(&mut simulation, |_, message| match message {
-        Message::RecoveryRequest { .. } | Message::Survey { .. } => Some("query"),
+        Message::RecoveryRequest { .. } => Some("query"),
+        Message::Survey { step: SurveyStep::Call { scope: Scope::Region, .. }, .. } => Some("survey"),
         Message::ClockRequest { .. } => Some("ping"),
         _ => None,
     });
     simulation.run_for(600 * SECOND)?;
     let count_requests = |kind| requests.borrow().iter().filter(|&&request| request == kind).count();
     assert_eq!(count_requests("query"), 0);
+    assert!(count_requests("survey") <= 600_000usize.div_ceil(3335), "{} surveys", count_requests("survey"));
     // Each validator sends one ping in 1.4 s.
     assert!(count_requests("ping") <= 7 * 600_000usize.div_ceil(1400), "{} pings", count_requests("ping"));
+    Ok(())
+}
+
+/// They are more than f, and no block bounds the time yet.
+#[test]
+fn minority_of_slow_clocks_makes_no_correct_clock_wrong() -> TestResult {
+    let mut simulation = Simulation::new(Config { regions: vec![0; 7], ..Config::new(7) });
+    (4..7).for_each(|process| simulation.processes[process].clock_offset_us = -60 * SECOND as i64);
+    for _ in 0..1000 {
+        simulation.run_for(10 * MILLISECOND)?;
+        assert_eq!(simulation.get_validator(0).unwrap().get_health().clock_error_ms, 0);
+    }
     Ok(())
 }

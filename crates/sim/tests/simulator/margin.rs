@@ -1,0 +1,122 @@
+//! `quorum_margin` and `down_validators` follow who can cast a prepare vote.
+
+use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation};
+use tiercert_types::{Level, get_fault_bound};
+
+use crate::support::*;
+
+/// The documented detection delay, which includes the first survey.
+fn get_detection_us(simulation: &Simulation) -> u64 {
+    10 * SECOND + 15 * MILLISECOND * simulation.processes.len() as u64
+}
+
+/// After the detection delay, and for 20 s, all other validators list exactly `down`.
+fn assert_down(simulation: &mut Simulation, down: &[ProcessId]) -> TestResult {
+    simulation.run_for(get_detection_us(simulation))?;
+    let margin = get_fault_bound(simulation.processes.len()) as i64 - down.len() as i64;
+    let expected = (Vec::from_iter(down.iter().copied().map(to_index)), margin);
+    for _ in 0..200 {
+        for process in list_others(simulation, down) {
+            let health = simulation.get_validator(process).unwrap().get_health();
+            let actual = (health.down_validators.clone(), health.quorum_margin);
+            assert_eq!(actual, expected, "process {process} at {} us", simulation.get_time_us());
+        }
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    Ok(())
+}
+
+/// Whatever the error of one clock, finality survives the failure of as many others as the margin says.
+#[test]
+fn margin_is_never_too_high_with_a_wrong_clock() -> TestResult {
+    for offset_ms in [-60_000, -10_000, -1400, -1000, -700, -400, -200, 400, 1000, 2000, 10_000] {
+        let mut simulation = start_cluster(Config::new(4))?;
+        simulation.processes[3].clock_offset_us = offset_ms * MILLISECOND as i64;
+        simulation.run_for(get_detection_us(&simulation))?;
+        let margin = simulation.get_validator(1).unwrap().get_health().quorum_margin;
+        assert!(
+            margin == 0 && offset_ms.abs() > 200 || margin == 1,
+            "offset_ms {offset_ms}, margin {margin}"
+        );
+        (0..margin as usize).for_each(|process| simulation.crash(process));
+        simulation.run_for(3 * SECOND)?;
+        let height = simulation.get_height(1, Level::Saved);
+        simulation.run_for(20 * SECOND)?;
+        let block_count = simulation.get_height(1, Level::Saved).distance_from(height);
+        assert!(block_count >= 15, "offset_ms {offset_ms}, margin {margin}: {block_count} blocks");
+    }
+    Ok(())
+}
+
+#[test]
+fn survivors_of_a_distant_region_are_up() -> TestResult {
+    let mut simulation = start_cluster(Config::new(22))?;
+    (18..22).for_each(|process| simulation.crash(process));
+    assert_down(&mut simulation, &[18, 19, 20, 21])
+}
+
+/// Its votes are too late for it to hold a role.
+#[test]
+fn validator_with_a_slow_disk_is_up_and_one_with_a_hung_disk_is_down() -> TestResult {
+    let mut simulation = start_cluster(Config::new(13))?;
+    simulation.processes[1].max_sync_us = 250 * MILLISECOND;
+    simulation.processes[2].max_sync_us = 1000 * SECOND;
+    simulation.run_for(3 * SECOND)?;
+    assert_down(&mut simulation, &[2])
+}
+
+#[test]
+fn validator_with_a_damaged_recent_block_is_down() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let transaction = simulation.create_transaction(50, 110_000);
+    assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
+    simulation.run_for(5 * SECOND)?;
+    let block = simulation.get_chain().iter().find(|block| !block.transaction_ids.is_empty()).unwrap();
+    let height = block.header.get_height();
+    simulation.crash(0);
+    simulation.damage_block(0, height);
+    simulation.network.filter = Some(Box::new(move |message| get_final_height(message) != Some(height)));
+    simulation.start(0);
+    assert_down(&mut simulation, &[0])?;
+    simulation.network.filter = None;
+    assert_down(&mut simulation, &[])
+}
+
+#[test]
+fn validator_that_hands_over_is_down() -> TestResult {
+    let mut simulation = start_cluster(Config::new(7))?;
+    simulation.start_handover(2);
+    assert_down(&mut simulation, &[2])
+}
+
+#[test]
+fn validators_that_never_started_are_down_before_the_genesis_time() -> TestResult {
+    for down in [&[][..], &[3], &[2, 3]] {
+        let mut simulation = Simulation::new(Config::new(4));
+        simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = -3600 * SECOND as i64);
+        down.iter().for_each(|&process| simulation.crash(process));
+        assert_down(&mut simulation, down)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn validators_with_lost_logs_are_down_during_the_halt() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    for process in [2, 3] {
+        simulation.crash(process);
+        simulation.replace_disk(process, DiskFault::Empty);
+    }
+    (2..4).for_each(|process| simulation.start(process));
+    assert_down(&mut simulation, &[2, 3])?;
+    assert_eq!(simulation.get_validator(3).unwrap().get_health().quorum_margin, -1);
+    Ok(())
+}
+
+#[test]
+fn loss_of_a_region_drops_no_other_validator() -> TestResult {
+    let mut simulation = start_cluster(Config::new(31))?;
+    let region = Vec::from_iter(21..31);
+    region.iter().for_each(|&process| simulation.pause(process));
+    assert_down(&mut simulation, &region)
+}
