@@ -45,6 +45,11 @@ impl NonceTree {
         self.levels[self.levels.len() - 1][0]
     }
 
+    /// Whether `upper` starts at this tree's root, and the recipients of the longer paths would accept them.
+    pub fn can_continue(&self, upper: &NoncePath) -> bool {
+        upper.nonce == self.get_root() && upper.has_room(self.levels.len() - 1)
+    }
+
     /// Returns the path of the nonce at `index`, continued by `upper`, the path of this tree's root.
     pub fn build_path(&self, index: usize, upper: &NoncePath) -> NoncePath {
         let siblings =

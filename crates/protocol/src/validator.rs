@@ -215,10 +215,10 @@ impl Validator {
         let Self { context, outbox, budget, .. } = self;
         let (reports, now_us) = (outbox.take_reports(), context.now.monotonic_us);
         for &(peer, report) in &reports {
-            let failures = &mut context.failures;
+            let (failures, is_peer) = (&mut context.failures, peer != context.config.index);
             match report {
                 Report::Failure(failure) => {
-                    if failure == Failure::Invalid && !failures.is_suspected(peer) {
+                    if failure == Failure::Invalid && is_peer && !failures.is_suspected(peer) {
                         tracing::warn!(%peer, "a validator passed on invalid data: it is avoided for up to two minutes");
                     }
                     failures.insert(peer, failure, failures.duration_us)
@@ -232,7 +232,9 @@ impl Validator {
                 Report::InvalidSignature | Report::InvalidVote { .. } | Report::Failure(Failure::Invalid)
             ) {
                 failures.count_invalid_input(peer);
-                budget.charge_invalid_input(peer, now_us);
+                if is_peer {
+                    budget.charge_invalid_input(peer, now_us);
+                }
             }
             if let Report::InvalidVote { statement, is_share } = report
                 && context.has_thin_margin()

@@ -106,7 +106,7 @@ impl ShardGatherer {
 
     /// Passes `path` on unverified, once for each proposer that was sent its tree.
     pub fn handle_path(&mut self, sender: ValidatorIndex, path: &NoncePath, outbox: &mut Outbox) {
-        if let Some((tree, proposers)) = self.trees.iter_mut().find(|(tree, _)| tree.get_root() == path.nonce)
+        if let Some((tree, proposers)) = self.trees.iter_mut().find(|(tree, _)| tree.tree.can_continue(path))
             && proposers.contains(&sender)
         {
             proposers.retain(|&proposer| proposer != sender);

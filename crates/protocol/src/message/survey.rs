@@ -103,7 +103,12 @@ impl NoncePath {
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
-        self.siblings.len() <= MAX_PATH_LENGTH
+        self.has_room(0)
+    }
+
+    /// Whether the path is still well-formed with `sibling_count` more siblings.
+    pub(crate) fn has_room(&self, sibling_count: usize) -> bool {
+        self.siblings.len() + sibling_count <= MAX_PATH_LENGTH
     }
 
     pub fn compute_root(&self) -> Hash {

@@ -82,7 +82,7 @@ impl Gathering {
     /// Whether this gathering has sent the nonce of `path` to `sender`, and awaits its next step.
     pub fn is_addressed(&self, sender: ValidatorIndex, path: &NoncePath) -> bool {
         self.caller.is_some_and(|(caller, _)| caller == sender)
-            && matches!(&self.stage, Stage::Challenge(tree) | Stage::Result(tree) if tree.get_root() == path.nonce)
+            && matches!(&self.stage, Stage::Challenge(tree) | Stage::Result(tree) if tree.can_continue(path))
     }
 
     fn enter_stage(&mut self, stage: Stage, environment: Environment) {

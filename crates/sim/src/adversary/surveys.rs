@@ -10,6 +10,9 @@ use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex, View};
 
 use crate::config::Keys;
 
+/// The most siblings that a validator accepts in a path.
+const MAX_PATH_LENGTH: usize = 48;
+
 #[derive(Default)]
 pub struct SurveyForger {
     /// The root and the lowest view of each observed challenge, by its id.
@@ -75,7 +78,10 @@ impl SurveyForger {
                 (response.certificates, response.evidence) = Default::default()
             }
             Message::ClockResponse { wall_us, .. } => *wall_us = draw_wall_us(rng),
-            Message::Survey { step: SurveyStep::Challenge { min_view, .. }, .. } => {
+            Message::Survey { step: SurveyStep::Challenge { id, path, min_view }, .. } => {
+                if id.is_multiple_of(8) {
+                    path.siblings.resize(MAX_PATH_LENGTH, Hash::default());
+                }
                 *min_view = [View::ZERO, View::ZERO, *min_view, View::MAX][rng.random_range(0..4)];
             }
             Message::Survey { step: SurveyStep::Answers { id, groups }, certificates } => {

@@ -1,7 +1,8 @@
 //! Readiness rests on the validator's own nonces in blocks. The checker judges the heights of every `ready` validator.
 
+use tiercert_protocol::{Message, NoncePath, Scope, SurveyStep};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
-use tiercert_types::{Level, State};
+use tiercert_types::{Hash, Level, State, View};
 
 use crate::support::*;
 
@@ -109,4 +110,33 @@ fn validators_stay_ready_at_every_block_interval() -> TestResult {
         assert_always_ready(&mut simulation, &all, 5 * interval_us + 10 * SECOND)?;
     }
     Ok(())
+}
+
+/// A gatherer adds its own siblings to the path of a survey or a proposer. The checker reports a blamed correct validator.
+#[test]
+fn path_of_the_maximum_length_gets_no_correct_validator_blamed() -> TestResult {
+    let mut simulation = start_cluster(build_config(10, &[9]))?;
+    let replies = record_messages(&mut simulation, |sender, message| {
+        let build_path = |nonce| NoncePath { nonce, siblings: vec![Hash::default(); 48] };
+        match *message {
+            Message::Nonce { nonce, .. } => Some((sender, Message::NoncePath(build_path(nonce)))),
+            Message::Survey { step: SurveyStep::Nonce { id: 0, nonce }, .. } => {
+                let step = SurveyStep::Challenge { id: 0, path: build_path(nonce), min_view: View::ZERO };
+                Some((sender, Message::Survey { step, certificates: Vec::new() }))
+            }
+            _ => None,
+        }
+    });
+    for step_index in 0..1000 {
+        let step = SurveyStep::Call { id: 0, scope: Scope::Shard, options: Default::default() };
+        let call = (step_index / 10 % 9, Message::Survey { step, certificates: Vec::new() });
+        for (process, message) in replies.take().into_iter().chain((step_index % 10 == 0).then_some(call)) {
+            simulation.inject_message(to_index(9), process, message);
+        }
+        simulation.run_for(10 * MILLISECOND)?;
+    }
+    for process in 0..9 {
+        assert_eq!(get_diagnostics(&simulation, process).statistics.invalid_input_counts, Default::default());
+    }
+    simulation.finish()
 }
