@@ -83,9 +83,11 @@ impl ShardGatherer {
     ) {
         let (timeouts, view) = (&context.timeouts, chain.get_view());
         let round = (view, matches!(statement, Statement::Skip { .. }));
-        let is_new_round = statement.get_view() == Some(view) && round > self.round;
+        // In a slow view, late and repeated votes have newer nonces.
+        let is_outdated = self.sent_at_us + timeouts.hedge_us * 2 / 3 < context.now.monotonic_us;
+        let is_new_round = statement.get_view() == Some(view) && (round > self.round || is_outdated);
         if is_new_round {
-            self.round = round;
+            self.round = self.round.max(round);
         }
         // A shard that the quorum does not need may cast only commit and store votes.
         let is_idle = view > self.round.0 + 1;
