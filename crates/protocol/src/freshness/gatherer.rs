@@ -13,6 +13,8 @@ use crate::{
 
 /// The most trees whose paths are awaited.
 const MAX_TREE_COUNT: usize = 32;
+/// The most senders for which a validator gathers, unless they are of its shard.
+const MAX_SENDER_COUNT: usize = 48;
 /// Between two trees that are sent on request.
 const MIN_REQUEST_INTERVAL_US: u64 = 100_000;
 
@@ -100,6 +102,9 @@ impl ShardGatherer {
     }
 
     pub fn handle_request(&mut self, sender: ValidatorIndex, nonce: Hash, context: &Context) {
+        if self.nonces.0.len() >= MAX_SENDER_COUNT && !context.config.is_shard_member(sender) {
+            return;
+        }
         self.nonces.insert(sender, nonce, context);
         let due_at_us = context.get_deadline_us(context.timeouts.batch_us);
         self.schedule_tree(due_at_us.max(self.sent_at_us + MIN_REQUEST_INTERVAL_US));

@@ -22,12 +22,15 @@ use crate::{
     chain::Chain,
     message::{Hop, Message, NoncePath},
     overlay::{context::Context, outbox::Outbox, routes::Route},
+    recovery::list_witnesses,
 };
 
-/// The number of rotating shard members that get an overdue nonce.
+/// The number of rotating peers that get a nonce which must not miss the next block.
 const HEDGE_COUNT: usize = 2;
-/// In a smaller shard, a validator sends an overdue nonce to the proposers itself.
+/// In a smaller shard, they are any witnesses, and the validator also sends the nonce to the proposers itself.
 const MIN_HEDGED_SHARD_SIZE: usize = 8;
+/// With a longer block interval, a nonce that misses one block may cause refusals.
+const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
 /// If the next block is at most this much later, the nonces in the votes of the last view are recent enough.
 const MAX_IDLE_US: u64 = 250_000;
 
@@ -38,14 +41,14 @@ pub struct Freshness {
     roots: NonceSet,
     receipts: Receipts,
     view: View,
-    /// Whether the present view needs a nonce apart from the votes, and whether that is because a path is overdue.
-    request: Option<Request>,
+    /// The route of the nonce that the present view needs apart from the votes.
+    request: Option<NonceRoute>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Request {
-    LongInterval,
-    OverduePath,
+#[derive(Clone, Copy)]
+enum NonceRoute {
+    Combiners,
+    Hedged,
 }
 
 impl Freshness {
@@ -62,8 +65,8 @@ impl Freshness {
 
     pub fn handle_nonce(&mut self, sender: ValidatorIndex, nonce: Hash, hop: Hop, context: &Context) {
         match hop {
-            Hop::Shard => self.gatherer.handle_request(sender, nonce, context),
-            Hop::Direct | Hop::Region => _ = self.roots.insert(sender, nonce, context),
+            Hop::Shard | Hop::Region => self.gatherer.handle_request(sender, nonce, context),
+            Hop::Direct => _ = self.roots.insert(sender, nonce, context),
         }
     }
 
@@ -112,31 +115,41 @@ impl Freshness {
             let max_age_us = timeouts.nonce_lead_us + 2 * MAX_IDLE_US + timeouts.hedge_us / 2;
             self.request = if chain.get_windows().is_far_behind() {
                 None
-            } else if fresh_at_us.is_none_or(|time_us| time_us + max_age_us < now_us) {
-                Some(Request::OverduePath)
+            } else if fresh_at_us.is_none_or(|time_us| time_us + max_age_us < now_us)
+                || timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US
+            {
+                Some(NonceRoute::Hedged)
             } else {
-                (due_at_us > now_us + MAX_IDLE_US).then_some(Request::LongInterval)
+                (due_at_us > now_us + MAX_IDLE_US).then_some(NonceRoute::Combiners)
             };
         }
-        if let Some(request) = self.request.take_if(|_| outbox.timers.poll(due_at_us)) {
-            let nonce = context.issue_nonce();
-            outbox.send(self.select_gatherers(request, context), Message::Nonce { nonce, hop: Hop::Shard });
+        if let Some(route) = self.request.take_if(|_| outbox.timers.poll(due_at_us)) {
+            let (nonce, gatherers) = (context.issue_nonce(), self.select_gatherers(route, context));
+            let (members, others): (Vec<_>, Vec<_>) =
+                gatherers.into_iter().partition(|&peer| context.config.is_shard_member(peer));
+            outbox.send(members, Message::Nonce { nonce, hop: Hop::Shard });
+            outbox.send(others, Message::Nonce { nonce, hop: Hop::Region });
         }
     }
 
-    /// All members of a shard select the same ones, so that few validators connect to the proposers.
-    fn select_gatherers(&self, request: Request, context: &Context) -> Vec<ValidatorIndex> {
+    /// All members of a large shard select the same ones, so that few validators connect to the proposers.
+    fn select_gatherers(&self, route: NonceRoute, context: &Context) -> Vec<ValidatorIndex> {
         let (config, roles) = (&context.config, context.get_current_roles());
-        let (combiners, count) = Route::Combiner.list_candidates(&roles, context);
-        if request == Request::LongInterval {
-            // No later vote would make up for a combiner that has just failed.
-            return context.select(&combiners, 0, count.max(2));
+        if let NonceRoute::Combiners = route {
+            let (combiners, count) = Route::Combiner.list_candidates(&roles, context);
+            return context.select(&combiners, 0, count);
         }
-        let mut members = config.get_shard_members().to_vec();
-        members.retain(|&member| roles.active.contains(member));
-        if members.len() < MIN_HEDGED_SHARD_SIZE {
-            return vec![config.index];
+        let (mut candidates, mut gatherers) = (config.get_shard_members().to_vec(), Vec::new());
+        candidates.retain(|&member| roles.active.contains(member));
+        if candidates.len() < MIN_HEDGED_SHARD_SIZE {
+            // Its own link to the proposer may be down.
+            (candidates, gatherers) = (list_witnesses(config), vec![config.index]);
+            candidates.retain(|&witness| roles.active.contains(witness));
         }
-        context.select(&members, HEDGE_COUNT * (self.view.0 as usize % members.len()), HEDGE_COUNT)
+        if !candidates.is_empty() {
+            let start = HEDGE_COUNT * (self.view.0 as usize % candidates.len());
+            gatherers.extend(context.select(&candidates, start, HEDGE_COUNT));
+        }
+        gatherers
     }
 }

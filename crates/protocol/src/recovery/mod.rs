@@ -23,7 +23,11 @@ use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Recovery, RecoveryEvent};
 use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex};
 
-pub use self::{clock::ClusterClock, requester::ClusterStatus, witnesses::send_evidence};
+pub use self::{
+    clock::ClusterClock,
+    requester::ClusterStatus,
+    witnesses::{list_witnesses, send_evidence},
+};
 use self::{
     clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning, pings::Pings,
     requester::Requester, tree::Level,

@@ -140,3 +140,19 @@ fn path_of_the_maximum_length_gets_no_correct_validator_blamed() -> TestResult {
     }
     simulation.finish()
 }
+
+/// Each end of the link misses no block of the other end, since the next one comes after its readiness has expired.
+#[test]
+fn one_link_that_is_down_causes_no_refusal_at_a_long_interval() -> TestResult {
+    let config = Config {
+        block_interval_ms: 10_000,
+        regions: vec![0, 1, 2, 3],
+        delays_ms: vec![vec![10; 4]; 4],
+        ..Config::new(4)
+    };
+    let mut simulation = Simulation::new(config);
+    wait_until_ready(&mut simulation, &[0, 1, 2, 3], 30 * SECOND)?;
+    drop_traffic(&mut simulation, &[0], &[3], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[3], &[0], &Traffic::ALL);
+    assert_always_ready(&mut simulation, &[0, 1, 2, 3], 120 * SECOND)
+}
