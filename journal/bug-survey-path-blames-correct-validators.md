@@ -8,6 +8,6 @@
 index for that, and then dropped its own messages.
 
 **Fix.** A gatherer drops a path that it cannot continue within the limit. That covers the challenges and results of surveys, and the paths of a block's nonces.
-A validator never charges itself for invalid input. The simulator's adversary also lengthens challenges.
+A validator charges itself only for its own invalid votes, which fault injection causes. The simulator's adversary also lengthens challenges.
 
 **Test.** `path_of_the_maximum_length_gets_no_correct_validator_blamed` in `crates/sim/tests/simulator/nonces.rs`. **Cost.** None: correct paths have fewer than 48 siblings.

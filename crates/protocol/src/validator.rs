@@ -232,7 +232,8 @@ impl Validator {
                 Report::InvalidSignature | Report::InvalidVote { .. } | Report::Failure(Failure::Invalid)
             ) {
                 failures.count_invalid_input(peer);
-                if is_peer {
+                // Its own invalid votes are charged, which bounds their resending.
+                if is_peer || matches!(report, Report::InvalidVote { .. }) {
                     budget.charge_invalid_input(peer, now_us);
                 }
             }

@@ -41,6 +41,8 @@ pub struct Freshness {
     roots: NonceSet,
     receipts: Receipts,
     view: View,
+    /// When that view and the one before it were entered.
+    entered_at_us: [u64; 2],
     /// The route of the nonce that the present view needs apart from the votes.
     request: Option<NonceRoute>,
 }
@@ -111,11 +113,13 @@ impl Freshness {
             context.get_cluster_time().to_monotonic_us(slot_ms).saturating_sub(timeouts.nonce_lead_us);
         if std::mem::replace(&mut self.view, chain.get_view()) != self.view {
             let fresh_at_us = self.get_fresh_time_us(chain.get_preliminary_height(), chain);
-            // An older nonce has missed the block that has just been prepared.
+            // A nonce that is older than that, and than the last two views, has missed the block that has just been prepared.
             let max_age_us = timeouts.nonce_lead_us + 2 * MAX_IDLE_US + timeouts.hedge_us / 2;
+            let min_time_us = self.entered_at_us[1].min(now_us.saturating_sub(max_age_us));
+            self.entered_at_us = [now_us, self.entered_at_us[0]];
             self.request = if chain.get_windows().is_far_behind() {
                 None
-            } else if fresh_at_us.is_none_or(|time_us| time_us + max_age_us < now_us)
+            } else if fresh_at_us.is_none_or(|time_us| time_us < min_time_us)
                 || timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US
             {
                 Some(NonceRoute::Hedged)

@@ -18,6 +18,8 @@ const FAN_OUTS: [usize; 5] = [1, 2, 4, 4, 1];
 const OUTSIDER_PERIOD: u32 = 8;
 /// The timeout follows the median of this many round trips.
 const SAMPLE_COUNT: usize = 3;
+/// A new ping waits for this many new views, so that slow views cause no more pings for each block.
+const INTERVAL_VIEW_COUNT: u64 = 3;
 /// After this many new views, a long measured round trip may be outdated, and a ping is repeated.
 const REPEAT_VIEW_COUNT: u64 = 4;
 
@@ -101,9 +103,10 @@ impl Pings {
         Some(asked_at_us)
     }
 
-    /// A new ping waits for a new `view`, unless it `is_urgent`.
+    /// A new ping waits for `view` to advance, unless it `is_urgent`.
     pub fn poll(&mut self, view: View, is_urgent: bool, context: &Context, outbox: &mut Outbox) {
-        let is_idle = self.backoff.get_attempt_count() == 0 && view == self.view && !is_urgent;
+        let is_idle =
+            self.backoff.get_attempt_count() == 0 && view < self.view + INTERVAL_VIEW_COUNT && !is_urgent;
         if self.witnesses.is_empty() || is_idle {
             return;
         }
