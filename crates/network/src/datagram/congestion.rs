@@ -233,7 +233,7 @@ impl Pacer {
         self.sample.add_outcome(peer, outcome, sent_at);
         let is_congested = match outcome {
             Outcome::Delivered => false,
-            Outcome::Delayed => self.has_built_queue(now),
+            Outcome::Delayed => self.has_built_queue(now) && !self.is_queue_draining(sent_at),
             Outcome::Lost | Outcome::TimedOut => {
                 self.sample.shows_loss() || self.has_overflowed_queue(peer, now)
             }
@@ -268,6 +268,11 @@ impl Pacer {
         let queue_bytes = self.get_rate(now).min(self.capacity) * MIN_QUEUE_TIME.as_secs_f64();
         total.delayed_count >= MIN_SAMPLE_PACKETS.max(total.get_packet_count() / 2)
             && (total.delayed_count * PACKET_BYTES) as f64 >= queue_bytes
+    }
+
+    /// A packet that left soon after a cut waits behind the queue from before it, whatever the new rate is.
+    fn is_queue_draining(&self, sent_at: Instant) -> bool {
+        self.decrease.as_ref().is_some_and(|decrease| sent_at < decrease.time + SAMPLE_TIME)
     }
 
     /// Derives the depth of the latest cut from its sample. Later outcomes can withdraw what the first ones showed.
@@ -425,6 +430,14 @@ mod tests {
             let (utilization, overflow) = model.saturate_link();
             assert!(utilization > 0.75 && overflow < 0.03, "{available_rate}: {utilization}, {overflow}");
         }
+    }
+
+    #[test]
+    fn delay_lowers_the_rate_before_a_deep_queue_overflows() {
+        let mut model = Model::new(SLOW_RATE, SLOW_RATE / 2.0, f64::MAX);
+        model.send_burst(1_000_000);
+        let (utilization, _) = model.saturate_link();
+        assert!(utilization > 0.75 && model.idle_at - model.now < SAMPLE_TIME, "{utilization}");
     }
 
     #[test]
