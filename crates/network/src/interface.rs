@@ -26,7 +26,7 @@ pub enum Priority {
     /// Overtakes the queued `Bulk` messages to the same peer, and has its own queue limit.
     Control,
     Bulk,
-    /// Stored blocks for a peer that catches up. They yield to `Bulk` likewise, and always go over TCP.
+    /// Stored blocks for a peer that catches up. They yield to `Bulk` likewise, and keep no order as datagrams.
     Stored,
 }
 

@@ -9,6 +9,8 @@ use bytes::{Buf, BufMut, Bytes};
 pub const ID_BYTES: usize = 16;
 pub const LENGTH_BYTES: usize = 4;
 pub const MAX_BODY_BYTES: usize = (2 << 20) + (256 << 10);
+/// A stored block is one message, whereas a live one is cut into stripes.
+pub const MAX_STORED_BODY_BYTES: usize = (16 << 20) + (256 << 10);
 pub const MAX_MESSAGE_COUNT: usize = 256;
 /// Control messages share a batch up to this size.
 pub const MAX_SHARED_BYTES: usize = 16 << 10;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::{Buf, BufMut, Bytes};
 use tiercert_erasure::ReedSolomon;
 
-use super::batch::{BatchId, ID_BYTES, MAX_BODY_BYTES};
+use super::batch::{BatchId, ID_BYTES, MAX_STORED_BODY_BYTES};
 
 /// The space for frames in one packet.
 pub const MAX_FRAME_BYTES: usize = 1200;
@@ -83,7 +83,7 @@ impl Fragment {
         let id = BatchId::decode(&mut input)?;
         let body_bytes = input.try_get_u32().ok()? as usize;
         let index = usize::from(input.try_get_u16().ok()?);
-        let layout = (1..=MAX_BODY_BYTES).contains(&body_bytes).then(|| Layout::choose(body_bytes))?;
+        let layout = (1..=MAX_STORED_BODY_BYTES).contains(&body_bytes).then(|| Layout::choose(body_bytes))?;
         (index < layout.get_fragment_count() && input.len() == layout.shard_bytes).then_some(Self {
             id,
             layout,

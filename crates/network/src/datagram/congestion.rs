@@ -44,7 +44,7 @@ const BURST_TIME: Duration = Duration::from_millis(1);
 const MAX_STREAM_DELAY: Duration = Duration::from_millis(15);
 /// Bulk messages go over TCP while the backlog takes longer than this at the pacing rate. In an overload, one long
 /// queue for all peers would make every message late.
-const MAX_BACKLOG_TIME: Duration = Duration::from_millis(500);
+pub const MAX_BACKLOG_TIME: Duration = Duration::from_millis(500);
 /// A sender whose packets occupy the link for less than this in one sample has not caused their delay.
 const MIN_QUEUE_TIME: Duration = Duration::from_millis(100);
 /// The least duration over which outcomes are counted together.
@@ -201,9 +201,9 @@ impl Pacer {
     /// Returns whether more may be queued behind `backlog_bytes` of unacknowledged batches.
     pub fn admits_priority(&self, priority: Priority, backlog_bytes: usize, now: Instant) -> bool {
         match priority {
-            Priority::Control => true,
+            // Stored blocks have their own rate, and wait for all other messages.
+            Priority::Control | Priority::Stored => true,
             Priority::Bulk => backlog_bytes as f64 <= self.get_rate(now) * MAX_BACKLOG_TIME.as_secs_f64(),
-            Priority::Stored => false,
         }
     }
 
@@ -314,9 +314,14 @@ impl Pacer {
             self.reports.pop_front();
         }
         self.reports.push_back((peer, now, bytes_per_second.into()));
+        self.capacity = self.get_median_report().clamp(get_min_capacity(self.reports.len()), MAX_RATE);
+    }
+
+    /// Returns 0 without any report.
+    pub fn get_median_report(&self) -> f64 {
         let mut rates: Vec<_> = self.reports.iter().map(|&(_, _, rate)| rate).collect();
         rates.sort_by(f64::total_cmp);
-        self.capacity = rates[rates.len() / 2].clamp(get_min_capacity(rates.len()), MAX_RATE);
+        rates.get(rates.len() / 2).copied().unwrap_or(0.0)
     }
 }
 

@@ -17,10 +17,13 @@ mod flight;
 mod meter;
 mod outgoing;
 mod packet;
+mod path_rate;
 mod reassembly;
 mod receiving;
 mod selection;
 mod sending;
+mod slow_receiver;
+mod stored_pacer;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -35,13 +38,15 @@ use tiercert_types::ValidatorIndex;
 use self::{
     acknowledgement::{Acknowledgement, ReceiveWindow},
     coding::Codecs,
-    congestion::Pacer,
+    congestion::{MAX_BACKLOG_TIME, Pacer},
     flight::Flight,
     meter::TrainMeter,
     outgoing::{BatchQueue, OutgoingBatch},
     packet::{Cipher, PathTag},
     reassembly::Reassembly,
     selection::Selector,
+    slow_receiver::SlowReceiver,
+    stored_pacer::StoredPacer,
 };
 pub use self::{batch::Messages, packet::PathSecret};
 use crate::{NetworkStatistics, Priority, limits::Limits};
@@ -107,6 +112,8 @@ struct Path {
     /// By sequence number.
     batches: BTreeMap<u64, OutgoingBatch>,
     batch_bytes: usize,
+    slow_receiver: SlowReceiver,
+    stored_pacer: StoredPacer,
     flight: Flight,
     window: ReceiveWindow,
     received_at: Instant,
@@ -119,6 +126,34 @@ struct Path {
 impl Path {
     fn is_usable(&self, now: Instant) -> bool {
         self.selector.prefers_datagrams && !self.flight.is_silent(now)
+    }
+
+    /// Stored blocks have their own congestion control, so the loss that suspends other messages does not move them to
+    /// TCP, where they would wait behind every live block.
+    fn carries_priority(&self, priority: Priority, now: Instant) -> bool {
+        self.is_usable(now)
+            || (priority == Priority::Stored && self.selector.is_suspended && !self.flight.is_silent(now))
+    }
+
+    /// The path's own rate for `priority`, if it has one, and when its next train may leave.
+    fn get_pacing(&self, priority: Priority, now: Instant) -> Option<(f64, Instant)> {
+        match priority {
+            Priority::Control => None,
+            Priority::Bulk => Some((self.slow_receiver.get_rate(now)?, self.slow_receiver.idle_at)),
+            Priority::Stored => Some((self.stored_pacer.get_rate(), self.stored_pacer.idle_at)),
+        }
+    }
+
+    /// Whether the bulk messages that wait for a slow receiver leave in time.
+    fn admits_bulk(&self, now: Instant) -> bool {
+        self.slow_receiver.get_rate(now).is_none_or(|rate| {
+            let waiting = self
+                .batches
+                .values()
+                .filter(|batch| batch.priority == Priority::Bulk && batch.has_unsent_fragments());
+            waiting.map(|batch| batch.bytes.len()).sum::<usize>() as f64
+                <= rate * MAX_BACKLOG_TIME.as_secs_f64()
+        })
     }
 
     fn take_acknowledgement(&mut self, now: Instant) -> Option<Acknowledgement> {
@@ -240,6 +275,8 @@ impl DatagramTransport {
             is_failure_reported: false,
             batches: BTreeMap::new(),
             batch_bytes: 0,
+            slow_receiver: SlowReceiver::new(now),
+            stored_pacer: StoredPacer::new(now),
             flight: Flight::default(),
             window: ReceiveWindow::default(),
             received_at: now,
@@ -287,8 +324,7 @@ impl DatagramTransport {
         let race_id = path.selector.start_race(now);
         let is_acknowledgement_due = path.window.deadline.is_some_and(|time| time <= now);
         if !path.selector.prefers_datagrams && !path.batches.is_empty() {
-            path.flight.clear_packets();
-            self.abandon_batches(path_id);
+            self.apply_fallback(path_id, now);
         }
         if is_acknowledgement_due || is_keepalive_due {
             self.queue_urgent_packet(path_id, UrgentPacket::Acknowledgement, now);

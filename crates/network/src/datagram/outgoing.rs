@@ -23,8 +23,8 @@ pub type QueueKey = (Instant, u64);
 /// The batches with unsent fragments.
 #[derive(Default)]
 pub struct BatchQueue {
-    /// For control and for bulk, the path id and the sequence number of each batch.
-    lanes: [BTreeMap<QueueKey, (usize, u64)>; 2],
+    /// For each priority, the path id and the sequence number of each batch.
+    lanes: [BTreeMap<QueueKey, (usize, u64)>; 3],
     pub bulk_bytes: usize,
 }
 
@@ -97,8 +97,8 @@ impl OutgoingBatch {
         has_space
     }
 
-    /// Returns the unsent fragments of the next train, which then count as in flight.
-    pub fn take_train(&mut self, codecs: &mut Codecs) -> Vec<Fragment> {
+    /// Returns up to `max_count` unsent fragments of the next train, which then count as in flight.
+    pub fn take_train(&mut self, max_count: usize, codecs: &mut Codecs) -> Vec<Fragment> {
         let body = &self.bytes[ID_BYTES..];
         let transmission = self.transmission.get_or_insert_with(|| {
             let layout = Layout::choose(body.len());
@@ -114,7 +114,9 @@ impl OutgoingBatch {
         let Transmission { layout, unsent, encoded_group, in_flight_count, .. } = transmission;
         let train_index = unsent.front().map(|index| index / TRAIN_LENGTH);
         let mut train = Vec::new();
-        while let Some(index) = unsent.pop_front_if(|index| Some(*index / TRAIN_LENGTH) == train_index) {
+        while train.len() < max_count
+            && let Some(index) = unsent.pop_front_if(|index| Some(*index / TRAIN_LENGTH) == train_index)
+        {
             let group_index = index / layout.get_group_length();
             encoded_group.take_if(|(encoded_index, _)| *encoded_index != group_index);
             let (_, shards) = encoded_group

@@ -56,7 +56,11 @@ impl DatagramTransport {
             path.selector.record_round_trip(path.flight.round_trip);
             if let Some(rate) = acknowledgement.bytes_per_second.filter(|_| path.expected_report_count > 0) {
                 path.expected_report_count -= 1;
-                self.pacer.record_report(path.peer, rate, now);
+                path.slow_receiver.record_report(rate, now);
+                // Trains that are cut to the rate of the path do not show the capacity of a link.
+                if !path.stored_pacer.is_active(now) && path.slow_receiver.get_rate(now).is_none() {
+                    self.pacer.record_report(path.peer, rate, now);
+                }
             }
         }
         match content {

@@ -24,6 +24,8 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(80);
 
 pub struct Selector {
     pub prefers_datagrams: bool,
+    /// Whether loss has suspended UDP, and no race has ended since.
+    pub is_suspended: bool,
     /// The id and the start of the latest race.
     race_id: u64,
     started_at: Instant,
@@ -57,6 +59,7 @@ impl Selector {
     pub fn new(now: Instant) -> Self {
         Self {
             prefers_datagrams: false,
+            is_suspended: false,
             race_id: 0,
             started_at: now,
             phase: Phase::Idle { next_race_at: now },
@@ -113,7 +116,7 @@ impl Selector {
     pub fn record_datagram_reply(&mut self, race_id: u64) {
         if race_id == self.race_id && self.is_racing() {
             (self.prefers_datagrams, self.is_suspect, self.lost_race_count) = (true, false, 0);
-            (self.phase, self.base_round_trip) = (Phase::Settled, Duration::MAX);
+            (self.phase, self.base_round_trip, self.is_suspended) = (Phase::Settled, Duration::MAX, false);
         }
     }
 
@@ -142,8 +145,16 @@ impl Selector {
             let interval = MIN_RACE_INTERVAL * 2u32.saturating_pow(self.lost_race_count);
             self.phase = Phase::Idle { next_race_at: self.started_at + interval.min(MAX_RACE_INTERVAL) };
             self.prefers_datagrams &= !self.is_suspect && self.lost_race_count == 0;
-            self.lost_race_count += 1;
+            (self.lost_race_count, self.is_suspended) = (self.lost_race_count + 1, false);
         }
+    }
+
+    /// Whether the present sample and the last one show more than random loss. A single burst does not count, since the
+    /// pacer of the process learns of a bottleneck at the sender only from that.
+    pub fn is_lossy(&self) -> bool {
+        self.lossy_sample_count > 0
+            && self.sample.get_packet_count() >= MIN_SAMPLE_PACKETS
+            && self.sample.is_lossy()
     }
 
     pub fn record_outcome(&mut self, outcome: Outcome, now: Instant) {
@@ -152,11 +163,11 @@ impl Selector {
             (self.sample, self.sampled_since) = (OutcomeCounts::default(), now);
         }
         self.sample.add_outcome(outcome);
-        if self.lossy_sample_count >= SUSPENDING_SAMPLE_COUNT {
+        if self.lossy_sample_count >= SUSPENDING_SAMPLE_COUNT && !self.is_suspended {
             let recent = self.suspension.filter(|&(end, _)| now < end + MAX_SUSPENSION);
             let duration = recent.map_or(MIN_SUSPENSION, |(_, duration)| (2 * duration).min(MAX_SUSPENSION));
             self.suspension = Some((now + duration, duration));
-            (self.prefers_datagrams, self.lossy_sample_count) = (false, 0);
+            (self.prefers_datagrams, self.is_suspended, self.lossy_sample_count) = (false, true, 0);
             self.restart_race();
         }
     }

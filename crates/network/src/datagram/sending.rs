@@ -4,19 +4,22 @@ use std::time::Instant;
 
 use super::{
     DatagramTransport, Output, PathId, Transmit, UrgentPacket,
-    batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES},
+    batch::{BatchId, ID_BYTES, LENGTH_BYTES, MAX_BODY_BYTES, MAX_STORED_BODY_BYTES},
     coding::MAX_SHARD_BYTES,
-    congestion::{MAX_RATE, Outcome},
+    congestion::{MAX_RATE, Outcome, TRAIN_LENGTH},
     flight::{SentContent, SentPacket},
     get_path,
     outgoing::{BATCH_OVERHEAD_BYTES, OutgoingBatch},
     packet::{Content, PACKET_BYTES},
+    path_rate::get_train_length,
 };
 use crate::Priority;
 
 /// The least sleep of the pacer.
 const MIN_PAUSE_US: u64 = 500;
 const MAX_EXPECTED_REPORT_COUNT: usize = 8;
+/// TCP carries smaller stored blocks faster than any chain adds them, and without the parity of a short batch.
+const MIN_STORED_BODY_BYTES: usize = 4 << 10;
 
 impl DatagramTransport {
     /// Returns whether the path can take a message of `message_bytes` now.
@@ -27,12 +30,20 @@ impl DatagramTransport {
         message_bytes: usize,
         now: Instant,
     ) -> bool {
-        let Some(path) = self.paths.get(&path_id).filter(|path| path.is_usable(now)) else { return false };
+        let Some(path) = self.paths.get(&path_id).filter(|path| path.carries_priority(priority, now)) else {
+            return false;
+        };
         let body_bytes = LENGTH_BYTES + message_bytes;
         // Bulk messages leave an eighth of the limit to control messages.
         let reserved_bytes = if priority == Priority::Control { 0 } else { self.limits.lane_bytes / 8 };
+        let body_range = match priority {
+            Priority::Control | Priority::Bulk => 0..=MAX_BODY_BYTES,
+            // The receiver's share for one peer holds the fragments of half a lane.
+            Priority::Stored => MIN_STORED_BODY_BYTES..=MAX_STORED_BODY_BYTES.min(self.limits.lane_bytes / 2),
+        };
         self.pacer.admits_priority(priority, self.queue.bulk_bytes, now)
-            && body_bytes <= MAX_BODY_BYTES
+            && (priority != Priority::Bulk || path.admits_bulk(now))
+            && body_range.contains(&body_bytes)
             && ID_BYTES + body_bytes <= self.limits.message_bytes
             && path.batch_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes + reserved_bytes
                 <= self.limits.lane_bytes
@@ -58,6 +69,7 @@ impl DatagramTransport {
             let id = BatchId { instance_id: self.instance_id, sequence: *sequence };
             *sequence += 1;
             self.batch_count += 1;
+            let due = path.get_pacing(priority, now).map_or(due, |(_, idle_at)| due.max(idle_at));
             let batch = OutgoingBatch::new(id, priority, (due, self.batch_count), message);
             cost_bytes = batch.get_cost_bytes();
             self.queue.insert_batch(path_id, &batch);
@@ -92,7 +104,7 @@ impl DatagramTransport {
         self.pacer.charge_stream_bytes(byte_count, now);
     }
 
-    /// Returns the next packets that are due, as far as the pacer allows: control, then urgent, then bulk.
+    /// Returns the next packets that are due, as far as the pacer allows: control, then urgent, then bulk, then stored.
     pub fn take_transmit(&mut self, now: Instant) -> Option<Transmit> {
         let train = self.find_next_train(now).filter(|&(time, _)| time <= now).map(|(_, batch)| batch);
         let is_control =
@@ -105,21 +117,24 @@ impl DatagramTransport {
 
     /// Returns when the next train may leave, with its path id and sequence number.
     pub(super) fn find_next_train(&self, now: Instant) -> Option<(Instant, (PathId, u64))> {
-        let heads = [Priority::Control, Priority::Bulk].into_iter().filter_map(|priority| {
-            let (due, batch) = self.queue.get_first(priority)?;
-            let send_time = self.pacer.get_send_time(priority == Priority::Control, now);
-            Some((
-                due.max(if send_time <= now { now } else { self.round_up_time(send_time, MIN_PAUSE_US) }),
-                batch,
-            ))
-        });
+        let heads =
+            [Priority::Control, Priority::Bulk, Priority::Stored].into_iter().filter_map(|priority| {
+                let (due, batch) = self.queue.get_first(priority)?;
+                let send_time = self.pacer.get_send_time(priority == Priority::Control, now);
+                Some((
+                    due.max(if send_time <= now { now } else { self.round_up_time(send_time, MIN_PAUSE_US) }),
+                    batch,
+                ))
+            });
         heads.min_by_key(|&(time, _)| time)
     }
 
     fn seal_train(&mut self, path_id: PathId, sequence: u64, now: Instant) -> Transmit {
         let path = get_path(&mut self.paths, path_id);
+        let priority = path.batches[&sequence].priority;
+        let rate = path.get_pacing(priority, now).map(|(rate, _)| rate);
         let batch = path.batches.get_mut(&sequence).expect("a queued batch exists");
-        let train = batch.take_train(&mut self.codecs);
+        let train = batch.take_train(rate.map_or(TRAIN_LENGTH, get_train_length), &mut self.codecs);
         if !batch.has_unsent_fragments() {
             self.queue.remove_batch(batch);
         }
@@ -142,8 +157,28 @@ impl DatagramTransport {
         }
         self.sent_bytes += bytes.len() as u64;
         self.pacer.charge_bytes(bytes.len(), now);
+        if let Some(rate) = rate {
+            match priority {
+                Priority::Stored => path.stored_pacer.charge_bytes(bytes.len(), now),
+                _ => path.slow_receiver.charge_bytes(bytes.len(), rate, now),
+            }
+            self.postpone_batches(path_id, priority, now);
+        }
         self.update_timer(path_id);
         Transmit { route, packet_bytes: bytes.len() / packet_count, bytes }
+    }
+
+    /// Makes the queued batches of `priority` wait for the path's own rate.
+    fn postpone_batches(&mut self, path_id: PathId, priority: Priority, now: Instant) {
+        let path = get_path(&mut self.paths, path_id);
+        let Some((_, idle_at)) = path.get_pacing(priority, now) else { return };
+        for batch in path.batches.values_mut() {
+            if batch.priority == priority && batch.has_unsent_fragments() {
+                self.queue.remove_batch(batch);
+                batch.queue_key.0 = batch.queue_key.0.max(idle_at);
+                self.queue.insert_batch(path_id, batch);
+            }
+        }
     }
 
     pub(super) fn queue_urgent_packet(&mut self, path_id: PathId, packet: UrgentPacket, now: Instant) {
@@ -183,7 +218,14 @@ impl DatagramTransport {
         let SentContent::Fragment { sequence, index } = packet.content else { return };
         let path = get_path(&mut self.paths, path_id);
         self.pacer.record_outcome(path.peer, packet.outcome, packet.sent_at, now);
-        path.selector.record_outcome(packet.outcome, now);
+        let priority = path.batches.get(&sequence).map(|batch| batch.priority);
+        match priority {
+            Some(Priority::Stored) => path.stored_pacer.record_outcome(packet.outcome, packet.sent_at, now),
+            _ => path.selector.record_outcome(packet.outcome, now),
+        }
+        if priority == Some(Priority::Bulk) && path.selector.is_lossy() {
+            path.slow_receiver.record_loss(self.pacer.get_median_report(), now);
+        }
         if packet.outcome == Outcome::TimedOut {
             path.selector.record_overdue_batch();
         }
@@ -201,7 +243,9 @@ impl DatagramTransport {
         if transmission.in_flight_count > 0 || has_unsent_fragments {
             return;
         }
-        if !transmission.is_repeated && self.pacer.admits_priority(batch.priority, self.queue.bulk_bytes, now)
+        // TCP would send a whole stored block again, and slowly.
+        if (!transmission.is_repeated || batch.priority == Priority::Stored)
+            && self.pacer.admits_priority(batch.priority, self.queue.bulk_bytes, now)
         {
             transmission.repeat_lost_fragments();
             self.queue.insert_batch(path_id, batch);
@@ -217,6 +261,17 @@ impl DatagramTransport {
         while let Some(&sequence) = self.paths.get(&path_id).and_then(|path| path.batches.keys().next()) {
             self.abandon_batch(path_id, sequence);
         }
+    }
+
+    /// Leaves to TCP what a path that does not prefer datagrams cannot carry.
+    pub(super) fn apply_fallback(&mut self, path_id: PathId, now: Instant) {
+        let path = &self.paths[&path_id];
+        let batches = path.batches.iter().filter(|(_, batch)| !path.carries_priority(batch.priority, now));
+        let sequences = Vec::from_iter(batches.map(|(&sequence, _)| sequence));
+        if sequences.len() == path.batches.len() {
+            get_path(&mut self.paths, path_id).flight.clear_packets();
+        }
+        sequences.into_iter().for_each(|sequence| self.abandon_batch(path_id, sequence));
     }
 
     fn abandon_batch(&mut self, path_id: PathId, sequence: u64) {

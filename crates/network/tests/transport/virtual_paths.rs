@@ -268,3 +268,29 @@ fn a_paused_peer_costs_one_repetition_and_is_no_fallback() {
         assert_eq!((statistics.datagram_repairs, statistics.datagram_fallbacks), (1, 0));
     });
 }
+
+/// The median peer is 200 times as fast, and the slow link's queue holds less than half of a message.
+#[test]
+fn bursts_to_a_single_slow_receiver_are_paced() {
+    run_seeds(Path::default(), |network| {
+        let topology = &mut network.links.topology;
+        topology.node_regions.swap(0, 1);
+        topology.node_mbit_s[0] = Some(5.0);
+        send_bursts(network, 75_000, 20);
+        let result = send_on_flows(network, &[(0, 1)], 75_000, 40);
+        assert!(result.datagram_fraction > 0.95 && result.drop_fraction < 0.01);
+    });
+}
+
+#[test]
+fn stored_blocks_cross_a_lossy_path_as_datagrams() {
+    run_seeds(Path { loss_probability: 0.01, ..Path::default() }, |network| {
+        let block = vec![1; 2 << 20];
+        for _ in 0..8 {
+            assert!(network.try_send(0, 1, &block, Priority::Stored));
+            network.run_until(network.get_time() + Duration::from_secs(5));
+            assert!(matches!(&network.arrivals[..], [(.., Arrival::Datagram(bytes))] if *bytes == block));
+            network.arrivals.clear();
+        }
+    });
+}

@@ -1,0 +1,105 @@
+//! The rate at which one path carries stored blocks.
+//!
+//! TCP takes random loss for congestion, and between regions then carries less than the chain adds. The pacer of the
+//! process suits bursts for many peers, and would overflow the link of a single one. So stored blocks have a rate for
+//! each path, which grows until that path shows a long queue or more than random loss.
+
+use std::time::{Duration, Instant};
+
+use super::{
+    congestion::{MAX_RATE, Outcome, SAMPLE_TIME, TRAIN_LENGTH},
+    path_rate::get_idle_time,
+};
+
+/// Rates are in bytes of UDP payload a second.
+const INITIAL_RATE: f64 = 128e3;
+const MIN_RATE: f64 = 32e3;
+/// The factors for one sample without congestion, before and after the first one with congestion.
+const INITIAL_INCREASE_FACTOR: f64 = 2.5;
+const INCREASE_FACTOR: f64 = 1.2;
+const DECREASE_FACTOR: f64 = 0.7;
+/// A sample shows congestion above these fractions. The burst of a live block fills a queue only for a part of its time.
+const MAX_LOST_FRACTION: f64 = 0.04;
+const MAX_DELAYED_FRACTION: f64 = 0.75;
+/// After this time without a stored block, the rate starts anew.
+const RATE_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Sample {
+    /// The send time of its first packet.
+    started_at: Option<Instant>,
+    packet_count: usize,
+    delayed_count: usize,
+    lost_count: usize,
+}
+
+pub struct StoredPacer {
+    rate: f64,
+    has_seen_congestion: bool,
+    /// Packets that left before this time say nothing of the present rate.
+    changed_at: Instant,
+    /// When everything sent so far has left at `rate`.
+    pub idle_at: Instant,
+    sent_at: Option<Instant>,
+    /// The bytes sent since `changed_at`.
+    sent_bytes: usize,
+    sample: Sample,
+}
+
+impl StoredPacer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            rate: INITIAL_RATE,
+            has_seen_congestion: false,
+            changed_at: now,
+            idle_at: now,
+            sent_at: None,
+            sent_bytes: 0,
+            sample: Sample::default(),
+        }
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn is_active(&self, now: Instant) -> bool {
+        self.sent_at.is_some_and(|time| now < time + RATE_LIFETIME)
+    }
+
+    pub fn charge_bytes(&mut self, byte_count: usize, now: Instant) {
+        if !self.is_active(now) {
+            *self = Self::new(now);
+        }
+        self.sent_at = Some(now);
+        self.sent_bytes += byte_count;
+        self.idle_at = get_idle_time(self.idle_at, byte_count, self.rate, now);
+    }
+
+    /// Takes the outcome of a fragment of a stored block.
+    pub fn record_outcome(&mut self, outcome: Outcome, sent_at: Instant, now: Instant) {
+        if sent_at < self.changed_at {
+            return;
+        }
+        let Sample { started_at, packet_count, delayed_count, lost_count } = &mut self.sample;
+        let duration = sent_at - *started_at.get_or_insert(sent_at);
+        *packet_count += 1;
+        *delayed_count += usize::from(outcome == Outcome::Delayed);
+        *lost_count += usize::from(!outcome.is_acknowledged());
+        if *packet_count < TRAIN_LENGTH || duration < SAMPLE_TIME {
+            return;
+        }
+        let get_fraction = |count: usize| count as f64 / *packet_count as f64;
+        if (*lost_count > 1 && get_fraction(*lost_count) > MAX_LOST_FRACTION)
+            || get_fraction(*delayed_count) > MAX_DELAYED_FRACTION
+        {
+            (self.rate, self.has_seen_congestion) = ((DECREASE_FACTOR * self.rate).max(MIN_RATE), true);
+        } else {
+            // A rate that was not used has not been tested.
+            let used_rate = self.sent_bytes as f64 / (now - self.changed_at).as_secs_f64();
+            let factor = if self.has_seen_congestion { INCREASE_FACTOR } else { INITIAL_INCREASE_FACTOR };
+            self.rate = (factor * self.rate).min(2.0 * factor * used_rate).clamp(self.rate, MAX_RATE);
+        }
+        (self.changed_at, self.sent_bytes, self.sample) = (now, 0, Sample::default());
+    }
+}
