@@ -125,6 +125,11 @@ impl BlockTree {
         if *hash == self.root.hash { Some(&self.root) } else { self.blocks.get(hash) }
     }
 
+    /// Iterates over the blocks above the root.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.blocks.values()
+    }
+
     pub fn get_prepare_proof(&self, view: View) -> Option<&Verified<Certificate>> {
         self.prepared.get(&view)
     }

@@ -24,8 +24,10 @@ const MAX_SYNC_RATIO: u64 = 16;
 /// allow for this many such waits. See `journal/simulated-hosts.md`.
 const HEDGE_WAIT_COUNT: u64 = 16;
 const LOCAL_WAIT_COUNT: u64 = 4;
-/// This validator's own slowness raises `hedge_us` to at most this multiple of its least value.
+/// No measurement raises `hedge_us` above this multiple of its least value, nor `local_us` above the second one. A pause
+/// of the process can make any sample as long as it lasts.
 const MAX_OWN_SLOWDOWN: u64 = 32;
+const MAX_LOCAL_SLOWDOWN: u64 = 8;
 
 /// The latest measurements of one duration.
 #[derive(Clone, Copy, Default)]
@@ -49,7 +51,7 @@ pub struct Timeouts {
     /// The longest one-way delay: 150 ms.
     pub delay_us: u64,
     pub block_interval_us: u64,
-    /// For an answer from the same region: 37.5 ms, and more on slow hosts.
+    /// For an answer from the same region: 37.5 ms, and up to 2,400 ms on slow hosts.
     pub local_us: u64,
     /// How long a combiner waits for the rest of its shard: 16 ms, growing like `local_us`. A checker waits twice as long.
     pub batch_us: u64,
@@ -160,6 +162,12 @@ impl Timeouts {
 
     /// Takes the time by which a timer fired late.
     pub fn observe_lateness(&mut self, lateness_us: u64) {
+        // Timers are as rare as the timeouts are long, so two punctual ones must show that the pauses have ended.
+        let latest_us = lateness_us.max(self.lateness_samples.0[0].into());
+        let max_us = (MAX_SYNC_RATIO * latest_us).max(self.delay_us / 4).try_into().unwrap_or(u32::MAX);
+        if self.lateness_samples.get_high_us() > self.view_us {
+            self.lateness_samples.0 = self.lateness_samples.0.map(|sample_us| sample_us.min(max_us));
+        }
         self.lateness_samples.insert(lateness_us);
         self.apply_samples();
     }
@@ -186,13 +194,15 @@ impl Timeouts {
         let certificate_us = self.certificate_samples.get_high_us();
         self.hedge_us = (certificate_us * 3 / 2)
             .clamp(base_us + 2 * sync_us, max_us)
-            .max(own_us.min(MAX_OWN_SLOWDOWN * base_us));
+            .max(own_us)
+            .min(MAX_OWN_SLOWDOWN * base_us);
         self.pull_us = self.delay_us * self.hedge_us / base_us;
         self.local_us = (self.delay_us / 4)
             .max(30_000)
             .max(2 * sync_us)
             .max(LOCAL_WAIT_COUNT * lateness_us)
-            .max(certificate_us.saturating_sub(base_us));
+            .max(certificate_us.saturating_sub(base_us))
+            .min(MAX_LOCAL_SLOWDOWN * base_us);
         self.batch_us = self.local_us * 3 / 7;
     }
 }

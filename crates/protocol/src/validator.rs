@@ -391,7 +391,7 @@ impl Validator {
     fn advance_chain(&mut self) {
         let now = self.context.now;
         self.proposals.assemble_blocks(&mut self.chain, &self.context, &mut self.outbox);
-        if let Some((block, proof)) = self.fetcher.take_next_block(&self.chain, &self.log) {
+        if let Some((block, proof)) = self.fetcher.take_next_block(&mut self.chain, &self.log) {
             self.check_own_vote(&get_preliminary(&proof));
             self.chain.insert_full(proof);
             self.chain.insert_block(&block);

@@ -24,6 +24,7 @@ pub mod model;
 mod network;
 mod property;
 mod simulation;
+mod slow_period;
 mod usage;
 
 pub use adversary::{ProposalTactic, Tactics, floods::Flood, mutation::mutate_bytes};

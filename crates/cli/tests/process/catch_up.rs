@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::State;
+use tiercert_types::{Parameters, State};
 
 use crate::{
     probes::fetch_metric,
@@ -15,6 +15,9 @@ use crate::{
 };
 
 const BEHIND: u32 = 3;
+/// From `docs/protocol.md`: what waits for a lower height or a sync, and the blocks' worth of proposals and unsaved blocks.
+const CATCH_UP_BUFFER_BYTES: usize = (24 + 8) << 20;
+const LIVE_BLOCK_COUNT: usize = 8;
 
 fn read_peak_memory_bytes(cluster: &TestCluster, index: u32) -> usize {
     let status =
@@ -25,11 +28,21 @@ fn read_peak_memory_bytes(cluster: &TestCluster, index: u32) -> usize {
 
 #[test]
 fn a_validator_that_is_behind_drops_live_blocks_and_fetches_from_several_peers() {
-    const HISTORY_BYTES: usize = 60_000_000;
+    // The two latest proposals take five times the block size, which must stay far below the limit.
+    check_catch_up_memory(2 << 20, 60_000_000, 30_000_000);
+}
+
+#[test]
+fn a_validator_that_is_behind_stays_within_its_buffers_at_the_default_block_size() {
+    let max_block_bytes = Parameters::default().max_block_bytes;
+    let max_growth_bytes = CATCH_UP_BUFFER_BYTES + LIVE_BLOCK_COUNT * max_block_bytes;
+    check_catch_up_memory(max_block_bytes, max_growth_bytes * 3 / 2, max_growth_bytes);
+}
+
+fn check_catch_up_memory(max_block_bytes: usize, history_bytes: usize, max_growth_bytes: usize) {
     let cluster = TestCluster::start_with(4, |spec| {
         spec.block_interval_ms = 100;
-        // The two latest proposals take five times this, which must stay far below `HISTORY_BYTES`.
-        spec.parameters.max_block_bytes = 2 << 20;
+        spec.parameters.max_block_bytes = max_block_bytes;
     });
     cluster.block_links(|sender, recipient| sender == BEHIND || recipient == BEHIND);
     cluster.wait_for_blocks(0, 30);
@@ -39,12 +52,12 @@ fn a_validator_that_is_behind_drops_live_blocks_and_fetches_from_several_peers()
     thread::scope(|scope| {
         for index in 0..BEHIND {
             let cluster = &cluster;
-            scope.spawn(move || cluster.submit_bytes(index, HISTORY_BYTES / 3));
+            scope.spawn(move || cluster.submit_bytes(index, history_bytes / 3));
         }
     });
     let height = cluster.wait_for_blocks(0, 10);
     let growth_bytes = read_peak_memory_bytes(&cluster, BEHIND) - initial_bytes;
-    assert!(growth_bytes < HISTORY_BYTES / 2, "the memory grew by {growth_bytes} bytes");
+    assert!(growth_bytes < max_growth_bytes, "the memory grew by {growth_bytes} bytes");
 
     let fetch_sent_bytes = || {
         [0, 1, 2]
@@ -57,7 +70,7 @@ fn a_validator_that_is_behind_drops_live_blocks_and_fetches_from_several_peers()
     });
     let sent: Vec<_> =
         fetch_sent_bytes().into_iter().zip(sent_before).map(|(after, before)| after - before).collect();
-    assert!(sent.iter().filter(|&&bytes| bytes > HISTORY_BYTES as f64 / 20.0).count() >= 2, "{sent:?}");
+    assert!(sent.iter().filter(|&&bytes| bytes > history_bytes as f64 / 20.0).count() >= 2, "{sent:?}");
 }
 
 /// Run it with `cargo test --release -p tiercert --test process measure_catch_up -- --ignored --nocapture`.

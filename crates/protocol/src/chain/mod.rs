@@ -5,6 +5,7 @@
 //! ```
 
 mod damage;
+mod retention;
 mod windows;
 
 use std::{
@@ -23,6 +24,7 @@ use tiercert_types::{
 
 pub use self::{
     damage::Damage,
+    retention::get_memory_size,
     windows::{VIEW_WINDOW, Windows},
 };
 use crate::{
@@ -57,6 +59,8 @@ pub struct Chain {
     delivered_saved_height: Height,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     pub damage: Damage,
+    /// The size of the catch-up's reorder buffer, which shares its bound with the saved blocks in the tree.
+    fetched_bytes: usize,
     /// What keeps a proposal of the current view from being built.
     missing: Option<Missing>,
     revision: u64,
@@ -88,6 +92,7 @@ impl Chain {
             delivered_saved_height: state.saved.as_ref().map_or(Height::ZERO, SavedCertificate::get_height),
             transaction_index,
             damage,
+            fetched_bytes: 0,
             missing: None,
             revision: 0,
             outputs: VecDeque::new(),
@@ -141,6 +146,15 @@ impl Chain {
         let Parent { block, metadata } = &self.root;
         header.get_proposer()
             == self.config.schedule.get_proposer(header.get_view(), block.header.get_view(), metadata)
+    }
+
+    /// Whether the root is outdated, and `header` names the proposer that its view has by the latest block. Otherwise a
+    /// validator that is behind would reject the block of every substitute.
+    pub fn is_scheduled_by_latest(&self, header: &Header) -> bool {
+        let Parent { block, metadata } = &self.latest;
+        self.tree.get_final_height() > self.get_preliminary_height() + 1
+            && header.get_proposer()
+                == self.config.schedule.get_proposer(header.get_view(), block.header.get_view(), metadata)
     }
 
     /// Whether `validator` may have to propose in the next views, by the reports or by the plain rotation.
@@ -378,17 +392,33 @@ impl Chain {
     pub fn insert_certificate(&mut self, certificate: Verified<Certificate>) {
         match certificate.statement {
             _ if self.is_certified(&certificate.statement) => return,
-            Statement::Store { height } => {
+            Statement::Store { .. } => {
                 self.saved = Some(certificate);
-                if self.get_windows().is_far_behind() {
-                    self.tree.discard_history(height);
-                    let preliminary_height = self.get_preliminary_height();
-                    self.full_proofs.retain(|&other, _| other <= preliminary_height || other >= height);
-                }
+                self.discard_saved_blocks();
             }
             _ => self.tree.insert_certificate(certificate),
         }
         self.refresh();
+    }
+
+    /// Takes the size of the catch-up's reorder buffer, and discards saved blocks if it leaves them too little space.
+    pub fn set_fetched_bytes(&mut self, fetched_bytes: usize) {
+        let previous_bytes = std::mem::replace(&mut self.fetched_bytes, fetched_bytes);
+        if retention::get_max_bytes(fetched_bytes) < retention::get_max_bytes(previous_bytes) {
+            self.discard_saved_blocks();
+            self.refresh();
+        }
+    }
+
+    /// Bounds the tree while the validator is far behind.
+    fn discard_saved_blocks(&mut self) {
+        if self.get_windows().is_far_behind() {
+            let height =
+                retention::find_first_height(&self.tree, self.get_highest_saved(), self.fetched_bytes);
+            self.tree.discard_history(height);
+            let preliminary_height = self.get_preliminary_height();
+            self.full_proofs.retain(|&other, _| other <= preliminary_height || other >= height);
+        }
     }
 
     pub fn insert_full(&mut self, proof: Verified<FullProof>) {

@@ -39,7 +39,7 @@ impl Windows<'_> {
         self.has_backpressure() && self.tree.get_final_height() > self.full_height + self.get_max_backlog()
     }
 
-    /// Whether the validator must fetch stored history. Meanwhile it keeps no live block that is saved, and
+    /// Whether the validator must fetch stored history. Meanwhile it keeps only the latest live blocks, and
     /// casts no vote.
     pub fn is_far_behind(&self) -> bool {
         self.highest_saved > self.tree.get_root_height() + self.get_max_backlog()

@@ -43,7 +43,8 @@ fn get_keys(view: View) -> RangeInclusive<Key> {
 /// Whether `header` is of a near view and names its proposer.
 pub fn is_scheduled(header: &Header, chain: &Chain) -> bool {
     let root_view = chain.get_tree().get_root().header.get_view();
-    (root_view..=chain.get_view() + VIEW_WINDOW).contains(&header.get_view()) && chain.is_scheduled(header)
+    (root_view..=chain.get_view() + VIEW_WINDOW).contains(&header.get_view())
+        && (chain.is_scheduled(header) || chain.is_scheduled_by_latest(header))
 }
 
 /// The first proposal of each proposer in each recent view.

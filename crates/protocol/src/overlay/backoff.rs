@@ -26,6 +26,13 @@ impl Backoff {
         self.due_at_us = due_at_us;
     }
 
+    /// Moves attempt 0 forward if it is more than `delay_us` away, which may have shrunk since it was scheduled.
+    pub fn limit_first_delay(&mut self, delay_us: u64, timers: &Timers) {
+        if self.attempt == 0 {
+            self.due_at_us = self.due_at_us.min(timers.now.monotonic_us + delay_us);
+        }
+    }
+
     /// Returns the number of the attempt to make now. The next ones follow after 1, 1, 2, 2 and then always 3
     /// times `timeout_us`.
     pub fn poll(&mut self, timeout_us: u64, timers: &mut Timers) -> Option<u32> {

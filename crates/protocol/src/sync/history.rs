@@ -5,14 +5,15 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use tiercert_types::{Block, Height, ValidatorIndex};
+use tiercert_types::{Height, ValidatorIndex};
 
 use super::{
+    host_tree::Position,
     neighbours::Neighbours,
     transfers::{MAX_REQUEST_COUNT, StoredBlock, Transfers},
 };
 use crate::{
-    chain::Chain,
+    chain::{Chain, get_memory_size},
     log::Log,
     overlay::{context::Context, outbox::Outbox},
 };
@@ -22,18 +23,15 @@ const BUFFER_BYTES: usize = 12 << 20;
 /// With this many bytes waiting for a sync, no further block is appended.
 const MAX_SYNCING_BYTES: usize = 8 << 20;
 
-/// The memory of `block`, with its certificates.
-fn get_memory_size(block: &Block) -> usize {
-    block.body.len() + size_of_val(&block.transaction_ids[..]) + 4096
-}
-
 #[derive(Default)]
 pub struct HistoryFetcher {
     pub transfers: Transfers,
     buffer: BTreeMap<Height, StoredBlock>,
-    buffer_bytes: usize,
+    pub buffer_bytes: usize,
+    /// The memory of all blocks that have arrived.
+    received_bytes: u64,
     highest_requested: Height,
-    /// The full height at which the validator is slightly behind, and until when it leaves that to the overlay.
+    /// The full height at which the validator is slightly behind, and since when it leaves that to the overlay.
     grace: Option<(Height, u64)>,
 }
 
@@ -73,6 +71,7 @@ impl HistoryFetcher {
     pub fn handle_block(&mut self, sender: ValidatorIndex, stored: StoredBlock, context: &Context) {
         self.transfers.record_block(sender, &stored, context);
         self.buffer_bytes += get_memory_size(&stored.0);
+        self.received_bytes += get_memory_size(&stored.0) as u64;
         self.buffer.insert(stored.1.block_id.height, stored);
     }
 
@@ -117,14 +116,13 @@ impl HistoryFetcher {
         }
         if target_height <= full_height + 2 {
             self.grace.take_if(|(height, _)| *height != full_height);
-            let (_, until_us) =
-                self.grace.get_or_insert((full_height, context.get_deadline_us(context.timeouts.pull_us)));
-            if !outbox.timers.poll(*until_us) {
+            let (_, since_us) = self.grace.get_or_insert((full_height, context.now.monotonic_us));
+            if !outbox.timers.poll(*since_us + context.timeouts.pull_us) {
                 return;
             }
         }
-        let lag = target_height.distance_from(full_height);
-        neighbours.poll_catch_up(lag, self.transfers.get_overdue_peers(), chain, context, outbox);
+        let position = Position { full_height, target_height, received_bytes: self.received_bytes };
+        neighbours.poll_catch_up(position, self.transfers.get_overdue_peers(), chain, context, outbox);
         while self.transfers.has_request_capacity(MAX_REQUEST_COUNT)
             && let Some(heights) = self.find_gap(target_height, chain)
             && let signers = chain.get_holders(*heights.start())

@@ -1,7 +1,7 @@
 //! Orders the validators of one host that catch up together into a binary tree, so that a block enters the host once.
 //!
 //! Only the root fetches from other hosts. Each validator derives the tree from the queries that it hears, and nobody
-//! agrees on it. Whoever gains nothing on the chain for a whole term takes another root, by the clock that they share.
+//! agrees on it. Whoever gains nothing on the chain in a term, or too little in two, takes another root, by the clock that they share.
 //! Each change doubles the term, because the new root's blocks wait behind those of the old one. See `journal/catch-up.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,38 @@ const FAN_OUT: usize = 2;
 const MAX_PARENT_LAG: u64 = 16;
 /// A term is doubled at most this many times.
 const MAX_BACKOFF_LEVEL: u32 = 3;
+/// A term suffices if the lag shrinks by one part in this many.
+const LAG_DIVISOR: u64 = 4;
+/// It also suffices if the validator gains as many heights as the chain adds, and fetches at least this rate.
+const MIN_BYTES_PER_US: u64 = 1;
+
+pub fn get_query_interval_us(context: &Context) -> u64 {
+    3 * context.timeouts.pull_us
+}
+
+/// How far a catch-up has come.
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub full_height: Height,
+    pub target_height: Height,
+    /// The size of all blocks that this process has fetched.
+    pub received_bytes: u64,
+}
+
+impl Position {
+    fn get_lag(self) -> u64 {
+        self.target_height.distance_from(self.full_height)
+    }
+
+    /// Whether the gain since `initial` is worth keeping the root for. Any lower demand would let a faulty validator
+    /// prolong the catch-up of its host at will.
+    fn has_sufficient_gain(self, initial: Self, elapsed_us: u64) -> bool {
+        let gain = initial.get_lag().saturating_sub(self.get_lag());
+        gain >= initial.get_lag().div_ceil(LAG_DIVISOR)
+            || (gain >= self.target_height.distance_from(initial.target_height)
+                && self.received_bytes - initial.received_bytes >= MIN_BYTES_PER_US * elapsed_us)
+    }
+}
 
 /// Returns the validator of this host to ask for an unstored block, unless this one should ask other hosts. With each
 /// `attempt`, one more member of the cell does that.
@@ -30,8 +62,14 @@ pub fn select_host_source(block_hash: Hash, attempt: u32, context: &Context) -> 
 
 struct Member {
     needed_height: Height,
-    expires_at_us: u64,
+    heard_at_us: u64,
     is_child: bool,
+}
+
+impl Member {
+    fn is_current(&self, context: &Context) -> bool {
+        context.now.monotonic_us < self.heard_at_us + 3 * get_query_interval_us(context)
+    }
 }
 
 /// The term of the wall clock in which the gain on the chain is being measured.
@@ -39,7 +77,7 @@ struct Term {
     /// The wall time at which it began for all members.
     boundary_us: u64,
     started_at_us: u64,
-    initial_lag: u64,
+    initial: Position,
 }
 
 #[derive(Default)]
@@ -49,7 +87,10 @@ pub struct HostTree {
     /// The position in the cell at which the order begins.
     offset: usize,
     backoff_level: u32,
-    /// Set while this validator catches up.
+    /// Whether the last term brought too little gain. The first one of a root may, since its requests start small.
+    was_slow: bool,
+    /// Both are set while this validator catches up.
+    started_at_us: Option<u64>,
     term: Option<Term>,
 }
 
@@ -59,39 +100,55 @@ impl HostTree {
         peer: ValidatorIndex,
         needed_height: Height,
         is_child: bool,
-        expires_at_us: u64,
+        context: &Context,
     ) {
-        self.members.insert(peer, Member { needed_height, expires_at_us, is_child });
+        self.members.insert(peer, Member { needed_height, heard_at_us: context.now.monotonic_us, is_child });
+    }
+
+    /// A parent can gain more than `MAX_PARENT_LAG` heights between two queries, and so seem to be behind its child.
+    pub fn record_stored_height(&mut self, peer: ValidatorIndex, height: Height) {
+        if let Some(member) = self.members.get_mut(&peer) {
+            member.needed_height = member.needed_height.max(height.saturating_add(1));
+        }
     }
 
     pub fn is_catching_up(&self) -> bool {
         self.term.is_some()
     }
 
-    /// Whether two terms have brought no gain on the chain, so that the sources on this host do not suffice.
+    /// Whether two terms have brought too little gain on the chain, so that the sources on this host do not suffice.
     pub fn is_too_slow(&self) -> bool {
         self.backoff_level >= 2
     }
 
     pub fn end_catch_up(&mut self) {
-        (self.term, self.offset, self.backoff_level) = (None, 0, 0);
+        (self.term, self.offset, self.backoff_level, self.was_slow) = (None, 0, 0, false);
+        self.started_at_us = None;
     }
 
-    /// Takes the number of heights by which this validator is behind.
-    pub fn record_lag(&mut self, lag: u64, context: &Context) {
+    pub fn record_position(&mut self, position: Position, context: &Context) {
         let (now, base_us) = (context.now, context.timeouts.fallback_term_us);
         let get_boundary_us = |level: u32| now.wall_us - now.wall_us % (base_us << level);
+        // The first answers share the link, so the lowest block may be the last one to arrive.
+        let earliest_end_us = *self.started_at_us.get_or_insert(now.monotonic_us) + base_us;
         let is_over = |term: &mut Term| {
             term.boundary_us != get_boundary_us(self.backoff_level)
-                && now.monotonic_us >= term.started_at_us + (base_us << self.backoff_level) / 2
+                && now.monotonic_us
+                    >= earliest_end_us.max(term.started_at_us + (base_us << self.backoff_level) / 2)
         };
-        if self.term.take_if(is_over).is_some_and(|term| lag >= term.initial_lag) {
+        let needs_new_root = self.term.take_if(is_over).is_some_and(|term| {
+            let is_slow = !position.has_sufficient_gain(term.initial, now.monotonic_us - term.started_at_us);
+            let was_slow = std::mem::replace(&mut self.was_slow, is_slow);
+            is_slow && (was_slow || position.get_lag() >= term.initial.get_lag())
+        });
+        if needs_new_root {
+            self.was_slow = false;
             self.offset =
                 ChaCha8Rng::seed_from_u64(get_boundary_us(self.backoff_level)).random::<u32>() as usize;
             self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
         }
         let boundary_us = get_boundary_us(self.backoff_level);
-        self.term.get_or_insert(Term { boundary_us, started_at_us: now.monotonic_us, initial_lag: lag });
+        self.term.get_or_insert(Term { boundary_us, started_at_us: now.monotonic_us, initial: position });
     }
 
     /// Returns `None` for the root.
@@ -106,7 +163,7 @@ impl HostTree {
         let is_candidate = |peer: &ValidatorIndex| {
             !excluded.contains(peer)
                 && self.members.get(peer).is_some_and(|member| {
-                    member.expires_at_us > context.now.monotonic_us
+                    member.is_current(context)
                         && member.needed_height.saturating_add(MAX_PARENT_LAG) >= needed_height
                 })
         };
@@ -119,9 +176,9 @@ impl HostTree {
     pub fn iter_waiting_children(
         &mut self,
         height: Height,
-        now_us: u64,
+        context: &Context,
     ) -> impl Iterator<Item = (ValidatorIndex, &mut Height)> {
-        self.members.retain(|_, member| member.expires_at_us > now_us);
+        self.members.retain(|_, member| member.is_current(context));
         let members = self.members.iter_mut();
         let children = members.filter(move |(_, member)| member.is_child && member.needed_height <= height);
         children.map(|(&peer, member)| (peer, &mut member.needed_height))

@@ -67,6 +67,7 @@ impl Fetcher {
             chain.repair_block(stored.0, &stored.1, log);
         } else {
             self.history.handle_block(sender, stored, context);
+            chain.set_fetched_bytes(self.history.buffer_bytes);
         }
     }
 
@@ -75,8 +76,10 @@ impl Fetcher {
         self.history.transfers.handle_acknowledgement(sender, from_height);
     }
 
-    pub fn take_next_block(&mut self, chain: &Chain, log: &Log) -> Option<StoredBlock> {
-        self.history.take_next_block(chain, log)
+    pub fn take_next_block(&mut self, chain: &mut Chain, log: &Log) -> Option<StoredBlock> {
+        let stored = self.history.take_next_block(chain, log);
+        chain.set_fetched_bytes(self.history.buffer_bytes);
+        stored
     }
 
     pub fn poll(

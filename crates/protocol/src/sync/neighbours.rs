@@ -11,7 +11,7 @@ use std::{
 use rand::seq::SliceRandom;
 use tiercert_types::{Bitmap, Height, ValidatorIndex};
 
-use super::host_tree::HostTree;
+use super::host_tree::{HostTree, Position, get_query_interval_us};
 use crate::{
     chain::Chain,
     log::Log,
@@ -36,12 +36,8 @@ pub struct Neighbours {
     tree: HostTree,
     /// The time and the reason of the last query.
     last_query: Option<(u64, QueryReason)>,
-    /// Until when the answers to the first of a series of queries are awaited.
-    answers_due_at_us: u64,
-}
-
-fn get_query_interval_us(context: &Context) -> u64 {
-    3 * context.timeouts.pull_us
+    /// The time of the first of a series of queries, whose answers are awaited.
+    first_query_at_us: Option<u64>,
 }
 
 /// The latest heights that can be read from the disk without a gap.
@@ -73,8 +69,7 @@ impl Neighbours {
         if let QueryReason::CatchUp { parent } = reason
             && context.config.shares_host(sender)
         {
-            let expires_at_us = context.get_deadline_us(3 * get_query_interval_us(context));
-            self.tree.record_member(sender, height, parent == Some(context.config.index), expires_at_us);
+            self.tree.record_member(sender, height, parent == Some(context.config.index), context);
             // Otherwise the whole host would ask the root.
             if self.tree.is_catching_up() {
                 return;
@@ -92,6 +87,7 @@ impl Neighbours {
         context: &Context,
     ) {
         if context.config.is_region_member(sender) {
+            self.tree.record_stored_height(sender, *heights.end());
             self.stored_heights.insert(sender, heights);
         }
     }
@@ -104,13 +100,13 @@ impl Neighbours {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (synced_height, now_us) = (log.get_synced_height(), context.now.monotonic_us);
-        for (child, needed_height) in self.tree.iter_waiting_children(synced_height, now_us) {
+        let synced_height = log.get_synced_height();
+        for (child, needed_height) in self.tree.iter_waiting_children(synced_height, context) {
             *needed_height = synced_height + 1;
             outbox.send([child], build_announcement(chain, log));
         }
         if !log.is_syncing()
-            && self.tree.iter_waiting_children(chain.get_full_height(), now_us).next().is_some()
+            && self.tree.iter_waiting_children(chain.get_full_height(), context).next().is_some()
         {
             log.request_sync();
         }
@@ -124,17 +120,17 @@ impl Neighbours {
         self.tree.end_catch_up();
     }
 
-    /// Looks for holders other than the `excluded` peers, while this validator is `lag` heights behind.
+    /// Looks for holders other than the `excluded` peers, while this validator is behind.
     pub fn poll_catch_up(
         &mut self,
-        lag: u64,
+        position: Position,
         excluded: &BTreeSet<ValidatorIndex>,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
         let height = chain.get_full_height() + 1;
-        self.tree.record_lag(lag, context);
+        self.tree.record_position(position, context);
         if !has_host_signer(excluded, chain, context) {
             let parent = self.tree.find_parent(height, excluded, context);
             self.send_query(height, QueryReason::CatchUp { parent }, context, outbox);
@@ -148,7 +144,12 @@ impl Neighbours {
         if outbox.timers.poll(due_at_us) {
             self.send_query(height, QueryReason::Repair, context, outbox);
         }
-        outbox.timers.poll(self.answers_due_at_us);
+        outbox.timers.poll(self.get_answer_deadline_us(context));
+    }
+
+    /// It is computed anew each time, so that it follows `local_us`.
+    fn get_answer_deadline_us(&self, context: &Context) -> u64 {
+        self.first_query_at_us.map_or(0, |sent_at_us| sent_at_us + 2 * context.timeouts.local_us)
     }
 
     /// Sends a query if one is due, or if its `reason` has changed.
@@ -168,12 +169,12 @@ impl Neighbours {
         if !recipients.is_empty() {
             outbox.send(recipients, Message::HeightQuery { height, reason });
             if recent.is_none() {
-                self.answers_due_at_us = context.get_deadline_us(2 * context.timeouts.local_us);
+                self.first_query_at_us = Some(now_us);
             }
         }
         self.last_query = Some((sent_at_us, reason));
         outbox.timers.poll(sent_at_us + interval_us);
-        outbox.timers.poll(self.answers_due_at_us);
+        outbox.timers.poll(self.get_answer_deadline_us(context));
     }
 
     /// The cell if it is on one host, and a sample of the region unless the host supplies `height`.
@@ -213,7 +214,7 @@ impl Neighbours {
             .partition(|&(peer, _)| context.config.shares_host(peer));
         let has_parent = self.last_query.is_some_and(|(_, reason)| reason.get_parent().is_some());
         let is_exclusive = !on_host.is_empty()
-            || context.now.monotonic_us < self.answers_due_at_us
+            || context.now.monotonic_us < self.get_answer_deadline_us(context)
             || (height > chain.get_full_height()
                 && (has_parent || has_host_signer(excluded, chain, context)));
         Holders { last_heights: if is_exclusive { on_host } else { in_region }, is_exclusive }

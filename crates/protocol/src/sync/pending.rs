@@ -30,6 +30,7 @@ impl<T: PartialEq> Pull<T> {
             *self = Self { goal, retry: Backoff::starting_at(context.get_deadline_us(first_delay_us)) };
         }
         self.goal.as_ref()?;
+        self.retry.limit_first_delay(first_delay_us, &outbox.timers);
         self.retry.poll(context.get_pull_us(), &mut outbox.timers)
     }
 }

@@ -24,6 +24,10 @@ use crate::{
 pub const MAX_REQUEST_COUNT: usize = 4;
 /// A peer of this host is slow if one answer takes this many times `pull_us`: 2.4 s, or about 1 MB/s.
 const SLOW_HOST_PULL_COUNT: u64 = 16;
+/// An answer cannot be cancelled, so a duplicate one occupies its link to the end. Requests therefore start with this many
+/// blocks, and grow only while their answers take less than `MAX_ANSWER_PULL_COUNT` times `pull_us`.
+const INITIAL_BATCH_LENGTH: usize = 4;
+const MAX_ANSWER_PULL_COUNT: u64 = 2 * SLOW_HOST_PULL_COUNT;
 const MAX_TIMEOUT_US: u64 = 60_000_000;
 const MAX_BACKOFF_LEVEL: u32 = 16;
 
@@ -89,6 +93,10 @@ pub struct Transfers {
     /// out, and add another.
     busy_peers: BTreeMap<ValidatorIndex, LateBlock>,
     block_bytes: Option<usize>,
+    /// Replaces `INITIAL_BATCH_LENGTH` after the first answer or timeout.
+    batch_length: Option<usize>,
+    /// Whether the last answer from this host took more than `SLOW_HOST_PULL_COUNT` times `pull_us`.
+    was_host_slow: bool,
     durations: BlockDurations,
     /// The timeouts since the last completed request.
     timeout_count: u32,
@@ -110,6 +118,7 @@ impl Transfers {
     /// Forgets the timeouts, once no block is missing.
     pub fn reset_timeouts(&mut self) {
         (self.timeout_count, self.backoff_level) = (0, 0);
+        (self.batch_length, self.was_host_slow) = (None, false);
         self.overdue_peers.clear();
     }
 
@@ -122,13 +131,24 @@ impl Transfers {
         self.requests.iter().any(|request| request.covers(peer, height))
     }
 
-    /// The blocks that fit into one answer, and half as many after each timeout.
+    /// The blocks of the next request, which fit into one answer.
     pub fn get_batch_length(&self) -> usize {
-        // A timeout before the first block suggests that blocks are large.
-        let block_bytes =
-            self.block_bytes.unwrap_or(if self.timeout_count > 0 { MAX_ANSWER_BYTES } else { 0 });
-        let length = (MAX_ANSWER_BYTES / (block_bytes + 4096)).min(MAX_ANSWER_BLOCKS as usize);
-        (length >> self.timeout_count.min(6)).max(1)
+        let max_length = MAX_ANSWER_BYTES / (self.block_bytes.unwrap_or(0) + 4096);
+        let length = self.batch_length.unwrap_or(INITIAL_BATCH_LENGTH);
+        length.min(max_length).clamp(1, MAX_ANSWER_BLOCKS as usize)
+    }
+
+    /// Takes a `request` whose peer has sent all that was missing.
+    fn record_answer(&mut self, request: &Request, context: &Context) {
+        let (elapsed_us, pull_us) = (request.progress_at_us - request.sent_at_us, context.timeouts.pull_us);
+        let length = request.received_count as usize;
+        self.batch_length = Some(match elapsed_us < MAX_ANSWER_PULL_COUNT * pull_us {
+            true => self.get_batch_length().max(2 * length),
+            false => length / 2,
+        });
+        if context.config.shares_host(request.peer) {
+            self.was_host_slow = elapsed_us >= SLOW_HOST_PULL_COUNT * pull_us;
+        }
     }
 
     /// Tracks the blocks that occupy the link of `sender` without being progress of its request.
@@ -210,6 +230,9 @@ impl Transfers {
             let is_truncated = request.received_bytes >= MAX_ANSWER_BYTES;
             if is_truncated || !heights.any(&is_missing) {
                 (self.timeout_count, self.backoff_level) = (0, 0);
+                if request.received_count > 0 {
+                    self.record_answer(&request, context);
+                }
                 if !request.is_overdue {
                     self.responsive_peers.insert(0, request.peer);
                     self.responsive_peers.truncate(MAX_REQUEST_COUNT);
@@ -217,7 +240,10 @@ impl Transfers {
                 continue;
             }
             let (overdue_at_us, end_us) = self.get_deadlines_us(&request, context);
+            // Later blocks may have shown that the other peers are no faster.
+            request.is_overdue &= request.received_count == 0 || timers.poll(overdue_at_us);
             if !request.is_overdue && timers.poll(overdue_at_us) {
+                self.batch_length = Some(self.get_batch_length() / 2);
                 (request.is_overdue, self.timeout_count) = (true, self.timeout_count.saturating_add(1));
                 self.overdue_peers.insert(request.peer);
                 if request.is_acknowledged {
@@ -287,11 +313,12 @@ impl Transfers {
 
     /// Whether a peer of this host is so slow that other hosts are asked too.
     fn is_host_slow(&self, context: &Context, timers: &mut Timers) -> bool {
-        self.requests.iter().any(|request| {
-            !request.is_overdue
-                && context.config.shares_host(request.peer)
-                && timers.poll(request.sent_at_us + SLOW_HOST_PULL_COUNT * context.timeouts.pull_us)
-        })
+        self.was_host_slow
+            || self.requests.iter().any(|request| {
+                !request.is_overdue
+                    && context.config.shares_host(request.peer)
+                    && timers.poll(request.sent_at_us + SLOW_HOST_PULL_COUNT * context.timeouts.pull_us)
+            })
     }
 
     /// Requests `heights`, as far as the peer stores them. Returns the last requested one, unless no peer is available.

@@ -262,6 +262,9 @@ impl Campaign {
             if self.allows_selective_parity() && self.rng.random_bool(0.2) {
                 self.require_final_proposals()?;
             }
+            if self.simulation.config.block_interval_ms <= 500 && self.rng.random_bool(0.05) {
+                self.require_recovery()?;
+            }
         }
         self.simulation.finish()
     }

@@ -142,7 +142,7 @@ impl Campaign {
     }
 
     /// Withholds the history from a validator that hears every new block, until it lacks more than it may buffer.
-    /// Then it must fetch that history faster than one link allows, and without a stall.
+    /// Then it must fetch that history faster than one link allows, and without a stall, while the pool still fills blocks.
     pub(super) fn require_catch_up(&mut self) -> Result<(), Violation> {
         let mut correct = self.start_all(Tactics::default())?;
         correct.shuffle(&mut self.rng);
@@ -163,13 +163,6 @@ impl Campaign {
             simulation.submit(entry, &transaction);
             simulation.run_for(simulation.config.block_interval_ms * MILLISECOND)?;
         }
-        // The slow links carry only history and empty blocks.
-        let pool_timeout_us = 70 * SECOND;
-        simulation.wait_until("the transactions are final or expired", pool_timeout_us, |simulation| {
-            simulation
-                .get_validator(entry)
-                .is_some_and(|validator| validator.get_diagnostics().statistics.pool_transactions == 0)
-        })?;
         let height = simulation.get_height(entry, Level::Full);
         let missing = simulation.get_chain()[first_index..].iter();
         let missing_bytes: u64 = missing.map(|block| block.body.len() as u64).sum();
@@ -191,6 +184,30 @@ impl Campaign {
         }
         simulation.network.bulk_bytes_per_second = None;
         simulation.wait_for_new_block(&correct, Level::Saved, 60 * SECOND).map(drop)
+    }
+
+    /// Pauses or delays any number of validators, and then requires that all are soon ready.
+    pub(super) fn require_recovery(&mut self) -> Result<(), Violation> {
+        let correct = self.start_all(Tactics::default())?;
+        let mut slow = correct.clone();
+        slow.shuffle(&mut self.rng);
+        slow.truncate(self.rng.random_range(1..=correct.len()));
+        let (count, duration_us) = (self.rng.random_range(1..=5), pick(&mut self.rng, &[2, 15, 60]) * SECOND);
+        if self.rng.random() {
+            self.log(format_args!("processes {slow:?} pause {count} times for {duration_us} us"));
+            self.simulation.pause_repeatedly(&slow, count, duration_us)?;
+        } else {
+            self.log(format_args!(
+                "processes {slow:?} send {duration_us} us late, for {count} times as long"
+            ));
+            for (delay_us, period_us) in [(duration_us, count as u64 * duration_us), (0, 0)] {
+                let faults = Faults { delay_ms: delay_us / MILLISECOND, ..Faults::default() };
+                slow.iter().for_each(|&process| self.simulation.set_faults(process, faults.clone()));
+                self.simulation.run_for(period_us)?;
+            }
+        }
+        self.log(format_args!("the slow period ends"));
+        self.simulation.require_recovery(&correct).map(drop)
     }
 
     /// The Byzantine validators perform their roles, and censor in all other ways.

@@ -1,9 +1,17 @@
 //! A validator that is far behind a cluster under load.
 
+use rand::RngExt;
+use tiercert_network::testing::{ExcessPolicy, Path};
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{Level, development::Faults};
+use tiercert_types::{Level, State, development::Faults};
 
-use crate::support::*;
+use crate::{
+    load::{MEDIUM_BYTES, Sender},
+    packets::start_on_links,
+    support::*,
+    trials::run_trials,
+};
 
 const MAX_BLOCK_BYTES: usize = 256 << 10;
 const PAYLOAD_BYTES: usize = 20_000;
@@ -116,4 +124,137 @@ fn late_answers_do_not_congest_slow_links() -> TestResult {
         })?;
     }
     Ok(())
+}
+
+/// The only validator of a region is down for 20 s, and must then catch up while the load continues. `mbit_s` is its link.
+fn check_catch_up_on_links(mbit_s: u64, loss_probability: f64, load_bytes_per_second: u64, limit_s: u64) {
+    const LAGGING: usize = 4;
+    run_trials(4, |trial| {
+        let config = Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) };
+        let path = Path { loss_probability, ..Path::default() };
+        let policy = ExcessPolicy::Queue(std::time::Duration::from_millis(50));
+        let mut run = start_on_links(trial, config, &[1000, 1000, mbit_s], path, policy)?;
+        let senders = [Sender::new(0..LAGGING, load_bytes_per_second, MEDIUM_BYTES)];
+        run.simulation.crash(LAGGING);
+        assert!(run.apply_load(&senders, 20)? > load_bytes_per_second * 4 / 5);
+        run.simulation.start(LAGGING);
+        let mut elapsed_s = 0;
+        while elapsed_s <= limit_s && run.simulation.get_state(LAGGING) != Some(State::Ready) {
+            run.apply_load(&senders, 1)?;
+            elapsed_s += 1;
+        }
+        run.trial.record_figure("time to catch up (s)", elapsed_s, limit_s);
+        Ok(())
+    });
+}
+
+/// With this loss, TCP carries less than the chain adds.
+#[test]
+fn region_catches_up_at_the_peak_load_despite_packet_loss() {
+    check_catch_up_on_links(1000, 0.001, 2_600_000, 20);
+}
+
+#[test]
+fn validator_catches_up_on_a_link_of_five_times_the_payload_rate() {
+    check_catch_up_on_links(6, 0.0, 150_000, 30);
+}
+
+/// A round trip takes 30 slots, which is more than a validator may be behind and still vote.
+#[test]
+fn distant_validator_rejoins_with_a_short_block_interval() {
+    run_trials(3, |trial| {
+        let mut simulation = start_cluster(Config {
+            seed: trial.rng.random(),
+            regions: vec![0, 0, 0, 1],
+            delays_ms: vec![vec![0, 150], vec![150, 0]],
+            block_interval_ms: 10,
+            ..Config::new(4)
+        })?;
+        simulation.crash(3);
+        simulation.run_for(3 * SECOND)?;
+        simulation.start(3);
+        let elapsed_us = wait_until_ready(&mut simulation, &[3], 20 * SECOND)?;
+        trial.record_figure("time until ready (ms)", elapsed_us / MILLISECOND, 6000);
+        Ok(())
+    });
+}
+
+/// Each pause is a sample of the lateness of timers, and of a sync if one is outstanding.
+#[test]
+fn repeated_pauses_do_not_delay_the_catch_up() {
+    run_trials(8, |trial| {
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(4) })?;
+        simulation.run_for(trial.rng.random_range(0..SECOND))?;
+        simulation.pause_repeatedly(&[3], 4, 60 * SECOND)?;
+        simulation.run_for(SECOND)?;
+        simulation.crash(0);
+        let elapsed_us = simulation.require_recovery(&[1, 2, 3])?;
+        trial.record_figure("time until ready (s)", elapsed_us / SECOND, 10);
+        Ok(())
+    });
+}
+
+/// Region 3 is active, since the others hear it, and answers no survey of region 0.
+#[test]
+fn restarted_validator_is_soon_ready_with_one_link_down() {
+    run_trials(4, |trial| {
+        let mut simulation = start_cluster(Config {
+            seed: trial.rng.random(),
+            regions: vec![0, 0, 0, 1, 1, 1, 2, 2, 2, 3],
+            delays_ms: vec![vec![1; 4]; 4],
+            ..Config::new(10)
+        })?;
+        drop_traffic(&mut simulation, &[0, 1, 2], &[9], &Traffic::ALL);
+        drop_traffic(&mut simulation, &[9], &[0, 1, 2], &Traffic::ALL);
+        for _ in 0..3 {
+            simulation.run_for(trial.rng.random_range(5 * SECOND..10 * SECOND))?;
+            restart_processes(&mut simulation, &[0]);
+            let elapsed_us = wait_until_ready(&mut simulation, &[0], 100 * SECOND)?;
+            trial.record_figure("time until ready (s)", elapsed_us / SECOND, 10);
+        }
+        Ok(())
+    });
+}
+
+/// An answer cannot be cancelled. A long one that is requested twice occupies a slow link for as long as it takes.
+#[test]
+fn few_blocks_are_fetched_twice_on_slow_links() {
+    run_trials(8, |trial| {
+        let mut config = Config {
+            seed: trial.rng.random(),
+            regions: vec![0; 4],
+            delays_ms: vec![vec![trial.rng.random_range(1..40)]],
+            block_interval_ms: 100,
+            ..Config::new(4)
+        };
+        (config.parameters.max_block_bytes, config.parameters.max_delay_ms) = (65_536, 50);
+        // Validators 0 and 3 may share a host.
+        let mut simulation = start_cluster(config.with_hosts(trial.rng.random_range(3..=4), 2))?;
+        simulation.crash(3);
+        for _ in 0..300 {
+            let transaction = simulation.create_transaction(60_000, 60_000);
+            simulation.submit(1, &transaction);
+            simulation.run_for(SECOND / 10)?;
+        }
+        simulation.run_for(2 * SECOND)?;
+        let is_large = |body: &[u8]| body.len() > 60_000;
+        let missing_count =
+            simulation.get_chain().iter().filter(|block| is_large(&block.body)).count() as u64;
+        let height = simulation.get_height(1, Level::Full);
+        let answers = record_messages(&mut simulation, move |_, message| {
+            matches!(message, Message::Final { block, .. } if is_large(&block.body)).then_some(())
+        });
+        simulation.network.bulk_bytes_per_second = Some(100_000);
+        simulation.start(3);
+        let has_caught_up = |simulation: &Simulation| simulation.get_height(3, Level::Full) >= height;
+        let elapsed_us = simulation.wait_until("the validator has caught up", 400 * SECOND, has_caught_up)?;
+        trial.record_figure(
+            "blocks sent for 100 missing ones",
+            100 * answers.borrow().len() as u64 / missing_count,
+            120,
+        );
+        // One link takes 600 ms, and three take 200.
+        trial.record_figure("time for a block (ms)", elapsed_us / MILLISECOND / missing_count, 300);
+        Ok(())
+    });
 }

@@ -1,5 +1,6 @@
 //! Catch-up and repair on hosts whose validators share one link.
 
+use tiercert_protocol::{Message, QueryReason};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Height, Level, State};
 
@@ -11,7 +12,11 @@ const LOAD_BYTES_PER_SECOND: u64 = 1_000_000;
 
 /// A link carries the load 8 times, and a host has 10 validators.
 fn start_hosts() -> Result<Simulation, Violation> {
-    let config = Config { regions: vec![0; VALIDATOR_COUNT], ..Config::new(VALIDATOR_COUNT) };
+    start_hosts_with(&[])
+}
+
+fn start_hosts_with(byzantine: &[ProcessId]) -> Result<Simulation, Violation> {
+    let config = Config { regions: vec![0; VALIDATOR_COUNT], ..build_config(VALIDATOR_COUNT, byzantine) };
     let mut simulation = start_cluster(config.with_hosts(HOST_COUNT, 8))?;
     for host in &mut simulation.hosts {
         host.link_bytes_per_second = Some(8 * LOAD_BYTES_PER_SECOND);
@@ -102,4 +107,29 @@ fn validator_that_fetches_nothing_for_its_host_is_replaced() -> TestResult {
     drop_traffic(&mut simulation, &all, &processes[..2], &[Traffic::Blocks]);
     restart_after_load(&mut simulation, &processes)?;
     wait_until_ready(&mut simulation, &processes[2..], 12 * SECOND).map(drop)
+}
+
+/// Validator 0 claims to catch up too, and announces 3 blocks a second while the chain adds 2.
+#[test]
+fn validator_that_passes_blocks_slowly_to_its_host_is_replaced() -> TestResult {
+    let (mut simulation, processes) = (start_hosts_with(&[0])?, &list_first_host()[1..]);
+    let all = list_others(&simulation, &[]);
+    drop_traffic(&mut simulation, &[0], processes, &[Traffic::Other]);
+    drop_traffic(&mut simulation, &[0], &all, &[Traffic::StoreVotes]);
+    let mut last = simulation.get_height(0, Level::Full);
+    processes.iter().for_each(|&process| simulation.crash(process));
+    simulation.run_for(60 * SECOND)?;
+    processes.iter().for_each(|&process| simulation.start(process));
+    for _ in 0..3 * 20 {
+        last += 1;
+        for &process in processes {
+            let query =
+                Message::HeightQuery { height: last + 1, reason: QueryReason::CatchUp { parent: None } };
+            for message in [query, Message::StoredHeights { first: Height(1), last }] {
+                simulation.inject_message(to_index(0), process, message);
+            }
+        }
+        simulation.run_for(SECOND / 3)?;
+    }
+    wait_until_ready(&mut simulation, processes, 0).map(drop)
 }
