@@ -10,7 +10,6 @@ mod offers;
 mod pool;
 mod proposals;
 mod pulls;
-mod region_limits;
 mod sealing;
 mod transactions;
 mod tree;

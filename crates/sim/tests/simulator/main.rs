@@ -32,7 +32,6 @@ mod restart;
 mod roles;
 mod seeds;
 mod shared_links;
-mod similar_regions;
 mod slow_clock;
 mod slow_links;
 mod slowness;
