@@ -5,9 +5,9 @@
 **Cause.** A heavy client with nothing pending passed the test for an equal part whatever the size of its transaction. A few dozen kept the backlog at an undocumented second bound,
 which then refused everybody.
 
-**Fix.** The equal part counts the new transaction, and has no second bound. Without a further rule, a transaction above the equal part could never pass a flood of small ones, so it is
-accepted if it fits beside all clients but the heaviest.
+**Fix.** A client that stays within an eighth of an equal part, with the new transaction, is exempt from the second bound. The first attempt exempted the whole part, which
+[let too much in](bug-successive-bursts-expire.md) and [starved large transactions](bug-large-transaction-starved.md).
 
-**Cost.** Beyond the window, many clients with large transactions are refused earlier.
+**Cost.** The second bound is 1.25 windows, and not 1.5 beside the heaviest client, so clients are refused earlier.
 
 **Test.** `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`.

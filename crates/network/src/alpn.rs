@@ -4,7 +4,7 @@ use std::fmt;
 
 use tiercert_types::Hash;
 
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProtocolName {

@@ -14,6 +14,8 @@ use crate::{
 /// Under overload, an accepted transaction waits for about this many blocks, or for [`BACKLOG_US`] if that is longer.
 const BACKLOG_BLOCK_COUNT: u64 = 8;
 const BACKLOG_US: u64 = 4_000_000;
+/// The equal parts of k successive clients add up to ln(k) windows, so the exemption is for this fraction of one.
+const LIGHT_CLIENT_DIVISOR: usize = 8;
 
 /// The encoded bytes of the accepted transactions that are not final.
 pub struct Backlog {
@@ -26,14 +28,15 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Beyond `window`, a client is served within its equal part of it. A transaction that crosses that part must fit
-    /// beside the clients other than the heaviest.
+    /// Beyond `window`, a client is served below its equal part of it, up to a second bound. Heavy clients can keep the
+    /// backlog at that bound, so one that stays far below its part is exempt.
     pub fn has_room(&self, size: usize, window: usize) -> bool {
-        let fits_beside = |bytes: usize| bytes == 0 || bytes + size <= window;
         let equal_bytes = window / (self.client_count + usize::from(self.client_bytes == 0));
-        fits_beside(self.total_bytes)
-            || self.client_bytes + size <= equal_bytes
-            || (self.client_bytes < equal_bytes && fits_beside(self.total_bytes - self.heaviest_bytes))
+        let is_within_bound = self.total_bytes < window * 5 / 4 || self.total_bytes == self.heaviest_bytes;
+        self.total_bytes == 0
+            || self.total_bytes + size <= window
+            || (self.client_bytes < equal_bytes && is_within_bound)
+            || self.client_bytes + size <= equal_bytes / LIGHT_CLIENT_DIVISOR
     }
 }
 

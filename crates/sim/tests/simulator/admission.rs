@@ -234,3 +234,37 @@ fn light_client_is_served_beside_many_heavy_ones() {
         run.finish_without_refusal(LIFETIME_MS)
     });
 }
+
+#[test]
+fn bursts_of_successive_clients_do_not_expire() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(40))? };
+        for client in 0..250 {
+            (0..1 + 1000 / (client + 1))
+                .for_each(|_| run.submit(client, &Sender::new([0], 0, SMALL_BYTES), 4000));
+            run.simulation.run_for(10 * MILLISECOND)?;
+        }
+        run.finish().map(drop)
+    });
+}
+
+#[test]
+fn large_transaction_of_an_idle_client_is_served_beside_many_small_ones() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(10))? };
+        let build_sender = |bytes_per_second| Sender {
+            lifetime_ms: 60_000,
+            ..Sender::new([0], bytes_per_second, 2000..=2000)
+        };
+        let senders = Vec::from_iter((0..80).map(|index| build_sender(10_000 + 50 * index)));
+        run.apply_load(&senders, 20)?;
+        run.submissions.clear();
+        for client in 80..86 {
+            run.submit(client, &build_sender(0), 64_000);
+            run.apply_load(&senders, 3)?;
+        }
+        let refused_count = run.finish()?[80..].iter().map(|outcome| outcome.refused_count).sum();
+        run.trial.record_figure("refused large transactions", refused_count, 0);
+        Ok(())
+    });
+}

@@ -1,0 +1,9 @@
+# A large transaction was refused beside many small ones
+
+**Found by** an independent test of the admission fixes, by a model. Beside 80 clients with transactions of 2 KB, four of five submissions of 64 KB got 429.
+
+**Cause.** The [first fix for light clients](bug-light-client-refused.md) required such a transaction to fit beside all clients but the heaviest, which it never does among many equal ones.
+
+**Fix.** A client below its equal part is served whatever the size, while the backlog is below 1.25 windows. The backlog can exceed that by one transaction.
+
+**Test.** `large_transaction_of_an_idle_client_is_served_beside_many_small_ones` in `crates/sim/tests/simulator/admission.rs`.
