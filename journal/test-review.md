@@ -46,7 +46,7 @@ A model that wrote none of the four commits ran each old check again, with its o
 
 | Commit | Was the old check wrong? | Now |
 |---|---|---|
-| 87eb167 replaced the gap in finality after lost shares by a count of repetitions | No. Users see the gap | Restored beside its replacement. The worst of 24 seeds is 829 ms, against 1,300 |
+| 87eb167 replaced the gap in finality after lost shares by a count of repetitions | No. Users see the gap | Restored beside its replacement. One of its 24 seeds took 2,694 ms at 759d3e0, against 1,300. At 649aa2f, which caps measured timeouts, the worst of 300 seeds is 867 ms |
 | 5bbd85a compared merge times only under false reports | Not for the scripted floods | Restored as `floods_do_not_delay_merges`. The worst flood adds 0.9 ms, against 25 |
 | The same, in the random campaign | Yes, by argument. It compared a period in which the flooders are ignored with periods in which they help. In a small or uneven cluster their help can save a wide-area hop, and no promise says that f silent validators cost under 25 ms | Left as it is |
 | a099adf reset the checked work at each start | Yes. The budget protects the CPU of a running process, and its debts are in memory. The old check charged a new process for the burst of its predecessor, and passing it would take a durable write for each answer. No peer can cause a restart | Left as it is. Each process has the old limits |
