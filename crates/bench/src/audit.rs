@@ -1,6 +1,9 @@
 //! Reads the disks of stopped validators, and records what they hold.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+};
 
 use anyhow::Context;
 use rayon::prelude::*;
@@ -10,6 +13,7 @@ use tiercert_types::{Hash, Height, ValidatorIndex};
 use crate::{
     error::InputError,
     history::{Event, Header, Recorder, find_histories, read_header},
+    output_directory::OutputDirectory,
 };
 
 const MAX_RECORDED_REPEATS: usize = 20;
@@ -28,6 +32,9 @@ pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
             InputError("the run's data is not on this machine: run it with --keep-data".into()).into()
         );
     }
+    // A run holds the lock of the directory with its history, which may be below `directory`.
+    let directories = BTreeSet::from([directory, path.parent().unwrap_or(directory)]);
+    let _locks = directories.into_iter().map(OutputDirectory::lock).collect::<anyhow::Result<Vec<_>>>()?;
     let (recorder, writer) = Recorder::start(directory, &header)?;
     let result = audit_disks(&header, &recorder, true);
     drop(recorder);

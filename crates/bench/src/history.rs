@@ -7,6 +7,7 @@ use std::{
     collections::BTreeMap,
     fs::File,
     io::{self, BufRead, BufReader, ErrorKind, Read, Take, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -58,6 +59,8 @@ pub struct Header {
     pub first_slot: Slot,
     /// Whether the process started after the warm-up had begun, as it does after a power loss.
     pub has_joined_late: bool,
+    /// If so, a time before it started its validators. `None` in a history of version 0.3.0 or earlier.
+    pub join_time_us: Option<i64>,
     pub serial_share_cost_ms: f64,
     pub hardware: Hardware,
     pub data_directories: BTreeMap<u32, PathBuf>,
@@ -140,7 +143,7 @@ pub enum Event {
     },
     /// The CRC-32 of all earlier lines. It is not among the events of a [`History`].
     Checksum(u32),
-    /// The run reached its end on this host.
+    /// The run reached its end on this host, and its disks were audited.
     Finished,
 }
 
@@ -318,6 +321,14 @@ impl History {
         times.max()
     }
 
+    /// Iterates over the times in which that process did not run, in order.
+    pub(crate) fn iter_pauses(&self) -> impl Iterator<Item = Range<i64>> {
+        self.events.iter().filter_map(|event| match *event {
+            Event::HarnessPause { start_us, end_us } => Some(start_us..end_us),
+            _ => None,
+        })
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         Self::read_within(path, &SizeBudget::new(DEFAULT_MAX_HISTORY_MIB))
     }
@@ -350,7 +361,7 @@ impl History {
                     bail!("it is damaged: the checksum in line {line_number} does not match");
                 }
                 events.truncate(if header.id.is_some() { verified_count } else { events.len() });
-                // The audit of the disks follows that event.
+                // In a history of version 0.3.0 or earlier, the audit of the disks follows that event.
                 events.retain(|event| *event != Event::Finished);
             }
             anyhow::Ok(Self { header, events })

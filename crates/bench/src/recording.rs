@@ -172,10 +172,7 @@ impl Recording {
 
     /// Iterates over the times in which the harness of any host did not run.
     pub(crate) fn iter_pauses(&self) -> impl Iterator<Item = Range<i64>> {
-        self.iter_events().filter_map(|(_, event)| match *event {
-            Event::HarnessPause { start_us, end_us } => Some(start_us..end_us),
-            _ => None,
-        })
+        self.histories.iter().flat_map(History::iter_pauses)
     }
 
     /// Returns when a fault next restarted `validator` after `time_us`.

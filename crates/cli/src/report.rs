@@ -1,15 +1,17 @@
 //! `bench sweep` and `bench report`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::{Args, value_parser};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tiercert_bench::{
-    OutputDirectory, read_run_set,
+    OutputDirectory,
+    history::DEFAULT_MAX_HISTORY_MIB,
+    read_run_set,
     sweep::{self, SweepOptions, SweepRequest},
 };
-use tiercert_report::{Criteria, RunSet, write_report};
+use tiercert_report::{Criteria, RunSet, has_results, write_report};
 use tiercert_types::development::CombineMode;
 
 use crate::{
@@ -39,6 +41,9 @@ pub struct ReportArguments {
     /// Directories to search for runs. A run needs only its summary.json and rounds.csv.
     #[arg(required = true, value_name = "DIR")]
     directories: Vec<PathBuf>,
+    /// Refuse a run whose histories need judging, as those of a failed run do, and are larger than this, uncompressed.
+    #[arg(long, value_name = "MIB", default_value_t = DEFAULT_MAX_HISTORY_MIB)]
+    max_history_mib: u64,
     #[command(flatten)]
     verdict: VerdictArguments,
 }
@@ -81,6 +86,7 @@ fn parse_mode(text: &str) -> Result<CombineMode, serde::de::value::Error> {
 }
 
 pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
+    check_output_directory(&arguments.verdict.out)?;
     let request = SweepRequest {
         scenario_path: arguments.scenario,
         overrides: arguments.overrides,
@@ -99,6 +105,13 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
         false => Ok(()),
     };
     if let Some(failure) = run_set.failures.first() {
+        if let Some(violation) = run_set.failures.iter().flat_map(|failure| &failure.violations).next() {
+            anyhow::bail!(
+                "a promise is broken in a failed run: {}: {}",
+                violation.promise,
+                violation.message
+            );
+        }
         let failure_count = run_set.failures.len();
         anyhow::bail!(
             "{failure_count} runs failed, and a sweep that lists them retries them. The first: {}",
@@ -109,9 +122,22 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
 }
 
 pub fn run_report(arguments: ReportArguments) -> anyhow::Result<()> {
-    let run_set = read_run_set(&arguments.directories).map_err(BadInput::wrap)?;
+    let run_set = read_run_set(&arguments.directories, arguments.max_history_mib).map_err(BadInput::wrap)?;
     let _lock = OutputDirectory::lock(&arguments.verdict.out)?;
+    check_output_directory(&arguments.verdict.out)?;
     publish_report(&run_set, &arguments.verdict)
+}
+
+/// Refuses the directory of a run, whose page has the same name as that of a report.
+fn check_output_directory(directory: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !has_results(directory)?,
+        BadInput::wrap(anyhow::anyhow!(
+            "{} holds a run, whose report.html the report would replace: choose another --out",
+            directory.display()
+        ))
+    );
+    Ok(())
 }
 
 fn publish_report(run_set: &RunSet, arguments: &VerdictArguments) -> anyhow::Result<()> {
@@ -123,6 +149,10 @@ fn publish_report(run_set: &RunSet, arguments: &VerdictArguments) -> anyhow::Res
             print_line(format_args!("{verdict}\nReport: {}", arguments.out.join("report.html").display()))
         }
     };
-    ensure!(run_set.runs.iter().all(|run| run.violations.is_empty()), "a promise is broken");
+    ensure!(
+        run_set.runs.iter().all(|run| run.violations.is_empty())
+            && run_set.failures.iter().all(|failure| failure.violations.is_empty()),
+        "a promise is broken"
+    );
     printed
 }

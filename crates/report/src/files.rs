@@ -3,6 +3,7 @@
 //! Reading refuses a `rounds.csv` that disagrees with its `summary.json`, so no round can be dropped unnoticed.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     fs::{self, File},
     io::Write,
@@ -38,6 +39,10 @@ const ROUND_COLUMNS: [&str; 6] = ["slot", "height", "preliminary_ms", "full_ms",
 impl Failure {
     pub fn write(&self, directory: &Path) -> anyhow::Result<()> {
         write_file(directory, FAILURE_FILE, serde_json::to_string_pretty(self)? + "\n")
+    }
+
+    pub fn read(directory: &Path) -> anyhow::Result<Self> {
+        read_json(&directory.join(FAILURE_FILE))
     }
 
     /// Deletes the record that [`Self::write`] has made.
@@ -107,7 +112,7 @@ impl RunSet {
                                 other_directory.display(),
                                 directory.display()
                             );
-                            if run.history_ids.len() > other.history_ids.len() {
+                            if rank_coverage(&run) > rank_coverage(other) {
                                 *other = run;
                             }
                         }
@@ -117,7 +122,7 @@ impl RunSet {
                         }
                     }
                 } else if path.ends_with(FAILURE_FILE) {
-                    let failure = read_json(&path)?;
+                    let failure = Failure::read(directory)?;
                     if !run_set.failures.contains(&failure) {
                         run_set.failures.push(failure);
                     }
@@ -154,10 +159,18 @@ fn is_same_run(left: &Summary, right: &Summary) -> bool {
     }
 }
 
+/// Returns a key that is greater for the summary of a run that was computed from more of its events.
+fn rank_coverage(run: &Summary) -> impl Ord + use<> {
+    let event_counts = run.unfinished_event_counts.values();
+    let event_count = event_counts.clone().fold(0, |sum: usize, &count| sum.saturating_add(count));
+    (run.history_ids.len(), Reverse(event_counts.len()), event_count)
+}
+
 /// Whether two summaries of one run agree on everything that a verdict rests on.
 fn have_same_findings(left: &Summary, right: &Summary) -> bool {
     left.round_rows == right.round_rows
         && left.violations == right.violations
+        && left.unverified.is_empty() == right.unverified.is_empty()
         && left.incomplete_hosts == right.incomplete_hosts
         && left.unexpected_exits.len() == right.unexpected_exits.len()
         && left.resources.host_saturated == right.resources.host_saturated

@@ -16,6 +16,9 @@ pub struct Summary {
     /// The ids of the histories from which it was computed.
     #[serde(default)]
     pub history_ids: Vec<u64>,
+    /// The number of events in each of those that lacks the end of the run, by its id. A later copy can have more.
+    #[serde(default)]
+    pub unfinished_event_counts: BTreeMap<u64, usize>,
     /// The digest of `rounds.csv` as it was written. `None` in a summary of version 0.3.0 or earlier.
     pub rounds_sha256: Option<Hash>,
     pub validators: usize,
@@ -74,6 +77,28 @@ pub struct Summary {
 impl Summary {
     pub fn get_emulator(&self) -> Option<&EmulatorSummary> {
         self.network.as_ref()?.emulator.as_ref()
+    }
+
+    /// Whether the scenario starts `fault` later than the measured window. The recorded start follows the planned one,
+    /// so it is positive even with `at_s = 0`.
+    pub(crate) fn is_timed_fault(&self, fault: &FaultOutcome) -> bool {
+        let Some(start_s) = fault.start_s.filter(|&start_s| start_s > 0.0) else { return false };
+        let specs = self.scenario["faults"].as_array().into_iter().flatten();
+        let mut has_immediate_start = false;
+        for spec in specs.filter(|spec| spec["kind"] == fault.kind) {
+            let Some(at_s) = spec["at_s"].as_f64() else { continue };
+            let is_immediate = at_s <= 0.0 && spec["jitter_s"].as_f64() <= Some(0.0);
+            let first_timed_s = if is_immediate {
+                spec["repeat"]["interval_s"].as_f64().map(|interval_s| at_s + interval_s)
+            } else {
+                Some(at_s)
+            };
+            if first_timed_s.is_some_and(|time_s| time_s <= start_s) {
+                return true;
+            }
+            has_immediate_start |= is_immediate;
+        }
+        !has_immediate_start
     }
 }
 
@@ -454,6 +479,9 @@ pub struct Failure {
     pub validators: usize,
     pub mode: CombineMode,
     pub message: String,
+    /// The broken promises in its histories. They are not part of `failure.json`, since a killed harness judges nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub violations: Vec<Violation>,
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! Decides whether the validator set can double.
 //!
 //! A mode's result at the doubled size counts only if no condition disqualifies it. The answer is "no" if such a
-//! result misses the target or any run broke a promise, "yes" if both required modes meet the target, and
-//! "inconclusive" otherwise. The group that decides is chosen by its evidence, never by its latency.
+//! result misses the target or any run broke a promise, "yes" if both required modes meet the target and no run
+//! failed or left a promise unverified, and "inconclusive" otherwise. The group that decides is chosen by its evidence, never by its latency.
 
 use std::{cmp::Reverse, fmt};
 
@@ -170,7 +170,7 @@ fn rank_evidence(group: &Group, criteria: Criteria) -> impl Ord + use<> {
     let points = REQUIRED_MODES.map(|mode| group.find_point(mode, criteria.get_doubled_size()));
     let iter_points = || points.iter().flatten();
     let has_timed_fault =
-        group.iter_runs().flat_map(|run| &run.faults).any(|fault| fault.start_s > Some(0.0));
+        group.iter_runs().any(|run| run.faults.iter().any(|fault| run.is_timed_fault(fault)));
     (
         iter_points().filter(|point| list_disqualifications(point).is_empty()).count(),
         iter_points().count(),
@@ -191,7 +191,6 @@ pub fn decide_verdict(groups: &mut [Group], failures: &[Failure], criteria: Crit
         failure.validators == criteria.get_doubled_size() && REQUIRED_MODES.contains(&failure.mode)
     };
     if let Some(failure) = failures.iter().find(is_required).filter(|_| answer != Answer::No) {
-        answer = Answer::Inconclusive;
         reasons.push(format!(
             "A run in {} mode at that size failed, and has no results.",
             get_mode_name(failure.mode)
@@ -200,10 +199,18 @@ pub fn decide_verdict(groups: &mut [Group], failures: &[Failure], criteria: Crit
     if !failures.iter().all(|failure| is_required(&failure)) {
         reasons.push("A run of another size or mode failed, and has no results.".into());
     }
+    let iter_runs = || groups.iter().flat_map(Group::iter_runs);
+    let unverified = iter_runs().flat_map(|run| &run.unverified).next();
+    reasons.extend(unverified.map(|entry| format!("A run left promise {} unverified.", entry.promise)));
+    if answer == Answer::Yes && (!failures.is_empty() || unverified.is_some()) {
+        answer = Answer::Inconclusive;
+    }
     for group in groups.iter().skip(1).filter(|group| judge_group(group, criteria).0 == Answer::No) {
         reasons.push(format!("Setup {} ({}) misses the target.", group.number, group.get_label()));
     }
-    if let Some(violation) = groups.iter().flat_map(Group::iter_runs).flat_map(|run| &run.violations).next() {
+    let violations = iter_runs().flat_map(|run| &run.violations);
+    if let Some(violation) = violations.chain(failures.iter().flat_map(|failure| &failure.violations)).next()
+    {
         answer = Answer::No;
         reasons
             .insert(0, format!("A run broke promise {}, which no latency makes up for.", violation.promise));

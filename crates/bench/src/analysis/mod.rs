@@ -36,6 +36,9 @@ pub fn summarize(recording: &Recording) -> Summary {
         name: scenario.name.clone(),
         chain_id: Some(genesis.chain_id),
         history_ids: recording.histories.iter().filter_map(|history| history.header.id).collect(),
+        unfinished_event_counts: (recording.histories.iter().filter(|history| !history.is_finished()))
+            .filter_map(|history| Some((history.header.id?, history.events.len())))
+            .collect(),
         rounds_sha256: Some(tiercert_report::compute_rounds_digest(&round_rows)),
         validators: scenario.validators,
         threshold: genesis.threshold,

@@ -1,6 +1,6 @@
 //! Validators keep running, and the chain advances while t correct ones reach each other.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use tiercert_report::results::UnexpectedExit;
 use tiercert_types::Level;
@@ -45,15 +45,21 @@ pub(super) fn get_stall_limit_us(recording: &Recording) -> i64 {
     limit_us.max(get_staleness_limit_us(scenario, Level::Preliminary))
 }
 
-/// Returns the times between the slots of consecutive blocks, which a pause of the harness does not affect.
-/// If the blocks end before the measured window does, the last gap lasts for as long as an observer ran.
-pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<i64>> {
-    let (plan, mut observation_times) = (&recording.plan, BTreeMap::new());
+/// Returns when an observer first saw each block at `level`, by the time of its slot.
+pub(super) fn collect_observation_times(recording: &Recording, level: Level) -> BTreeMap<i64, i64> {
+    let mut observation_times = BTreeMap::new();
     for observation in recording.iter_observations().filter(|observation| observation.level == level) {
         let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
         let first_us = observation_times.entry(slot_time_us).or_insert(i64::MAX);
         *first_us = observation.time_us.min(*first_us);
     }
+    observation_times
+}
+
+/// Returns the times between the slots of consecutive blocks, which a pause of the harness does not affect.
+/// If the blocks end before the measured window does, the last gaps last for as long as an observer ran.
+pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<i64>> {
+    let (plan, observation_times) = (&recording.plan, collect_observation_times(recording, level));
     let start_us = recording.get_start_us();
     let times = Vec::from_iter(
         [start_us].into_iter().chain(observation_times.range(start_us..).map(|(&time_us, _)| time_us)),
@@ -71,24 +77,37 @@ pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<
         && !is_observer_behind
     {
         let last_observation_us = last_block.map_or(start_us, |(_, &time_us)| time_us.max(start_us));
-        gaps.extend(find_last_gap(recording, last_observation_us));
+        gaps.extend(list_last_gaps(recording, last_observation_us));
     }
     gaps
 }
 
-/// Returns the time from `last_observation_us` on in which an observer would have seen another block.
-fn find_last_gap(recording: &Recording, last_observation_us: i64) -> Option<Range<i64>> {
-    let observers = &recording.plan.observers;
+/// Returns the times from `last_observation_us` on in which an observer would have seen another block.
+fn list_last_gaps(recording: &Recording, last_observation_us: i64) -> Vec<Range<i64>> {
+    let (observers, mut gaps) = (&recording.plan.observers, Vec::new());
     if observers.iter().any(|observer| recording.is_complete(observer.host)) {
-        return Some(last_observation_us..recording.plan.scenario.get_last_deadline_us());
+        gaps.push(last_observation_us..recording.plan.scenario.get_last_deadline_us());
+        return gaps;
     }
     // An unfinished run may have no audit to show that a pause left its observers behind. A history without an id
     // records no pause.
     let histories = recording.histories.iter().filter(|History { header, .. }| {
         header.id.is_some() && observers.iter().any(|observer| observer.host == header.host)
     });
-    let start_us = recording.iter_pauses().map(|pause| pause.end).fold(last_observation_us, i64::max);
-    Some(start_us..histories.filter_map(History::find_last_time_us).max()?)
+    for history in histories {
+        let Some(end_us) = history.find_last_time_us() else { continue };
+        let mut start_us = last_observation_us.max(history.header.join_time_us.unwrap_or(i64::MIN));
+        for pause in history.iter_pauses() {
+            gaps.push(start_us..pause.start.min(end_us));
+            start_us = start_us.max(pause.end);
+        }
+        gaps.push(start_us..end_us);
+    }
+    gaps.retain(|gap| !gap.is_empty());
+    // Several hosts see one halt.
+    gaps.sort_unstable_by_key(|gap| (gap.start, Reverse(gap.end)));
+    gaps.dedup_by(|gap, earlier| gap.end <= earlier.end);
+    gaps
 }
 
 /// Reports the halts of the lowest level that has one.

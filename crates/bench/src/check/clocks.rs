@@ -1,4 +1,4 @@
-//! How far ahead of the harness's clock a correct cluster may finalize a block.
+//! How far ahead of or behind the harness's clock a correct cluster may finalize a block.
 
 use std::cmp::Reverse;
 
@@ -32,4 +32,9 @@ pub(super) fn compute_quorum_lead_us(recording: &Recording, observation: &Observ
     }
     let threshold = tiercert_types::get_threshold(leads_us.len());
     *leads_us.select_nth_unstable_by_key(threshold - 1, |&lead_us| Reverse(lead_us)).1
+}
+
+/// Returns the greatest injected clock error by which a validator may have been behind.
+pub(super) fn compute_max_lag_us(recording: &Recording) -> i64 {
+    recording.get_faults().iter().map(|(_, fault)| -fault.spec.offset_ms.unwrap_or(0).min(0) * 1000).sum()
 }

@@ -6,7 +6,11 @@ use tiercert_client::Height;
 use tiercert_report::results::Violation;
 
 use super::violations::{Violations, format_time};
-use crate::{history::Event, recording::Recording, scenario::FaultKind};
+use crate::{
+    history::{Event, History},
+    recording::Recording,
+    scenario::FaultKind,
+};
 
 /// The disks that hold the highest block that an observer saw as saved.
 pub(crate) struct SavedDisks {
@@ -70,6 +74,40 @@ fn find_final_heights(recording: &Recording) -> BTreeMap<u32, Height> {
     heights
 }
 
+/// What an audit found on one disk.
+struct DiskAudit {
+    validator: u32,
+    tip: Height,
+    kill_time_us: Option<i64>,
+    /// When its host last joined the run before the audit, possibly with empty disks.
+    join_time_us: Option<i64>,
+}
+
+/// Returns the audits at kills, and the last other audit of each disk before each join of its host and at the end.
+fn list_audits(recording: &Recording) -> Vec<DiskAudit> {
+    let (mut audits, mut last_audits, mut join_times) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for History { header, events } in &recording.histories {
+        // The history of `bench audit` repeats the header of an earlier one.
+        let latest_us: &mut Option<i64> = join_times.entry(header.host).or_default();
+        *latest_us = header.join_time_us.max(*latest_us);
+        let join_time_us = *latest_us;
+        for event in events {
+            match *event {
+                Event::DiskAtKill { validator, time_us, height: tip, .. } => {
+                    audits.push(DiskAudit { validator, tip, kill_time_us: Some(time_us), join_time_us })
+                }
+                Event::Disk { validator, height: tip, .. } => {
+                    let audit = DiskAudit { validator, tip, kill_time_us: None, join_time_us };
+                    last_audits.insert((validator, join_time_us), audit);
+                }
+                _ => {}
+            }
+        }
+    }
+    audits.extend(last_audits.into_values());
+    audits
+}
+
 /// Returns the promises that an incomplete recording shows to be neither kept nor broken.
 pub fn list_unverified_promises(recording: &Recording) -> Vec<Violation> {
     let disks = SavedDisks::new(recording);
@@ -88,36 +126,38 @@ pub(super) fn check_holders(recording: &Recording, violations: &mut Violations) 
     }
 }
 
-/// Each signer of a saved certificate had its height on disk when it was killed, and at the end.
+/// Each signer of a saved certificate had its height on disk when it was killed, before its host rejoined, and at
+/// the end.
 pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violations) {
     let certificates = recording
         .iter_observations()
         .filter_map(|observation| Some((observation.finality.saved.as_ref()?, observation)));
     let mut certificates = Vec::from_iter(certificates);
     certificates.sort_by_key(|(certificate, _)| Reverse(certificate.height));
-    let kill_audits = recording.iter_events().filter_map(|(_, event)| match *event {
-        Event::DiskAtKill { validator, time_us, height, .. } => Some((validator, height, Some(time_us))),
-        _ => None,
-    });
-    let final_audits =
-        find_final_heights(recording).into_iter().map(|(validator, tip)| (validator, tip, None));
     let faults = recording.get_fault_parts();
-    for (validator, tip, kill_time_us) in kill_audits.chain(final_audits) {
+    for DiskAudit { validator, tip, kill_time_us, join_time_us } in list_audits(recording) {
         let own_faults =
             || faults.iter().map(|(_, fault)| fault).filter(|fault| fault.targets.contains(&validator));
-        // A host that joined late may have lost its disks.
-        let has_joined_late = recording.histories.iter().any(|history| {
-            history.header.has_joined_late
-                && history.header.host == recording.plan.get_placement(validator).host
-        });
-        if has_joined_late || own_faults().any(|fault| fault.spec.kind == FaultKind::Equivocate) {
+        let host = recording.plan.get_placement(validator).host;
+        let headers = recording.histories.iter().map(|history| &history.header);
+        let join_times = headers
+            .filter(|header| header.host == host && header.has_joined_late)
+            .map(|header| header.join_time_us);
+        // A host that joined at an unknown time may have lost its disks at any time.
+        if join_times.clone().any(|time_us| time_us.is_none())
+            || own_faults().any(|fault| fault.spec.kind == FaultKind::Equivocate)
+        {
             continue;
         }
+        let rejoin_us = join_times.filter(|&time_us| time_us > join_time_us).flatten().min();
         let loss_times =
             own_faults().filter(|fault| fault.spec.kind.loses_data()).filter_map(|fault| fault.end_us);
-        let last_loss_us =
-            loss_times.filter(|&loss_us| kill_time_us.is_none_or(|time_us| loss_us <= time_us)).max();
+        let last_loss_us = loss_times
+            .filter(|&loss_us| kill_time_us.or(rejoin_us).is_none_or(|time_us| loss_us <= time_us))
+            .chain(join_time_us)
+            .max();
         let restart_us = kill_time_us.and_then(|time_us| recording.find_restart_us(validator, time_us));
+        let restart_us = restart_us.into_iter().chain(rejoin_us).min();
         let mut above_tip = certificates.iter().take_while(|(certificate, _)| certificate.height > tip);
         let contradiction = above_tip.find(|(certificate, observation)| {
             certificate.signers.contains(validator)
@@ -125,8 +165,11 @@ pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violatio
                 && restart_us.is_none_or(|restart_us| observation.time_us < restart_us)
         });
         if let Some((certificate, _)) = contradiction {
-            let moment = kill_time_us
-                .map_or("at the end".into(), |time_us| format!("at its kill at {}", format_time(time_us)));
+            let moment = match (kill_time_us, rejoin_us) {
+                (Some(time_us), _) => format!("at its kill at {}", format_time(time_us)),
+                (None, Some(time_us)) => format!("before its host rejoined at {}", format_time(time_us)),
+                (None, None) => "at the end".into(),
+            };
             let height = certificate.height;
             let message = format!(
                 "validator {validator} signed height {height} as saved, but its disk ended at height {tip} {moment}"

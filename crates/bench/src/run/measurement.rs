@@ -61,7 +61,6 @@ pub(super) fn measure_run(
     timeline.wait_for_audits()?;
     report_progress(context, &observers);
     context.recorder.record(Event::Subscribers(subscribers.get_counts()));
-    context.recorder.record(Event::Finished);
     Ok(())
 }
 

@@ -52,7 +52,7 @@ use crate::{
     audit::audit_disks,
     connectivity::Reachability,
     coordination::Clock,
-    history::{Header, Recorder, get_history_path},
+    history::{Event, Header, Recorder, get_history_path},
     output_directory::OutputDirectory,
     plan::Plan,
     recording::Recording,
@@ -131,7 +131,7 @@ pub fn run_scenario(
 
 pub(crate) fn describe_failure(scenario: &Scenario, message: &str) -> Failure {
     let (validators, mode) = (scenario.validators, scenario.combine.mode);
-    Failure { name: scenario.name.clone(), validators, mode, message: message.into() }
+    Failure { name: scenario.name.clone(), validators, mode, message: message.into(), violations: Vec::new() }
 }
 
 /// A cluster whose files are written. The fields are dropped in order: the processes before their files and ports.
@@ -218,6 +218,7 @@ impl PreparedRun {
             host,
             first_slot: (elapsed_us.max(0) as u64).div_ceil(genesis.block_interval_ms * 1000),
             has_joined_late: self.join_time_us.is_some(),
+            join_time_us: self.join_time_us,
             serial_share_cost_ms: genesis.share_width as f64 * session.measure_point_cost_ms(&plan.scenario),
             genesis,
             hardware: system::read_hardware(),
@@ -245,6 +246,7 @@ impl PreparedRun {
             self.validators.cluster.kill_all();
             self.validators.cluster.write_manifest()?;
             audit_disks(&header, &context.recorder, false)
+                .inspect(|_| context.recorder.record(Event::Finished))
         };
         let result = measure_and_audit();
         drop(context);

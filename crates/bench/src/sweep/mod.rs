@@ -1,7 +1,8 @@
 //! Runs a scenario at several sizes, in several modes and with several seeds, under one calibration.
 //!
 //! A run is finished once its directory has results, so a repeated sweep skips it. A run that fails leaves a
-//! failure record for the report, and is tried again by the next sweep. On several hosts, only host 0 has results and state.
+//! failure record for the report, and is tried again by the next sweep unless it broke a promise. On several hosts,
+//! only host 0 has results and state.
 
 mod plan;
 
@@ -24,7 +25,7 @@ use crate::{
         RunOptions, RunOutcome, Session, SessionOptions, describe_failure, run_scenario,
         system::read_hardware,
     },
-    run_set::read_run_set,
+    run_set::{find_violation, read_run_set},
     scenario::Scenario,
 };
 pub use plan::SweepRequest;
@@ -120,7 +121,7 @@ pub fn run_sweep(
         }
     }
     if session.collects_histories() {
-        run_set = read_run_set(&[options.output_directory.join(RUNS_DIRECTORY)])?;
+        run_set = read_run_set(&[options.output_directory.join(RUNS_DIRECTORY)], u64::MAX)?;
     }
     Ok((run_set, lock))
 }
@@ -131,18 +132,26 @@ fn get_run_directory(options: &SweepOptions, scenario: &Scenario) -> PathBuf {
     options.output_directory.join(RUNS_DIRECTORY).join(name)
 }
 
-/// Returns for each of `scenarios` whether host 0 has its results. It fails if those cannot be read, or if another
-/// host has results in the directory of a pending run.
+/// Returns for each of `scenarios` whether host 0 has its results, or a history of it with a violation, which a retry
+/// would hide. It fails if those cannot be read, or if another host has either in the directory of a pending run.
 fn agree_on_finished_runs(
     session: &mut Session,
     options: &SweepOptions,
     scenarios: &[Scenario],
 ) -> anyhow::Result<Vec<bool>> {
+    let convert_error = |error: anyhow::Error| InputError(format!("{error:#}"));
     let (mut own_flags, is_collector) = (Vec::new(), session.collects_histories());
     for directory in scenarios.iter().map(|scenario| get_run_directory(options, scenario)) {
-        let is_finished = has_results(&directory)?;
+        let mut is_finished = has_results(&directory)?;
         if is_finished && is_collector {
-            read_run(&directory).map_err(|error| InputError(format!("{error:#}")))?;
+            read_run(&directory).map_err(convert_error)?;
+        } else if is_collector && let Some(violation) = find_violation(&directory).map_err(convert_error)? {
+            warn!(
+                "the failed run in {} is not retried, since it broke {}",
+                directory.display(),
+                violation.promise
+            );
+            is_finished = true;
         }
         own_flags.push(is_finished);
     }
@@ -155,6 +164,19 @@ fn agree_on_finished_runs(
             options.output_directory.display()
         ))
     );
+    for (scenario, _) in
+        scenarios.iter().zip(&flags).filter(|(_, is_finished)| !is_collector && !**is_finished)
+    {
+        let directory = get_run_directory(options, scenario);
+        if let Some(violation) = find_violation(&directory).map_err(convert_error)? {
+            bail!(InputError(format!(
+                "the failed run in {} broke {} ({}): copy its history to that run's directory on host 0",
+                directory.display(),
+                violation.promise,
+                violation.message
+            )));
+        }
+    }
     session.wait_for_hosts()?;
     Ok(flags)
 }

@@ -89,3 +89,35 @@ fn last_audit_of_a_disk_counts_in_any_order_of_the_files() {
         }
     }
 }
+
+#[test]
+fn host_that_rejoins_is_judged_by_the_audits_before_and_after_its_join() {
+    // Heights 1 and 2 are saved before the join, 3 has its slot before the join, and 4 after it.
+    let list_messages = |audited_height, final_height| {
+        let mut run = Run::new();
+        run.history.events.retain(|event| *event != Event::Finished);
+        let mut histories = vec![run.history.clone()];
+        histories[0].events.retain(|event| !matches!(event, Event::Disk { .. }));
+        for (height, join_time_us) in [(audited_height, None), (final_height, Some(2 * SLOT_US + 1))] {
+            run.shorten_disk(1, height);
+            let mut history = run.history.clone();
+            history.events.retain(|event| matches!(event, Event::Disk { .. }));
+            (history.header.has_joined_late, history.header.join_time_us) =
+                (join_time_us.is_some(), join_time_us);
+            histories.push(history);
+        }
+        histories.iter_mut().zip(1..).for_each(|(history, id)| history.header.id = Some(id));
+        Vec::from_iter(summarize_histories(histories).violations.into_iter().map(|entry| entry.message))
+    };
+    assert_eq!(list_messages(2, 4), [""; 0]);
+    assert_eq!(
+        list_messages(1, 4),
+        [
+            "validator 1 signed height 2 as saved, but its disk ended at height 1 before its host rejoined at 1.000 s"
+        ]
+    );
+    assert_eq!(
+        list_messages(2, 3),
+        ["validator 1 signed height 4 as saved, but its disk ended at height 3 at the end"]
+    );
+}

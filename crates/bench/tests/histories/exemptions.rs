@@ -183,4 +183,38 @@ fn unfinished_history_is_judged_for_as_long_as_its_harness_ran() {
     run.assert_violation("availability", "from 0.600 s to 20.001 s");
     run.add_event(Event::HarnessPause { start_us: 700_000, end_us: 20_000_000 });
     run.assert_no_violation();
+    for (start_us, end_us, expected_text) in [
+        (17_000_000, 18_500_000, "from 0.600 s to 17.000 s"),
+        (2_000_000, 3_500_000, "from 3.500 s to 20.001 s"),
+    ] {
+        let mut run = create_run(&[0, 1], 20_000_000);
+        run.add_event(Event::HarnessPause { start_us, end_us });
+        run.assert_violation("availability", expected_text);
+    }
+}
+
+#[test]
+fn step_of_the_clocks_is_no_outage_unless_the_blocks_stop() {
+    // The slots are 30 s apart. Each case has the times of the two blocks, and of a probe that is served.
+    for (offset_ms, block_times_s, probe_s, is_violation) in [
+        (25_000, [0, 5], 15, false),
+        (10_000, [0, 20], 12, true),
+        (-25_000, [25, 30], 15, false),
+        (-5_000, [5, 30], 20, true),
+    ] {
+        let mut run = create_halted_run(&[]);
+        let fault = format!("{{ kind = 'clock_skew', target.count = 0, offset_ms = {offset_ms} }}");
+        run.inject_fault(&fault, &[0, 1, 2, 3], 0, None);
+        for event in &mut run.history.events {
+            if let Event::Observation(observation) = event {
+                observation.time_us =
+                    block_times_s[observation.finality.header.height as usize - 1] * 1_000_000;
+            }
+        }
+        run.add_probe(probe_s * 1_000_000, Answer::Served);
+        match is_violation {
+            true => run.assert_violation("P5", "without a new block"),
+            false => run.assert_no_violation(),
+        }
+    }
 }

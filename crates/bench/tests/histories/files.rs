@@ -6,9 +6,9 @@ use flate2::{Compression, write::GzEncoder};
 use tiercert_bench::{
     Recording,
     history::{Event, History},
-    summarize,
+    read_run_set, summarize,
 };
-use tiercert_report::results::Build;
+use tiercert_report::{Failure, results::Build, write_run};
 
 use crate::support::{Run, summarize_histories};
 
@@ -129,4 +129,63 @@ fn truncated_history_is_valid_up_to_its_last_checksum() {
     }
     let error = read_history(&text.replacen("100000", "100001", 1), 0).unwrap_err();
     assert!(format!("{error:#}").contains("the checksum in line 3 does not match"), "{error:#}");
+}
+
+fn write_history(path: &Path, history: &History) {
+    let mut encoder = GzEncoder::new(fs::File::create(path).unwrap(), Compression::fast());
+    writeln!(encoder, "{}", serde_json::json!(history.header)).unwrap();
+    history.events.iter().for_each(|event| writeln!(encoder, "{}", serde_json::json!(event)).unwrap());
+    encoder.finish().unwrap();
+}
+
+#[test]
+fn failed_run_has_the_violations_of_its_history() {
+    let (mut run, directory) = (Run::new(), tempfile::tempdir().unwrap());
+    run.history.events.retain(|event| *event != Event::Finished);
+    run.add_exit(6);
+    let summary = run.summarize();
+    let (name, validators, mode) = (summary.name, summary.validators, summary.mode);
+    let failure = Failure { name, validators, mode, message: "interrupted".into(), violations: Vec::new() };
+    failure.write(directory.path()).unwrap();
+    write_history(&directory.path().join("history-0-0.jsonl.gz"), &run.history);
+    fs::write(directory.path().join("history-1-0.jsonl.gz"), "").unwrap();
+    let failures = read_run_set(&[directory.path().into()], 1).unwrap().failures;
+    assert_eq!(summary.violations[0].promise, "availability");
+    assert_eq!(failures, [Failure { violations: summary.violations, ..failure }]);
+}
+
+#[test]
+fn summary_of_a_prefix_does_not_cover_the_whole_history() {
+    for id in [None, Some(1)] {
+        let (mut run, directory) = (Run::new(), tempfile::tempdir().unwrap());
+        run.history.header.id = id;
+        run.history.events.retain(|event| *event != Event::Finished);
+        let read_with_history = |history: &History| {
+            write_history(&directory.path().join("history-0-0.jsonl.gz"), history);
+            read_run_set(&[directory.path().into()], 1)
+        };
+        write_run(directory.path(), &run.summarize()).unwrap();
+        let prefix = run.history.clone();
+        read_with_history(&prefix).unwrap();
+        run.add_exit(6);
+        assert!(read_with_history(&run.history).err().unwrap().to_string().contains("no summary covers"));
+        write_run(directory.path(), &run.summarize()).unwrap();
+        read_with_history(&run.history).and_then(|_| read_with_history(&prefix)).unwrap();
+    }
+}
+
+#[test]
+fn summary_does_not_cover_an_audit_without_an_id_that_finds_a_loss() {
+    let (mut run, directory) = (Run::new(), tempfile::tempdir().unwrap());
+    let summary = tiercert_report::results::Summary { chain_id: None, ..run.summarize() };
+    write_run(directory.path(), &summary).unwrap();
+    write_history(&directory.path().join("history-0-0.jsonl.gz"), &run.history);
+    for (height, is_covered) in [(4, true), (3, false)] {
+        run.shorten_disk(1, height);
+        let mut audit = run.history.clone();
+        audit.events.retain(|event| matches!(event, Event::Disk { .. }));
+        write_history(&directory.path().join("history-0-1.jsonl.gz"), &audit);
+        let error = read_run_set(&[directory.path().into()], 1).err();
+        assert_eq!(error.map(|error| error.to_string().contains("P4")), (!is_covered).then_some(true));
+    }
 }

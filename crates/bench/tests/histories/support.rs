@@ -50,6 +50,7 @@ impl Run {
             genesis: (*chain.genesis).clone(),
             first_slot: FIRST_SLOT,
             has_joined_late: false,
+            join_time_us: None,
             serial_share_cost_ms: 1.0,
             hardware: Default::default(),
             data_directories: Default::default(),

@@ -374,11 +374,17 @@ fn output_directory_has_one_writer_and_keeps_earlier_results() {
     for arguments in ["run scenario.toml", "sweep scenario.toml --sizes 4", "merge out", "report out"] {
         bench.workspace.spawn(&format!("bench {arguments} --out out")).assert_exit(2, "is writing to out");
     }
+    for directory in ["out", "."] {
+        bench.workspace.spawn(&format!("bench audit {directory}")).assert_exit(2, "is writing to");
+    }
     first.send_signal(Signal::INT);
     first.assert_exit(1, "interrupted");
     bench.workspace.run("bench merge out --out out");
     let names = ["history-0-0.jsonl.gz", "summary.json", "rounds.csv", "report.html"];
     let expected_contents = names.map(read_file);
+    for arguments in ["sweep scenario.toml --sizes 4", "report out"] {
+        bench.workspace.spawn(&format!("bench {arguments} --out out")).assert_exit(2, "out holds a run");
+    }
     assert_eq!(bench.run("--set duration_s=0.5").rounds.scheduled, 2);
     assert!(names.map(|name| read_file(&format!("replaced-run-2/{name}"))) == expected_contents);
     assert!(bench.workspace.run("bench check out").contains("no violation"));
@@ -452,7 +458,8 @@ fn history_of_a_run_without_a_summary_is_a_failed_run() {
     bench.run("--set duration_s=0.5");
     let history_path =
         concat!(env!("CARGO_MANIFEST_DIR"), "/../bench/tests/histories/history-v0.1.0.jsonl.gz");
-    let read_failures = || tiercert_bench::read_run_set(&[bench.workspace.get_path("")]).unwrap().failures;
+    let read_failures =
+        || tiercert_bench::read_run_set(&[bench.workspace.get_path("")], 256).unwrap().failures;
     assert_eq!(read_failures(), []);
     fs::copy(history_path, bench.workspace.get_path("history-0-0.jsonl.gz")).unwrap();
     assert!(read_failures()[0].message.contains("no summary covers"));

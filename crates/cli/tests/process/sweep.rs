@@ -4,8 +4,10 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tiercert_bench::history::{Event, History};
+use tiercert_devnet::Manifest;
 
-use crate::support::{ClusterSlot, Workspace, wait_for};
+use crate::support::{ClusterSlot, Workspace, send_signal, wait_for};
 
 const SCENARIO: &str = r#"
     validators = 4
@@ -89,4 +91,26 @@ fn resumed_sweep_reports_the_runs_that_it_does_not_list_and_deletes_no_file() {
     workspace.spawn(&shorter_sweep).assert_exit(1, "a promise is broken");
     fs::write(get_run_path(2, "rounds.csv"), "damaged").unwrap();
     workspace.spawn(SWEEP).assert_exit(2, "rounds.csv");
+}
+
+#[test]
+fn interrupted_run_that_broke_a_promise_is_not_retried() {
+    let (workspace, _slot) = (create_workspace(), ClusterSlot::acquire());
+    let command =
+        format!("{SWEEP} --data-dir data --set duration_s=1000").replace("--repeats 2", "--repeats 1");
+    let path = workspace.get_path("out/runs/batch-0004-seed1/history-0-0.jsonl.gz");
+    let wait_for_event = |is_expected: fn(&Event) -> bool| {
+        wait_for("an event", || History::read(&path).ok()?.events.into_iter().find(is_expected))
+    };
+    let mut sweep = workspace.spawn(&command);
+    wait_for_event(|event| matches!(event, Event::Observation(_)));
+    let cluster_directory = workspace.get_path("data").read_dir().unwrap().next().unwrap().unwrap().path();
+    let manifest: Manifest = tiercert_config::read_json(&cluster_directory.join("cluster.json")).unwrap();
+    send_signal(manifest.validators[1].pid.unwrap(), Signal::KILL);
+    wait_for_event(|event| matches!(event, Event::Exit(_)));
+    sweep.send_signal(Signal::INT);
+    sweep.assert_exit(1, "the same command resumes");
+    let expected_history = fs::read(&path).unwrap();
+    workspace.spawn(&command).assert_exit(1, "a promise is broken in a failed run: availability");
+    assert!(fs::read(&path).unwrap() == expected_history);
 }

@@ -43,7 +43,7 @@ pub fn describe_region_loss(run: &Summary) -> String {
 
 /// Counts the validators that the scenario keeps offline for the whole measured window.
 fn count_offline(run: &Summary) -> usize {
-    let faults = run.faults.iter().filter(|fault| fault.start_s <= Some(0.0) && fault.end_s.is_none());
+    let faults = run.faults.iter().filter(|fault| !run.is_timed_fault(fault) && fault.end_s.is_none());
     faults.filter(|fault| OFFLINE_KINDS.contains(&fault.kind.as_str())).map(|fault| fault.target_count).sum()
 }
 

@@ -129,8 +129,11 @@ pub fn render_problems(points: &[&Point], failures: &[Failure]) -> Markup {
             violations.chain(exits).chain(hosts).chain(blamed).map(|problem| format!("{label}: {problem}")),
         );
     }
-    for Failure { name, validators, mode, message } in failures {
-        problems.insert(0, format!("{}: the run failed: {message}", describe_run(name, *validators, *mode)));
+    for Failure { name, validators, mode, message, violations } in failures {
+        let label = describe_run(name, *validators, *mode);
+        let violations =
+            violations.iter().map(|entry| format!("{label}: {} is broken: {}", entry.promise, entry.message));
+        problems.splice(0..0, [format!("{label}: the run failed: {message}")].into_iter().chain(violations));
     }
     html! {
         @if !problems.is_empty() {

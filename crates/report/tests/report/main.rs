@@ -180,15 +180,36 @@ fn a_crash_or_a_failed_run_prevents_a_yes() {
     build_pair(500.0, |run| run.unexpected_exits.push(exit)).assert_verdict(Answer::Inconclusive, "exited");
 
     let mut report = build_pair(500.0, |_| {});
-    let failure =
-        Failure { name: "synthetic".into(), validators: 1000, mode: Batch, message: "no quorum".into() };
+    let failure = Failure {
+        name: "synthetic".into(),
+        validators: 1000,
+        mode: Batch,
+        message: "no quorum".into(),
+        violations: Vec::new(),
+    };
     failure.write(&report.directory.path().join("failed")).unwrap();
     report.verdict = build_report(report.directory.path());
     report.assert_verdict(Answer::Inconclusive, "failed");
     report.assert_page_contains("the run failed: no quorum");
-    Failure { mode: Serial, ..failure }.write(&report.directory.path().join("failed")).unwrap();
-    report.verdict = build_report(report.directory.path());
-    report.assert_verdict(Answer::Yes, "A run of another size or mode failed");
+    let violation = Violation { promise: "P4".into(), message: "lost".into() };
+    for (failure, expected_answer, expected_text) in [
+        (Failure { mode: Serial, ..failure.clone() }, Answer::Inconclusive, "another size or mode failed"),
+        (Failure { validators: 10, ..failure.clone() }, Answer::Inconclusive, "another size or mode failed"),
+        (Failure { validators: 10, violations: vec![violation], ..failure }, Answer::No, "broke promise P4"),
+    ] {
+        failure.write(&report.directory.path().join("failed")).unwrap();
+        report.verdict = build_report(report.directory.path());
+        report.assert_verdict(expected_answer, expected_text);
+    }
+    report.assert_page_contains("P4 is broken: lost");
+}
+
+#[test]
+fn unverified_promise_at_any_size_prevents_a_yes() {
+    let mut run = create_run(10, Batch, 1, 9, |_| 400.0);
+    run.unverified.push(Violation { promise: "P4".into(), message: "no audit".into() });
+    Report::build(&[create_steady_run(Batch, 400.0), create_steady_run(Individual, 400.0), run])
+        .assert_verdict(Answer::Inconclusive, "left promise P4 unverified");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What the first screen and the sections on costs and failures conclude.
 
+use serde_json::json;
 use tiercert_report::results::FaultOutcome;
 use tiercert_types::development::CombineMode::{Batch, Individual, Serial};
 
@@ -96,5 +97,23 @@ fn every_fault_that_keeps_a_process_down_for_the_whole_window_counts_as_offline(
         });
         let page = Report::build(&[run]).read_file("report.html");
         assert_eq!(page.contains("2% of the validators offline"), is_offline, "{kind}");
+    }
+}
+
+#[test]
+fn fault_counts_as_offline_by_its_planned_start() {
+    for (faults, start_s, is_offline) in [
+        (json!([{ "kind": "kill", "at_s": 0.0 }]), 0.0067, true),
+        (json!([{ "kind": "kill", "at_s": 0.0 }, { "kind": "kill", "at_s": 5.0 }]), 0.0067, true),
+        (json!([{ "kind": "kill", "at_s": 0.0 }, { "kind": "kill", "at_s": 5.0 }]), 5.0067, false),
+        (json!([{ "kind": "kill", "at_s": 0.0, "repeat": { "interval_s": 5.0 } }]), 5.0067, false),
+        (json!([{ "kind": "kill", "at_s": 0.0, "jitter_s": 5.0 }]), 2.0, false),
+    ] {
+        let mut run = create_steady_run(Batch, 400.0);
+        run.scenario["faults"] = faults.clone();
+        let (kind, start_s) = ("kill".into(), Some(start_s));
+        run.faults.push(FaultOutcome { kind, target_count: 20, start_s, end_s: None, catch_up_s: None });
+        let page = Report::build(&[run]).read_file("report.html");
+        assert_eq!(page.contains("2% of the validators offline"), is_offline, "{faults} at {start_s:?}");
     }
 }
