@@ -149,12 +149,13 @@ impl Selector {
         }
     }
 
-    /// Whether the present sample and the last one show more than random loss. A single burst does not count, since the
-    /// pacer of the process learns of a bottleneck at the sender only from that.
+    /// Whether the present sample shows more than random loss.
     pub fn is_lossy(&self) -> bool {
+        self.sample.get_packet_count() >= MIN_SAMPLE_PACKETS && self.sample.is_lossy()
+    }
+
+    pub fn was_lossy(&self) -> bool {
         self.lossy_sample_count > 0
-            && self.sample.get_packet_count() >= MIN_SAMPLE_PACKETS
-            && self.sample.is_lossy()
     }
 
     pub fn record_outcome(&mut self, outcome: Outcome, now: Instant) {

@@ -223,7 +223,9 @@ impl DatagramTransport {
             Some(Priority::Stored) => path.stored_pacer.record_outcome(packet.outcome, packet.sent_at, now),
             _ => path.selector.record_outcome(packet.outcome, now),
         }
-        if priority == Some(Priority::Bulk) && path.selector.is_lossy() {
+        // A bottleneck at the sender can drop all of one burst to a peer, which then reports nothing.
+        let has_evidence = path.slow_receiver.has_report() || path.selector.was_lossy();
+        if priority == Some(Priority::Bulk) && path.selector.is_lossy() && has_evidence {
             path.slow_receiver.record_loss(self.pacer.get_median_report(), now);
         }
         if packet.outcome == Outcome::TimedOut {

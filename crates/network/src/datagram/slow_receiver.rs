@@ -34,6 +34,10 @@ impl SlowReceiver {
         self.limit.filter(|&(_, expires_at)| now < expires_at).map(|(rate, _)| rate)
     }
 
+    pub fn has_report(&self) -> bool {
+        self.reports[0] > 0
+    }
+
     pub fn record_report(&mut self, bytes_per_second: u32, now: Instant) {
         if self.get_rate(now).is_none() {
             self.reports.rotate_right(1);
