@@ -23,6 +23,9 @@ slot in the rules of readiness. Pings and surveys only find a wrong clock. P5 ha
 The limit on the slot of a prepared block is gone too. A nonce that comes back in a prepared block has passed from the validator through t
 voters and back, so they reached each other after it was issued.
 
+An independent test of this fix, by a model, found refusals at long block intervals, where one block without the nonce exhausts the bound: with one link down,
+with two regions cut, and with a proposer's clock 300 ms ahead. Such intervals use an earlier second nonce, other gatherers, and a relay in each region.
+
 **Tests.** `crates/sim/tests/simulator/nonces.rs`. `clock_bounds.rs` has its limit of 2 s again, which had been raised to 9 s.
 
 **Cost.** Metadata version 4, with 32 bytes more in each block, which earlier releases cannot decode. A vote has 33 bytes more. Each validator gets one path

@@ -17,6 +17,10 @@ blocks, and not the transport. A survey's nonce bounds the age of each answer, a
 | Count the signers of prepare proofs too | Tried. A validator that hands over prepares but does not commit. They only keep the margin of a `ready` validator from being negative |
 | Drop a validator at once when it leaves the active set | A validator at the limit of promptness would be listed as down again and again |
 
+An independent test of this fix, by a model, found that it counted a disk whose syncs took 3 s, and a hung one for a whole long block interval. The limit was
+2.2 s plus the interval, on the outstanding sync only. It is 500 ms, on the last syncs too. **Still open:** a validator that reaches only one peer counts. Seeing
+that takes probes between all pairs, or a sample of them. `validator_that_reaches_only_one_peer_is_down` shows it.
+
 **Tests.** `crates/sim/tests/simulator/margin.rs`. `healthy_cluster_sends_no_queries_for_ten_minutes` became a test that allows one survey a period.
 
 **Cost.** In each period a validator has about seven more messages, three signatures and one or two verifications. A crash shows in the margin after 7 to

@@ -180,6 +180,17 @@ impl Timeouts {
         }
     }
 
+    /// Whether the syncs take over 500 ms, so that a quorum which needs this validator would not stay ready.
+    pub fn is_disk_too_slow(&self) -> bool {
+        let max_sync_us = (self.staleness_us - self.block_interval_us.max(500_000)) / 5;
+        self.sync_samples
+            .0
+            .into_iter()
+            .map(u64::from)
+            .chain([self.syncing_us])
+            .any(|sync_us| sync_us > max_sync_us)
+    }
+
     /// Whether this validator's own disk may explain a delay.
     pub fn is_sync_overdue(&self) -> bool {
         self.syncing_us > 0

@@ -1,9 +1,10 @@
 //! Joins the nonces of a shard for the next proposers, and returns each member's path.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tiercert_types::{Hash, Statement, ValidatorIndex, View};
 
+use super::MAX_UNHEDGED_INTERVAL_US;
 use crate::{
     chain::Chain,
     message::{Hop, Message, NoncePath},
@@ -14,7 +15,7 @@ use crate::{
 /// The most trees whose paths are awaited.
 const MAX_TREE_COUNT: usize = 32;
 /// The most senders for which a validator gathers, unless they are of its shard.
-const MAX_SENDER_COUNT: usize = 48;
+const MAX_SENDER_COUNT: usize = 96;
 /// Between two trees that are sent on request.
 const MIN_REQUEST_INTERVAL_US: u64 = 100_000;
 
@@ -60,7 +61,7 @@ impl SenderTree {
 #[derive(Default)]
 pub struct ShardGatherer {
     nonces: NonceSet,
-    /// The latest first, each with the proposers that may still return one path for it.
+    /// The latest first, each with the proposers and relays that may still return one path for it.
     trees: VecDeque<(SenderTree, Vec<ValidatorIndex>)>,
     /// The view of the last prepare or skip vote that caused a tree, and whether that was a skip vote.
     round: (View, bool),
@@ -68,6 +69,8 @@ pub struct ShardGatherer {
     sent_at_us: u64,
     /// Whether a member has sent a nonce without a vote since the last tree.
     is_requested: bool,
+    /// Whether that was a member of this shard. Only such a tree is relayed, so that none circles.
+    is_requested_locally: bool,
 }
 
 impl ShardGatherer {
@@ -109,14 +112,16 @@ impl ShardGatherer {
         let due_at_us = context.get_deadline_us(context.timeouts.batch_us);
         self.schedule_tree(due_at_us.max(self.sent_at_us + MIN_REQUEST_INTERVAL_US));
         self.is_requested = true;
+        self.is_requested_locally |= context.config.is_shard_member(sender);
     }
 
     /// Passes `path` on unverified, once for each proposer that was sent its tree.
     pub fn handle_path(&mut self, sender: ValidatorIndex, path: &NoncePath, outbox: &mut Outbox) {
         if let Some((tree, proposers)) = self.trees.iter_mut().find(|(tree, _)| tree.tree.can_continue(path))
-            && proposers.contains(&sender)
+            && let Some(index) = proposers.iter().position(|&proposer| proposer == sender)
         {
-            proposers.retain(|&proposer| proposer != sender);
+            // A relay that is also a proposer returns two.
+            proposers.swap_remove(index);
             tree.send_paths(path, outbox);
         }
     }
@@ -133,9 +138,24 @@ impl ShardGatherer {
             false if self.round.0 == view => vec![1, lead_count],
             false => vec![0, 1, lead_count],
         };
-        let proposers = Vec::from_iter(offsets.into_iter().map(|offset| chain.get_proposer(view + offset)));
+        let mut proposers =
+            Vec::from_iter(offsets.into_iter().map(|offset| chain.get_proposer(view + offset)));
+        let mut seen = BTreeSet::new();
+        proposers.retain(|&proposer| seen.insert(proposer));
         let tree = self.nonces.build_tree(context);
         outbox.send(proposers.iter().copied(), Message::Nonce { nonce: tree.get_root(), hop: Hop::Direct });
+        // The link from this region to a proposer's may be down, and the next block comes too late to make up for it.
+        if std::mem::take(&mut self.is_requested_locally)
+            && timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US
+        {
+            let roles = context.get_current_roles();
+            let others = (0..roles.regions.len()).filter(|&region| region != context.config.region);
+            let relays = Vec::from_iter(
+                others.flat_map(|region| context.select(&roles.regions[region].aggregators, 0, 1)),
+            );
+            outbox.send(relays.iter().copied(), Message::Nonce { nonce: tree.get_root(), hop: Hop::Region });
+            proposers.extend(relays);
+        }
         self.trees.truncate(MAX_TREE_COUNT - 1);
         self.trees.push_front((tree, proposers));
         self.sent_at_us = context.now.monotonic_us;

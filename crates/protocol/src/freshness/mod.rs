@@ -31,6 +31,8 @@ const HEDGE_COUNT: usize = 2;
 const MIN_HEDGED_SHARD_SIZE: usize = 8;
 /// With a longer block interval, a nonce that misses one block may cause refusals.
 const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
+/// With such an interval, another nonce leaves this much earlier, for a proposer that is early or hard to reach.
+const EARLY_NONCE_US: u64 = 600_000;
 /// If the next block is at most this much later, the nonces in the votes of the last view are recent enough.
 const MAX_IDLE_US: u64 = 250_000;
 
@@ -45,6 +47,8 @@ pub struct Freshness {
     entered_at_us: [u64; 2],
     /// The route of the nonce that the present view needs apart from the votes.
     request: Option<NonceRoute>,
+    /// By how much that nonce precedes the last one of the view.
+    early_us: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -117,17 +121,22 @@ impl Freshness {
             let max_age_us = timeouts.nonce_lead_us + 2 * MAX_IDLE_US + timeouts.hedge_us / 2;
             let min_time_us = self.entered_at_us[1].min(now_us.saturating_sub(max_age_us));
             self.entered_at_us = [now_us, self.entered_at_us[0]];
+            let is_long = timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US;
+            self.early_us = if is_long { EARLY_NONCE_US } else { 0 };
             self.request = if chain.get_windows().is_far_behind() {
                 None
-            } else if fresh_at_us.is_none_or(|time_us| time_us < min_time_us)
-                || timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US
-            {
+            } else if fresh_at_us.is_none_or(|time_us| time_us < min_time_us) || is_long {
                 Some(NonceRoute::Hedged)
             } else {
                 (due_at_us > now_us + MAX_IDLE_US).then_some(NonceRoute::Combiners)
             };
         }
-        if let Some(route) = self.request.take_if(|_| outbox.timers.poll(due_at_us)) {
+        if let Some(route) =
+            self.request.take_if(|_| outbox.timers.poll(due_at_us.saturating_sub(self.early_us)))
+        {
+            if std::mem::take(&mut self.early_us) > 0 && !outbox.timers.poll(due_at_us) {
+                self.request = Some(route);
+            }
             let (nonce, gatherers) = (context.issue_nonce(), self.select_gatherers(route, context));
             let (members, others): (Vec<_>, Vec<_>) =
                 gatherers.into_iter().partition(|&peer| context.config.is_shard_member(peer));

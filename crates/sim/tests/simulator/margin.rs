@@ -1,6 +1,6 @@
 //! `quorum_margin` and `down_validators` follow who can cast a prepare vote.
 
-use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation};
+use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
 use tiercert_types::{Level, get_fault_bound};
 
 use crate::support::*;
@@ -119,4 +119,32 @@ fn loss_of_a_region_drops_no_other_validator() -> TestResult {
     let region = Vec::from_iter(21..31);
     region.iter().for_each(|&process| simulation.pause(process));
     assert_down(&mut simulation, &region)
+}
+
+/// Each sync completes, but a quorum that needed that validator would refuse all requests.
+#[test]
+fn validator_whose_syncs_take_seconds_is_down() -> TestResult {
+    for (block_interval_ms, max_sync_us) in [(500, 2 * SECOND), (20_000, 1000 * SECOND)] {
+        let mut simulation = Simulation::new(Config { block_interval_ms, ..Config::new(4) });
+        wait_until_ready(&mut simulation, &[0, 1, 2, 3], 60 * SECOND)?;
+        simulation.processes[3].max_sync_us = max_sync_us;
+        simulation.run_for(block_interval_ms * MILLISECOND + SECOND)?;
+        assert_down(&mut simulation, &[3])?;
+    }
+    Ok(())
+}
+
+/// An open bug. Validator 3 reaches only validator 0, so finality does not survive the failure of that one.
+#[test]
+#[should_panic(expected = "the margin counts a validator behind one peer")]
+fn validator_that_reaches_only_one_peer_is_down() {
+    let mut simulation = start_cluster(Config::new(4)).unwrap();
+    drop_traffic(&mut simulation, &[3], &[1, 2], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[1, 2], &[3], &Traffic::ALL);
+    simulation.run_for(get_detection_us(&simulation)).unwrap();
+    for _ in 0..120 {
+        simulation.run_for(SECOND).unwrap();
+        let margin = simulation.get_validator(0).unwrap().get_health().quorum_margin;
+        assert!(margin <= 0, "the margin counts a validator behind one peer");
+    }
 }

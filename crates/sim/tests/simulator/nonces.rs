@@ -156,3 +156,17 @@ fn one_link_that_is_down_causes_no_refusal_at_a_long_interval() -> TestResult {
     drop_traffic(&mut simulation, &[3], &[0], &Traffic::ALL);
     assert_always_ready(&mut simulation, &[0, 1, 2, 3], 120 * SECOND)
 }
+
+/// Region 0 is one shard, so all its gatherers lack the same link. It forms a quorum with region 1.
+#[test]
+fn cut_between_two_regions_causes_no_refusal_at_a_long_interval() -> TestResult {
+    let regions = [vec![0; 9], vec![1; 3], vec![2; 3]].concat();
+    let delays_ms = vec![vec![0, 20, 20], vec![20, 0, 20], vec![20, 20, 0]];
+    let mut simulation =
+        Simulation::new(Config { block_interval_ms: 5000, regions, delays_ms, ..Config::new(15) });
+    let (first, last) = (Vec::from_iter(0..9), Vec::from_iter(12..15));
+    wait_until_ready(&mut simulation, &first, 20 * SECOND)?;
+    drop_traffic(&mut simulation, &first, &last, &Traffic::ALL);
+    drop_traffic(&mut simulation, &last, &first, &Traffic::ALL);
+    assert_always_ready(&mut simulation, &first, 150 * SECOND)
+}

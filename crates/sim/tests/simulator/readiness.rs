@@ -126,3 +126,20 @@ fn validator_with_a_damaged_tip_is_not_ready_until_the_repair() -> TestResult {
     }
     Ok(())
 }
+
+/// An open bug. Three of five validators reach each other. The next proposer can only send, and another validator can only receive.
+#[test]
+#[should_panic(expected = "a block of the outage is final")]
+fn block_that_is_proposed_over_one_way_links_does_not_become_final() {
+    let config = Config { regions: (0..5).collect(), delays_ms: vec![vec![10; 5]; 5], ..Config::new(5) };
+    let mut simulation = start_cluster(config).unwrap();
+    simulation.run_for(300 * MILLISECOND).unwrap();
+    let sender = get_diagnostics(&simulation, 0).roles.proposers[0] as usize;
+    let (receiver, all) = ((sender + 1) % 5, list_others(&simulation, &[]));
+    drop_traffic(&mut simulation, &all, &[sender], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[receiver], &all, &Traffic::ALL);
+    let height = simulation.get_height(receiver, Level::Preliminary);
+    simulation.run_for(10 * SECOND).unwrap();
+    let is_halted = all.iter().all(|&process| simulation.get_height(process, Level::Preliminary) <= height);
+    assert!(is_halted, "a block of the outage is final: {}", simulation.describe_processes());
+}

@@ -1,6 +1,6 @@
 //! Late blocks look recent on a clock that is behind. The checker judges the heights of every `ready` validator.
 
-use tiercert_protocol::{Message, Scope, SurveyStep};
+use tiercert_protocol::{Message, RequestKind, Scope, SurveyStep};
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation};
 use tiercert_types::{Level, State};
 
@@ -61,6 +61,8 @@ fn healthy_cluster_sends_one_survey_a_period_and_no_other_query() -> TestResult 
     let requests = record_messages(&mut simulation, |_, message| match message {
         Message::RecoveryRequest { .. } => Some("query"),
         Message::Survey { step: SurveyStep::Call { scope: Scope::Region, .. }, .. } => Some("survey"),
+        Message::Survey { step: SurveyStep::Request { kind: RequestKind::Flat, .. }, .. } => Some("query"),
+        Message::Survey { .. } => Some("step"),
         Message::ClockRequest { .. } => Some("ping"),
         _ => None,
     });
@@ -68,6 +70,11 @@ fn healthy_cluster_sends_one_survey_a_period_and_no_other_query() -> TestResult 
     let count_requests = |kind| requests.borrow().iter().filter(|&&request| request == kind).count();
     assert_eq!(count_requests("query"), 0);
     assert!(count_requests("survey") <= 600_000usize.div_ceil(3335), "{} surveys", count_requests("survey"));
+    assert!(
+        count_requests("step") <= 7 * 8 * 600_000usize.div_ceil(3335),
+        "{} steps",
+        count_requests("step")
+    );
     // Each validator sends one ping in 1.4 s.
     assert!(count_requests("ping") <= 7 * 600_000usize.div_ceil(1400), "{} pings", count_requests("ping"));
     Ok(())
