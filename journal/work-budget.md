@@ -22,7 +22,7 @@ Shares and merge requests were requests before. At 1/333 of the budget that woul
 one at each height is free. Only messages back to the requester are charged, for the same reason.
 
 The budget does not cover the transport, which reads and decrypts a message before the protocol can drop it. Nor does it cover
-well-formed messages that cause no check and no answer, such as duplicate votes and transactions.
+well-formed messages that cause no check and no answer, such as duplicate votes.
 
 ## Finding such faults with random seeds
 

@@ -3,6 +3,7 @@
 use std::{
     sync::Arc,
     task::{self, Poll, Waker},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -23,6 +24,8 @@ use crate::{
 
 /// The most network events, and the most items of each channel, that are handled before the protocol advances.
 const MAX_BATCH_LENGTH: usize = 64;
+/// A batch of network events also ends after this time, so that costly messages cannot hold back a vote.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 
 /// What the other threads send to the event loop.
 pub struct Channels {
@@ -98,7 +101,8 @@ impl Driver {
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
                     .context("the HTTP server stopped")?;
             }
-            for _ in 0..MAX_BATCH_LENGTH {
+            let batch_end = Instant::now() + MAX_BATCH_DURATION;
+            for _ in (0..MAX_BATCH_LENGTH).take_while(|&index| index == 0 || Instant::now() < batch_end) {
                 let Some(event) = self.network.try_next_event() else { break };
                 self.handle_event(event);
             }

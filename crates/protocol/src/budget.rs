@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tiercert_types::{Height, Statement, ValidatorIndex};
+use tiercert_types::{Height, Statement, Transaction, ValidatorIndex, development::CombineMode};
 
 use crate::message::Message;
 
@@ -21,6 +21,11 @@ const INVALID_INPUT_US: u64 = 500;
 const MESSAGE_US: u64 = 50;
 /// The rate of reading, hashing or encrypting, and copying.
 const BYTES_PER_US: u64 = 250;
+/// Checking one point of a share alone, and in a batch.
+const SERIAL_POINT_US: u64 = 1400;
+const BATCHED_POINT_US: u64 = 100;
+/// Decoding and hashing a small transaction, and adding it to the pool and removing it.
+const TRANSACTION_US: u64 = 3;
 /// Smaller messages are never charged to [`Account::Unneeded`].
 pub const LARGE_MESSAGE_BYTES: usize = 64 << 10;
 
@@ -37,6 +42,10 @@ pub enum Account {
     Unneeded,
     /// Gathering, signing and verifying for surveys.
     Surveys,
+    /// The checks of invalid shares, whose cost grows with `share_width`. A refused peer's shares are dropped.
+    InvalidShares,
+    /// Transactions that were held, final or dropped before a block took them. A refused peer's are dropped unread.
+    Transactions,
 }
 
 impl Account {
@@ -45,8 +54,8 @@ impl Account {
         match self {
             Self::Invalid => 32,
             Self::Requests => 16,
-            Self::Surveys => 2,
-            Self::Transfers | Self::Unneeded => 1,
+            Self::Surveys | Self::InvalidShares => 2,
+            Self::Transfers | Self::Unneeded | Self::Transactions => 1,
         }
     }
 }
@@ -54,6 +63,17 @@ impl Account {
 /// The price of receiving or sending a message of `byte_count` bytes.
 pub fn get_message_cost_us(byte_count: usize) -> u64 {
     MESSAGE_US + byte_count as u64 / BYTES_PER_US
+}
+
+/// The price of checking a share of `share_width` points.
+pub fn get_share_cost_us(share_width: usize, mode: CombineMode) -> u64 {
+    let is_serial = matches!(mode, CombineMode::Individual | CombineMode::Serial);
+    share_width as u64 * if is_serial { SERIAL_POINT_US } else { BATCHED_POINT_US }
+}
+
+/// The price of taking `transaction` from a peer.
+pub fn get_transaction_cost_us(transaction: &Transaction) -> u64 {
+    TRANSACTION_US + transaction.payload.len() as u64 / BYTES_PER_US
 }
 
 #[derive(Default)]
@@ -78,7 +98,7 @@ impl Ledger {
 #[derive(Default)]
 pub struct Budget {
     /// By account.
-    ledgers: [Ledger; 5],
+    ledgers: [Ledger; 7],
     /// The highest heights of each peer's shares and of its merge requests.
     highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }

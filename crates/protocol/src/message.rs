@@ -9,7 +9,10 @@
 
 mod survey;
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -418,6 +421,15 @@ impl Message {
     /// Whether the tag of the encoded message `bytes` is that of [`Message::Final`].
     pub fn has_final_tag(bytes: &[u8]) -> bool {
         bytes.first() == Some(&Self::FINAL_TAG)
+    }
+
+    /// Likewise for [`Message::Transactions`].
+    pub fn has_transactions_tag(bytes: &[u8]) -> bool {
+        static TAG: LazyLock<u8> = LazyLock::new(|| {
+            let message: Message = Message::Transactions { transactions: Vec::new(), hop: Hop::Direct };
+            encode(&message)[0]
+        });
+        bytes.first() == Some(&TAG)
     }
 
     /// Takes time linear in the length of `bytes`, which is limited for each kind, and hashes nothing.

@@ -15,7 +15,7 @@ use tiercert_types::{
 
 use crate::{
     agreement::{Agreement, Permit},
-    budget::{Account, Budget, get_message_cost_us},
+    budget::{Account, Budget, get_message_cost_us, get_share_cost_us},
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
@@ -236,6 +236,11 @@ impl Validator {
                 if is_peer || matches!(report, Report::InvalidVote { .. }) {
                     budget.charge_invalid_input(peer, now_us);
                 }
+            }
+            if let Report::InvalidVote { is_share: true, .. } = report {
+                let cost_us =
+                    get_share_cost_us(context.config.share_width, context.config.parameters.combine_mode);
+                budget.charge_work(Account::InvalidShares, peer, cost_us, now_us);
             }
             if let Report::InvalidVote { statement, is_share } = report
                 && context.has_thin_margin()

@@ -32,7 +32,9 @@ impl Backlog {
     /// backlog at that bound, so one that stays far below its part is exempt.
     pub fn has_room(&self, size: usize, window: usize) -> bool {
         let equal_bytes = window / (self.client_count + usize::from(self.client_bytes == 0));
-        let is_within_bound = self.total_bytes < window * 5 / 4 || self.total_bytes == self.heaviest_bytes;
+        let is_within_bound = self.total_bytes < window
+            || self.total_bytes + size <= window * 5 / 4
+            || self.total_bytes == self.heaviest_bytes;
         self.total_bytes == 0
             || self.total_bytes + size <= window
             || (self.client_bytes < equal_bytes && is_within_bound)

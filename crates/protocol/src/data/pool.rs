@@ -10,7 +10,7 @@ use std::{
 use tiercert_types::{Block, ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
 use super::admission::Backlog;
-use crate::{chain::Chain, overlay::backoff::Backoff};
+use crate::{budget::get_transaction_cost_us, chain::Chain, overlay::backoff::Backoff};
 
 /// The memory of an entry beyond its payload.
 const ENTRY_OVERHEAD_BYTES: usize = 320;
@@ -184,6 +184,8 @@ pub struct Pool {
     heaviest_client: u64,
     next_entry_id: EntryId,
     total_bytes: usize,
+    /// By peer, the price of its transactions that were already held, or that left without becoming final.
+    waste_us: BTreeMap<ValidatorIndex, u64>,
 }
 
 impl Pool {
@@ -209,6 +211,7 @@ impl Pool {
             heaviest_client,
             next_entry_id,
             total_bytes,
+            waste_us: BTreeMap::new(),
         }
     }
 
@@ -316,6 +319,20 @@ impl Pool {
         Some(entry)
     }
 
+    fn discard_entry(&mut self, entry_id: EntryId) {
+        if let Some(entry) = self.remove_entry(entry_id) {
+            self.record_waste(entry.sender, &entry.transaction);
+        }
+    }
+
+    pub fn record_waste(&mut self, sender: ValidatorIndex, transaction: &Transaction) {
+        *self.waste_us.entry(sender).or_default() += get_transaction_cost_us(transaction);
+    }
+
+    pub fn take_waste_us(&mut self, sender: ValidatorIndex) -> u64 {
+        self.waste_us.remove(&sender).unwrap_or(0)
+    }
+
     /// Adds `new`, at the expense of the heaviest peer if the pool is full. A transaction that is already held
     /// passes to the new sender if that is this validator, or a lighter peer.
     pub fn insert(&mut self, new: Entry) -> (EntryId, &mut Entry) {
@@ -325,6 +342,7 @@ impl Pool {
             .copied()
             .and_then(|entry_id| Some((entry_id, self.remove_entry(entry_id)?)));
         if let Some((entry_id, held)) = held {
+            self.record_waste(new.sender, &new.transaction);
             let is_passed = held.sender != self.own_index
                 && (new.sender == self.own_index
                     || self.get_bytes(new.sender) <= self.get_bytes(held.sender));
@@ -335,7 +353,7 @@ impl Pool {
             && self.is_full()
             && let Some(&newest) = self.find_heaviest_peer().and_then(|(_, account)| account.entry_ids.last())
         {
-            self.remove_entry(newest);
+            self.discard_entry(newest);
         }
         self.next_entry_id += 1;
         (self.next_entry_id, self.charge(self.next_entry_id, new))
@@ -347,7 +365,7 @@ impl Pool {
 
     pub fn retain(&mut self, is_kept: impl Fn(&Entry) -> bool) {
         let removed = self.entries.iter().filter(|(_, entry)| !is_kept(entry)).map(|(&entry_id, _)| entry_id);
-        removed.collect::<Vec<_>>().into_iter().for_each(|entry_id| drop(self.remove_entry(entry_id)));
+        removed.collect::<Vec<_>>().into_iter().for_each(|entry_id| self.discard_entry(entry_id));
         if self.entries.is_empty() {
             self.entry_ids = HashMap::default();
         }

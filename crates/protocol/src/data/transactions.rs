@@ -143,23 +143,24 @@ impl Transactions {
         self.forwarding.has_unsent() && self.pool.has_local_entries() && !self.claims.is_own_due
     }
 
+    /// Returns the price of the transactions of `sender` that have proved useless since its last message.
     pub fn handle_transactions(
         &mut self,
         (sender, hop): (ValidatorIndex, Hop),
         transactions: Vec<(u16, Transaction)>,
         chain: &Chain,
         context: &Context,
-    ) {
+    ) -> u64 {
         let (slots, now) = (&self.config.slots, context.now);
         let first_ms = slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
         let last_ms = slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now.wall_us / 1000);
         let (index, clock_us) =
             (chain.read_transaction_index(), self.usage.get_inclusion_clock_us(now.monotonic_us));
+        let mut has_room = true;
         for (flow_label, transaction) in transactions {
-            if !self.pool.has_room_for(sender) {
-                break;
-            }
-            if (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&transaction.expires_at_ms)
+            has_room = has_room && self.pool.has_room_for(sender);
+            if has_room
+                && (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&transaction.expires_at_ms)
                 && let id = transaction.compute_id()
                 && index.get_height(&id, transaction.expires_at_ms).is_none()
             {
@@ -168,8 +169,11 @@ impl Transactions {
                 if hop != Hop::Direct {
                     self.offers.add(held);
                 }
+            } else {
+                self.pool.record_waste(sender, &transaction);
             }
         }
+        self.pool.take_waste_us(sender)
     }
 
     fn record_usage(&mut self, block: &Block, context: &Context) {

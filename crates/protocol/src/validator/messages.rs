@@ -5,7 +5,7 @@ use tiercert_types::{Certificate, ValidatorIndex};
 
 use super::Validator;
 use crate::{
-    budget::get_message_cost_us,
+    budget::{Account, get_message_cost_us},
     ingress::Ingress,
     message::{Condition, Hop, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
     overlay::goal::Goal,
@@ -21,6 +21,11 @@ impl Validator {
         let (was_down, revision, results) =
             (context.failures.is_down(sender), chain.get_revision(), &mut self.overlay.results);
         context.observe_message(sender);
+        if Message::has_transactions_tag(bytes)
+            && budget.is_refused(Account::Transactions, sender, context.now.monotonic_us)
+        {
+            return was_down;
+        }
         let (message, account) =
             Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }
                 .admit(sender, bytes, context, outbox)
@@ -148,6 +153,8 @@ impl Validator {
                     }
                 }
             }
+            Message::Share { .. }
+                if self.budget.is_refused(Account::InvalidShares, sender, context.now.monotonic_us) => {}
             Message::Share { block_id, .. }
             | Message::CheckedShares { block_id, .. }
             | Message::HeldShares { block_id, .. }
@@ -169,7 +176,11 @@ impl Validator {
             }
             Message::Full(proof) => self.accept_full(proof, sender),
             Message::Transactions { transactions, hop } => {
-                self.transactions.handle_transactions((sender, hop), transactions, chain, context)
+                let cost_us =
+                    self.transactions.handle_transactions((sender, hop), transactions, chain, context);
+                if cost_us > 0 && sender != self.config.index {
+                    self.budget.charge_work(Account::Transactions, sender, cost_us, context.now.monotonic_us);
+                }
             }
             Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
             Message::Progress(progress) => {

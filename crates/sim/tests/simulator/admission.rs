@@ -235,10 +235,9 @@ fn light_client_is_served_beside_many_heavy_ones() {
     });
 }
 
-#[test]
-fn bursts_of_successive_clients_do_not_expire() {
+fn check_successive_bursts(mbit_s: u64) {
     run_trials(get_seed_count() / 2, |trial| {
-        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(40))? };
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(mbit_s))? };
         for client in 0..250 {
             (0..1 + 1000 / (client + 1))
                 .for_each(|_| run.submit(client, &Sender::new([0], 0, SMALL_BYTES), 4000));
@@ -246,6 +245,17 @@ fn bursts_of_successive_clients_do_not_expire() {
         }
         run.finish().map(drop)
     });
+}
+
+#[test]
+fn bursts_of_successive_clients_do_not_expire() {
+    check_successive_bursts(40);
+}
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn bursts_of_successive_clients_do_not_expire_on_slow_links() {
+    check_successive_bursts(20);
 }
 
 #[test]

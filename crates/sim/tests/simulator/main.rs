@@ -42,4 +42,5 @@ mod support;
 mod timing;
 mod trials;
 mod unverified_input;
+mod work_budget;
 mod wrong_clock;
