@@ -1,18 +1,15 @@
-# A faulty region could limit all blocks
+# A faulty region can limit all blocks (open)
 
-**Found by** a review of the project's documented limits, by a model.
+**Found by** a review of the project's documented limits, by a model. Faulty validators that dominate one region hold all blocks at 134 KiB, a tenth of the peak load.
 
-**Symptom.** Faulty validators that dominate one region held all blocks at 134 KiB, a tenth of the peak load.
-
-**Cause.** Since 3f40d5c, proposers followed a region that reported slow links, also if no quorum needed it. No report can be verified, and no measurement
+**Cause.** Since 3f40d5c, proposers follow a region that reports slow links, also if no quorum needs it. No report can be verified, and no measurement
 either: a faulty region can be as slow as it likes. So any rule that waits for such a region lets it set the throughput.
 
-**Fix.** The reports, their message and their field in the proposal are removed. The block size follows the duration of views, which end with a quorum.
+**Tried, and undone.** 2778f52 removed the reports. A faulty region then caused no refusal, against 1,848. But a correct slow region fell behind by the whole load.
+An independent test of that change, by a model, limited one of four validators to 10 Mbit/s, and then killed another. Finality halted for 55 s after 15 s of load, and for over 150 s
+after 60 s. A halt without any faulty validator is worse than a lower throughput with them.
 
-**Tests.** `slow_links::faulty_region_does_not_limit_the_blocks_of_the_others` had 1,848 refusals without the fix, and has none.
-`slow_links::slow_region_that_the_quorum_needs_sets_the_pace` and `slow_links::slow_region_that_no_quorum_needs_delays_no_other` cover correct regions.
+**What is left to try.** The slow validator stored almost nothing, although its link carries 70% of the load, and caught up at a tenth of the link's rate. With that fixed the halt would be shorter, but
+still grow with the duration of the load. Following a region only while the quorum margin without it is small would bound both.
 
-**Cost.** A correct region whose links are too slow for the load, and that no quorum needs, falls behind and refuses requests:
-`slow_links::slow_region_that_no_quorum_needs_keeps_up` is expected to fail. Its turns are skipped until it is inactive, which cost up to 5.5% of the slots of
-the first 27 s. If the quorum comes to need it, finality waits for its catch-up.
-`links/slow-region` missed all its limits on an overloaded machine, with and without the fix, and was not measured on an idle one.
+**Test.** `false_reports_of_a_whole_region_do_not_limit_the_load` in `crates/sim/tests/simulator/slow_links.rs`, an expected failure.

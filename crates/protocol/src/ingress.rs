@@ -259,6 +259,7 @@ impl Ingress<'_> {
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             Message::SpaceClaim => Message::SpaceClaim,
+            Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },
@@ -326,12 +327,22 @@ impl Ingress<'_> {
         require(has_new_proof || is_scheduled(&proposal.header, self.chain), Unneeded)?;
         let (proposer, digest) =
             (proposal.header.get_proposer(), proposal.compute_digest(&self.config.chain_id));
-        let Proposal { header, metadata, layout, transits, absent, evidence, signature, proofs } = proposal;
+        let Proposal {
+            header,
+            metadata,
+            layout,
+            transits,
+            absent,
+            region_limit,
+            evidence,
+            signature,
+            proofs,
+        } = proposal;
         require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
         let is_valid = self.config.schedule.decode_metadata(&metadata).is_some();
         require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
         let proofs = self.verify_certificates(proofs)?;
-        Ok(Proposal { header, metadata, layout, transits, absent, evidence, signature, proofs })
+        Ok(Proposal { header, metadata, layout, transits, absent, region_limit, evidence, signature, proofs })
     }
 }
 

@@ -71,6 +71,13 @@ pub struct Transit {
     pub destination: u32,
 }
 
+/// The size to which the slow links of `region` limit a proposer's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RegionLimit {
+    pub body_bytes: u32,
+    pub region: u32,
+}
+
 /// The part of a proposal that accompanies each stripe of its body.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal<C = Certificate> {
@@ -80,6 +87,7 @@ pub struct Proposal<C = Certificate> {
     pub transits: Vec<Transit>,
     /// The validators that the stripes avoid as relays.
     pub absent: Option<Bitmap>,
+    pub region_limit: Option<RegionLimit>,
     /// Recent votes of the validators that the metadata makes active. Voters verify them, and relays do not.
     pub evidence: Vec<Certificate>,
     pub signature: TransportSignature,
@@ -114,6 +122,7 @@ impl<C> Proposal<C> {
             layout: StripeLayout::new(&block.body, 1, std::slice::from_ref(&block.body)),
             transits: Vec::new(),
             absent: None,
+            region_limit: None,
             evidence: Vec::new(),
             signature: Default::default(),
             proofs,
@@ -126,7 +135,14 @@ impl<C> Proposal<C> {
     }
 
     pub fn get_signature(&self) -> ProposalSignature {
-        let signed = (self.header.compute_hash(), &self.layout, &self.transits, &self.absent, &self.evidence);
+        let signed = (
+            self.header.compute_hash(),
+            &self.layout,
+            &self.transits,
+            &self.absent,
+            self.region_limit,
+            &self.evidence,
+        );
         let (view, proposer) = (self.header.get_view(), self.header.get_proposer());
         ProposalSignature {
             view,
@@ -342,6 +358,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     StoredHeights {
         first: Height,
         last: Height,
+    },
+    /// To a proposer: the largest blocks with which the sender's link keeps up.
+    BlockLimit {
+        body_bytes: u32,
     },
     /// To its shard: the sender has accepted more than its part of the next blocks.
     SpaceClaim,

@@ -50,6 +50,8 @@ struct StripeTrain {
     received_bytes: u64,
     first_at_us: u64,
     last_at_us: u64,
+    /// The longest time between two messages, and the bytes of the second.
+    longest_gap: (u64, u64),
 }
 
 impl StripeTrain {
@@ -62,6 +64,13 @@ impl StripeTrain {
     fn predict_remaining_us(&self, now_us: u64) -> u64 {
         (now_us - self.first_at_us) * self.body_bytes.saturating_sub(self.received_bytes)
             / self.received_bytes.max(1)
+    }
+
+    /// The dispersion without the longest gap, which late relays cause too.
+    fn get_steady_dispersion_us(&self) -> Option<u64> {
+        let (gap_us, gap_bytes) = self.longest_gap;
+        ((self.last_at_us - self.first_at_us - gap_us) * self.body_bytes)
+            .checked_div(self.total_bytes - self.first_bytes - gap_bytes)
     }
 
     /// The time that the whole body takes at this spacing.
@@ -145,12 +154,16 @@ impl Arrivals {
                 indices: Vec::new(),
                 first_at_us: now_us,
                 last_at_us: now_us,
+                longest_gap: (0, 0),
             }
         });
         if !train.indices.contains(&index) {
             train.indices.push(index);
             train.received_bytes += bytes as u64;
             if !train.is_complete() {
+                if train.total_bytes > 0 {
+                    train.longest_gap = train.longest_gap.max((now_us - train.last_at_us, bytes as u64));
+                }
                 (train.total_bytes, train.last_at_us) = (train.received_bytes, now_us);
             }
         }
@@ -190,6 +203,7 @@ impl Arrivals {
                 duration_us: now_us.saturating_sub(start_us)
                     + train.map_or(0, |train| train.predict_remaining_us(now_us)),
                 dispersion_us: train.and_then(|train| train.get_dispersion_us(now_us)),
+                steady_dispersion_us: train.and_then(StripeTrain::get_steady_dispersion_us),
                 delay_us: train.map_or(0, |train| train.delay_us),
                 quorum_delay_us: train.map_or(0, |train| train.quorum_delay_us),
                 is_skipped: chain.get_tree().get_skip_proof(ended).is_some(),

@@ -29,6 +29,7 @@ const RECENT_COUNT: usize = 3;
 /// Each sample multiplies the weights of the earlier ones by this.
 const WEIGHT_DECAY: f64 = 0.7;
 const SAMPLE_COUNT: usize = 12;
+const LINK_LIMIT_COUNT: usize = 9;
 const OWN_LIMIT_BLOCK_COUNT: usize = 256;
 
 /// How one block reached this validator.
@@ -39,6 +40,8 @@ pub struct Delivery {
     pub duration_us: u64,
     /// The time that the body took at the spacing of its stripes, if it came in several.
     pub dispersion_us: Option<u64>,
+    /// The same without the longest gap.
+    pub steady_dispersion_us: Option<u64>,
     /// The one-way delay from its proposer, at most `max_delay_ms`.
     pub delay_us: u64,
     /// Likewise from the farthest region of the nearest quorum.
@@ -93,6 +96,8 @@ pub struct Capacity {
     max_block_bytes: u64,
     /// The latest first.
     samples: VecDeque<Sample>,
+    /// For each of the latest blocks, the size whose steady dispersion is a third of a view.
+    link_limits: VecDeque<u64>,
     estimate_bytes: u64,
     /// The limit whatever the estimate is. It starts at the initial one, and falls only while most views are late,
     /// because the samples of small blocks are imprecise.
@@ -111,6 +116,7 @@ impl Capacity {
             initial_bytes,
             max_block_bytes: config.parameters.max_block_bytes as u64,
             samples: VecDeque::new(),
+            link_limits: VecDeque::new(),
             estimate_bytes: 0,
             min_bytes: initial_bytes,
             own_limit: (0, 0),
@@ -171,6 +177,19 @@ impl Capacity {
         self.get_limit().min(if self.own_limit.1 > 0 { self.own_limit.0 as usize } else { usize::MAX })
     }
 
+    /// The largest blocks with which this validator's link keeps up. Two thirds of the latest blocks must show it, so that
+    /// faulty proposers cannot.
+    pub fn get_link_limit(&self) -> Option<usize> {
+        let mut limits = Vec::from(self.link_limits.clone());
+        limits.sort_unstable();
+        limits.get(limits.len() * 2 / 3).map(|&limit| limit as usize)
+    }
+
+    /// No region lowers the limit further, which bounds the effect of false reports.
+    pub fn get_min_region_limit(&self) -> usize {
+        self.initial_bytes as usize * 4 / 3
+    }
+
     pub fn record_delivery(&mut self, delivery: Delivery, vote_round_us: u64) {
         let body_bytes = delivery.body_bytes;
         self.own_limit.1 = self.own_limit.1.saturating_sub(1);
@@ -186,6 +205,11 @@ impl Capacity {
         // The links also carry the parity, the copies beyond a quorum and the next transactions.
         let max_transfer_us = target_us.max(self.timeouts.block_interval_us) * TRANSFER_PERCENT / 100
             + body_bytes / PROCESSED_BYTES_PER_US;
+        if let Some(dispersion_us) = delivery.steady_dispersion_us {
+            self.link_limits.truncate(LINK_LIMIT_COUNT - 1);
+            self.link_limits
+                .push_front(body_bytes * (get_target_us(&self.timeouts, 0) / 3) / dispersion_us.max(1));
+        }
         // A process that was stalled reads all stripes at once, so one short dispersion is no proof.
         let is_confirmed = self.samples.iter().take(2).any(|sample| {
             sample
@@ -276,6 +300,7 @@ mod tests {
             body_bytes,
             duration_us: delay_us + transfer_us + VOTE_ROUND_US + lateness_us,
             dispersion_us: Some(transfer_us / 2),
+            steady_dispersion_us: None,
             delay_us,
             quorum_delay_us: delay_us,
             is_own: false,

@@ -10,6 +10,7 @@ mod offers;
 mod pool;
 mod proposals;
 mod pulls;
+mod region_limits;
 mod sealing;
 mod transactions;
 mod tree;

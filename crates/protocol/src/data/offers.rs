@@ -155,10 +155,10 @@ impl Offers {
         self.due = due.map(|(entry_id, _)| entry_id).collect();
     }
 
-    /// A proposer is offered at most `quota` bytes, and one transaction more.
+    /// A proposer is offered at most `get_quota` bytes, and one transaction more.
     pub fn send_due(
         &mut self,
-        (quota, period_us, forecast): (usize, u64, Forecast),
+        (get_quota, period_us, forecast): (impl Fn(ValidatorIndex) -> usize, u64, Forecast),
         pool: &mut Pool,
         chain: &Chain,
         context: &Context,
@@ -168,7 +168,7 @@ impl Offers {
             return;
         }
         let Target { view, proposer, transit, slack_us } = find_target(forecast, chain, context);
-        let config = &context.config;
+        let (config, quota) = (&context.config, get_quota(proposer));
         // The quota is spread over two thirds of a view, since all forwarders send to one link, which a block needs too.
         let rate = BlockRate { limit: quota.div_ceil(2), period_us };
         self.sent.take_if(|sent| (sent.0, sent.1) != (view, proposer));

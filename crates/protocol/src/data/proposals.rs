@@ -17,7 +17,7 @@ use crate::{
     chain::{Chain, VIEW_WINDOW},
     coding::{StripeLayout, StripeSet},
     keys::Signer,
-    message::{Proposal, VerifiedProposal},
+    message::{Proposal, RegionLimit, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
     time::Timers,
 };
@@ -146,7 +146,7 @@ impl Proposals {
     /// Signs this validator's `block`, and begins to send it.
     pub fn publish(
         &mut self,
-        (block, evidence): (Block, Vec<Certificate>),
+        (block, evidence, region_limit): (Block, Vec<Certificate>, Option<RegionLimit>),
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
@@ -161,6 +161,7 @@ impl Proposals {
             layout,
             transits: plan_transits(chain, context),
             absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
+            region_limit,
             evidence,
             signature: Default::default(),
             proofs: chain.collect_proofs(permit.view - 1, VerifiedProposal::MAX_ATTACHED_VIEWS),

@@ -6,11 +6,12 @@ use tiercert_types::{Block, Certificate, Hash, Header};
 use super::transactions::Transactions;
 use crate::{
     chain::Chain,
+    message::RegionLimit,
     overlay::{Overlay, context::Context},
     schedule::{Metadata, Parent},
 };
 
-/// Also returns the evidence for the block's report.
+/// Also returns the evidence for the block's report, and the limit that a slow region has set for its size.
 pub fn seal_block(
     ProposalPermit { view, parent, .. }: &ProposalPermit,
     nonce_root: Hash,
@@ -18,7 +19,7 @@ pub fn seal_block(
     overlay: &Overlay,
     chain: &Chain,
     context: &Context,
-) -> (Block, Vec<Certificate>) {
+) -> (Block, Vec<Certificate>, Option<RegionLimit>) {
     let config = &context.config;
     let parent = Parent::new(parent, config);
     // Voters reject a slot that is ahead of their wall clocks, which may all have been set back.
@@ -39,5 +40,5 @@ pub fn seal_block(
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
         .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
     let block = Block::seal_with_ids(header, metadata.encode().into(), selected.unwrap_or_default());
-    (block, evidence)
+    (block, evidence, transactions.find_region_limit(context))
 }

@@ -20,12 +20,13 @@ use super::{
     offers::{Forecast, Offers},
     pool::{Entry, Offer, PendingIds, Pool, select_entries},
     proposals::{Arrival, Proposals},
+    region_limits::{RegionLimits, report_limit},
     usage::{BlockUsage, Usage},
 };
 use crate::{
     chain::Chain,
     config::Config,
-    message::Hop,
+    message::{Hop, RegionLimit},
     overlay::{context::Context, outbox::Outbox},
     timeouts::Timeouts,
 };
@@ -40,6 +41,7 @@ pub struct Transactions {
     pool: Pool,
     pub arrivals: Arrivals,
     capacity: Capacity,
+    pub region_limits: RegionLimits,
     pub claims: Claims,
     /// The monotonic time until which the last refusal shows an overload.
     overloaded_until_us: u64,
@@ -56,6 +58,7 @@ impl Transactions {
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),
             capacity: Capacity::new(&config),
+            region_limits: RegionLimits::default(),
             claims: Claims::default(),
             overloaded_until_us: 0,
             usage: Usage::new(Timeouts::new(&config)),
@@ -68,6 +71,14 @@ impl Transactions {
 
     pub fn get_count(&self) -> usize {
         self.pool.get_length()
+    }
+
+    pub fn find_region_limit(&self, context: &Context) -> Option<RegionLimit> {
+        self.region_limits.find_limit(&self.capacity, context)
+    }
+
+    fn apply_region_limit(&self, limit: usize) -> usize {
+        self.region_limits.apply_proposed_limit(limit, &self.capacity)
     }
 
     fn find_stall_limit(&self, chain: &Chain, context: &Context) -> usize {
@@ -84,7 +95,11 @@ impl Transactions {
         let max_count = self.config.slots.get_max_transaction_count();
         let max_bytes = max_count.min(self.config.parameters.max_block_bytes / size) * size;
         let [limit, mut shared_limit] = [self.capacity.predict_limit(), self.capacity.predict_shared_limit()]
-            .map(|limit| used_bytes.clamp(limit, 2 * limit).max(delivered_bytes).min(max_bytes));
+            .map(|limit| {
+                self.apply_region_limit(used_bytes.clamp(limit, 2 * limit))
+                    .max(delivered_bytes)
+                    .min(max_bytes)
+            });
         // Under overload, the parts that all validators expect add up to more than a block.
         if context.now.monotonic_us < self.overloaded_until_us
             && let Some(mean_bytes) = self.usage.get_saturated_bytes(max_bytes)
@@ -187,7 +202,7 @@ impl Transactions {
             usage.local_bytes += if entry.sender == self.config.index { size } else { 0 };
             usage.offered_bytes += if matches!(entry.offer, Some(Offer::Sent(..))) { size } else { 0 };
         }
-        let limit = self.capacity.get_limit();
+        let limit = self.apply_region_limit(self.capacity.get_limit());
         self.usage.record_block(usage, limit, context.now.monotonic_us);
     }
 
@@ -231,7 +246,9 @@ impl Transactions {
         };
         let mut entries = select_entries(
             eligible,
-            self.capacity.get_own_limit().min(self.find_stall_limit(chain, context)),
+            self.region_limits
+                .compute_own_limit(&self.capacity, context)
+                .min(self.find_stall_limit(chain, context)),
             get_weight,
         );
         let mut body_bytes = 0;
@@ -261,12 +278,33 @@ impl Transactions {
             self.capacity.record_delivery(delivery, self.arrivals.get_vote_round_us());
         }
         self.claims.send_own_claim(context, outbox);
-        let limit = self.capacity.predict_next_limit();
+        proposals
+            .iter_proposals(view - 1)
+            .chain(proposals.iter_proposals(view))
+            .for_each(|proposal| self.region_limits.record_proposal(proposal));
+        let limit = self.apply_region_limit(self.capacity.predict_next_limit());
         let stall_limit = self.find_stall_limit(chain, context);
         self.record_usage(&chain.get_latest().block, context);
-        let Self { config, pool, arrivals, claims, usage, entered, forwarding, offers, .. } = self;
+        let Self {
+            config,
+            pool,
+            arrivals,
+            capacity,
+            region_limits,
+            claims,
+            usage,
+            entered,
+            forwarding,
+            offers,
+            ..
+        } = self;
         if entered.0 != view {
             *entered = (view, now_us);
+            if let Some(link_limit) = capacity.get_link_limit()
+                && link_limit < config.parameters.max_block_bytes / 2
+            {
+                report_limit(link_limit, chain, context, outbox);
+            }
         }
         if pool.get_length() == 0 && !offers.has_due() {
             return;
@@ -296,6 +334,8 @@ impl Transactions {
             && outbox.timers.poll(slot_us.max(entered.1) + timeouts.hedge_us * 2 / 3);
         offers.scan_entries(open_view + u64::from(is_overdue), pool, &pending_ids, chain);
         let quota = compute_quota(usage, limit, claims.estimate_claimant_count(context), config);
-        offers.send_due((quota, rate.period_us, forecast), pool, chain, context, outbox);
+        let get_quota =
+            |proposer| quota.div_ceil(region_limits.get_size_divisor(config.topology.get_region(proposer)));
+        offers.send_due((get_quota, rate.period_us, forecast), pool, chain, context, outbox);
     }
 }

@@ -39,7 +39,11 @@ impl Validator {
                     proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
                 }
                 Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
-                Some(Message::SpaceClaim | Message::Nonce { hop: Hop::Direct, .. }) => false,
+                Some(
+                    Message::BlockLimit { .. }
+                    | Message::SpaceClaim
+                    | Message::Nonce { hop: Hop::Direct, .. },
+                ) => false,
                 Some(_) => true,
             };
         if let Some(message) = message {
@@ -183,6 +187,9 @@ impl Validator {
                 }
             }
             Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
+            Message::BlockLimit { body_bytes } => {
+                self.transactions.region_limits.record_report(sender, body_bytes, context)
+            }
             Message::Progress(progress) => {
                 chain
                     .collect_certificates(&progress)

@@ -32,6 +32,7 @@ mod restart;
 mod roles;
 mod seeds;
 mod shared_links;
+mod similar_regions;
 mod slow_clock;
 mod slow_links;
 mod slowness;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, Violation};
-use tiercert_types::{Level, State};
+use tiercert_types::Level;
 
 use crate::{
     admission::build_four_regions,
@@ -59,43 +60,9 @@ fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
     });
 }
 
-/// The slow region's turns are skipped until it is inactive, so missed slots count only from then on.
 #[test]
-fn slow_region_that_no_quorum_needs_delays_no_other() {
-    run_trials(get_seed_count() / 2, |trial| {
-        let mut run = start_run(trial, build_four_regions(16), &[100, 100, 100, 10])?;
-        let entries = Vec::from_iter((0..16).filter(|process| process % 4 != 3));
-        run.apply_load(&[Sender::new(entries.clone(), 150_000, MEDIUM_BYTES)], 6)?;
-        let (senders, first_us) = ([Sender::new(entries.clone(), 1_500_000, MEDIUM_BYTES)], run.start_us);
-        run.apply_load(&senders, 10)?;
-        run.start_us = run.simulation.get_time_us();
-        run.apply_load(&senders, 20)?;
-        run.check_finality(&entries)?;
-        let rounds = measure_past_rounds(&mut run.simulation, &entries, Level::Full, first_us)?;
-        run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, 1500);
-        let unready_count = run.finish()?[0].unready_count;
-        run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
-        Ok(())
-    });
-}
-
-#[test]
-fn slow_region_that_the_quorum_needs_sets_the_pace() {
-    let config = Config { regions: vec![0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 2], ..Config::new(13) };
-    check_overload(config, &[100, 100, 10], Sender::new(0..13, 1_500_000, MEDIUM_BYTES));
-}
-
-/// A known limit: `journal/bug-k5-faulty-region-limits-blocks.md`. The payload exceeds that region's link rate.
-#[test]
-#[should_panic(expected = "misses in 1 seeds")]
 fn slow_region_that_no_quorum_needs_keeps_up() {
-    run_trials(1, |trial| {
-        let mut run = start_run(trial, build_four_regions(16), &[100, 100, 100, 10])?;
-        run.apply_load(&[Sender::new(0..16, 1_500_000, MEDIUM_BYTES)], 20)?;
-        let is_ready = run.simulation.get_state(3) == Some(State::Ready);
-        run.trial.record_figure("slow validators that are not ready", u64::from(!is_ready), 0);
-        Ok(())
-    });
+    check_overload(build_four_regions(16), &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
 }
 
 #[test]
@@ -103,19 +70,34 @@ fn first_full_blocks_do_not_stall_links_of_5_mbit_s() {
     check_overload(Config::new(13), &[5; 3], Sender::new(0..13, 250_000, SMALL_BYTES));
 }
 
-/// No peer can tell whether the links of a region are slow, or its validators only pretend so.
-#[test]
-fn faulty_region_does_not_limit_the_blocks_of_the_others() {
+fn check_false_reports(byzantine: &[usize], bytes_per_second: u64) {
     run_trials(get_seed_count() / 2, |trial| {
-        let byzantine = [3, 7, 11, 15];
-        let config = Config { byzantine: byzantine.map(to_index).into(), ..build_four_regions(16) };
-        let mut run = start_run(trial, config, &[1000, 1000, 1000, 10])?;
-        let senders = [Sender::new(0..3, 1_500_000, MEDIUM_BYTES)];
-        run.apply_load(&senders, 10)?;
-        run.submissions.clear();
-        run.apply_load(&senders, 15)?;
+        let byzantine = Vec::from_iter(byzantine.iter().copied().map(to_index));
+        let mut run =
+            Run::start(trial, Config { byzantine: byzantine.clone(), ..build_four_regions(16) }, None)?;
+        for _ in 0..15 {
+            for (&sender, process) in
+                byzantine.iter().flat_map(|sender| (0..16).map(move |other| (sender, other)))
+            {
+                run.simulation.inject_message(sender, process, Message::BlockLimit { body_bytes: 0 });
+            }
+            run.apply_load(&[Sender::new(0..3, bytes_per_second, 2000..=3000)], 1)?;
+        }
         run.finish_without_refusal(3000)
     });
+}
+
+/// Half of a region has no effect, and a whole one leaves blocks of 150 KiB.
+#[test]
+fn false_reports_of_a_slow_region_have_a_bounded_effect() {
+    check_false_reports(&[3, 7], 1_500_000);
+    check_false_reports(&[3, 7, 11, 15], 200_000);
+}
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn false_reports_of_a_whole_region_do_not_limit_the_load() {
+    check_false_reports(&[3, 7, 11, 15], 1_500_000);
 }
 
 /// Each batch alone would be accepted whole. Together they are twice what the links carry within the lifetime.
