@@ -49,7 +49,10 @@ use tiercert_types::{ValidatorIndex, development::Faults};
 use tokio::io::{Interest, unix::AsyncFd};
 
 use crate::engine::Engine;
-pub use crate::interface::{Error, Event, NetworkConfig, NetworkStatistics, PeerTransport, Priority};
+pub use crate::{
+    alpn::PROTOCOL_VERSION,
+    interface::{Error, Event, NetworkConfig, NetworkStatistics, PeerTransport, Priority},
+};
 
 /// The longest time for which `next_event` keeps returning events without yielding to the runtime.
 const YIELD_INTERVAL: Duration = Duration::from_millis(2);

@@ -47,8 +47,8 @@ pub use interface::{Input, Output, Setup, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     AnswerGroup, BlockParts, Condition, Fact, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
-    NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RequestKind, Scope, ShareRoute,
-    SurveyOptions, SurveyStep, Transit, VerifiedMessage,
+    NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Scope,
+    ShareRoute, SurveyOptions, SurveyStep, Transit, VerifiedMessage,
 };
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

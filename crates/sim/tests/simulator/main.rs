@@ -43,5 +43,6 @@ mod support;
 mod timing;
 mod trials;
 mod unverified_input;
+mod wire_format;
 mod work_budget;
 mod wrong_clock;

@@ -1,0 +1,155 @@
+//! The encoding of peer messages changes only with the peer protocol version.
+
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
+
+use tiercert_crypto::{CheckedShare, Share};
+use tiercert_network::PROTOCOL_VERSION;
+use tiercert_protocol::{
+    AnswerGroup, BlockId, BlockParts, Condition, Fact, FullProof, Hop, MergeRequest, Message, NoncePath,
+    Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Scope, ShareRoute,
+    SurveyOptions, SurveyStep, Transit,
+};
+use tiercert_types::{
+    Aggregate, Bitmap, Block, ByteArray, Certificate, FullCertificate, Hash, Header, Height, Statement,
+    Transaction, ValidatorIndex, View,
+};
+
+/// The digest of the samples under each version. Never edit the entry of a released version.
+const DIGESTS: [(u32, &str); 1] = [(4, "6e4f19b95667687015729e4f12a98c4d8d98aa7edb85478a2af0a936846392a0")];
+
+fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
+    let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3 }, path.clone());
+    let states = [Condition::Running, Condition::Stalled, Condition::Recovering]
+        .map(|condition| Fact::State { highest_view: View(4), condition });
+    let facts = states.into_iter().chain([Fact::Clock { wall_us: 5 }, Fact::Voter]);
+    let groups = Vec::from_iter(facts.map(|fact| AnswerGroup { fact, aggregate: aggregate.clone() }));
+    let mut steps = vec![
+        SurveyStep::Nonce { id, nonce: path.nonce },
+        SurveyStep::Challenge { id, path: path.clone(), min_view: View(6) },
+        SurveyStep::Answers { id, groups: groups.clone() },
+        SurveyStep::Result { path, groups },
+    ];
+    steps.extend(
+        [RequestKind::Forward, RequestKind::Tree, RequestKind::Flat]
+            .map(|kind| SurveyStep::Request { kind, options }),
+    );
+    steps.extend([Scope::Validator, Scope::Shard, Scope::Region].map(|scope| SurveyStep::Call {
+        id,
+        scope,
+        options,
+    }));
+    steps
+}
+
+/// Fields of one type have different values, so that their order matters.
+fn build_samples() -> Vec<Message> {
+    let (view, height, proposer, attempt) = (View(1), Height(2), ValidatorIndex(3), 4);
+    let (block_hash, nonce, signature) = (ByteArray([5; _]), ByteArray([6; _]), ByteArray([7; _]));
+    let (block_id, signers, part) = (BlockId { height, block_hash }, Bitmap::full(9), Bitmap::full(3));
+    let aggregate = Aggregate { signers: signers.clone(), signature };
+    let statement = block_id.to_statement();
+    let statements = [
+        Statement::Prepare { view, block_hash },
+        Statement::Skip { view },
+        statement,
+        Statement::Store { height },
+    ];
+    let certificates =
+        Vec::from(statements.map(|statement| Certificate { statement, aggregate: aggregate.clone() }));
+    let certificate = certificates[0].clone();
+    let transaction = Transaction { payload: "payload".into(), expires_at_ms: 8 };
+    let header = Header {
+        epoch: 9,
+        height: 10,
+        view: 11,
+        slot: 12,
+        proposer: 13,
+        parent_hash: nonce,
+        ..Header::default()
+    };
+    let block = Block::seal(header, "metadata".into(), [&transaction]);
+    let full = FullCertificate { contributors: part.clone(), signature };
+    let proof = FullProof { preliminary: aggregate.clone(), full, block_id };
+    let proposal = Proposal {
+        transits: vec![Transit { via: 14, destination: 15 }],
+        absent: Some(part.clone()),
+        region_limit: Some(RegionLimit { body_bytes: 16, region: 17 }),
+        evidence: vec![certificate.clone()],
+        ..Proposal::for_whole_block(&block, certificates.clone())
+    };
+    let path = NoncePath { nonce, siblings: vec![block_hash] };
+    let mut samples = vec![
+        Message::Final { block: BlockParts::from(&block), proof: proof.clone() },
+        Message::Block(BlockParts::from(&block)),
+        Message::ProposalSignature(proposal.get_signature()),
+        Message::from_stripe(Arc::new(proposal), 18, block.body.clone()),
+        Message::FinalRequest { from_height: height, block_count: 19 },
+        Message::BlockRequest { block_hash, ancestor_count: 20 },
+        Message::StripeRequest { view, proposer, stripes: Default::default(), is_query: true },
+        Message::Vote { statement, signature, attempt, is_direct: false, nonce: Some(nonce) },
+        Message::ResendRequest { statement, is_share: true },
+        Message::Votes(certificate.clone()),
+        Message::Certificate(certificate.clone()),
+        Message::Activity(certificate.clone()),
+        Message::Probe { sent_at_us: 21 },
+        Message::ProbeReply { sent_at_us: 21, delays_us: vec![22] },
+        Message::Share { block_id, share: Share(vec![signature]), attempt, is_direct: true },
+        Message::HeldShares { block_id, owners: part.clone() },
+        Message::MergeRequest {
+            preliminary: certificate.clone(),
+            request: MergeRequest { attempt, contributors: signers, part, recheck: true },
+        },
+        Message::PartialSum { block_id, attempt, sum: Some(signature) },
+        Message::Full(proof),
+        Message::Progress(Progress {
+            view,
+            has_proposal: true,
+            missing_proof: Some(View(23)),
+            preliminary_height: Height(24),
+            full_height: Height(25),
+            saved_height: Height(26),
+        }),
+        Message::RecoveryRequest { nonce: 27 },
+        Message::RecoveryResponse(RecoveryResponse {
+            nonce: 27,
+            certificates,
+            evidence: vec![certificate.clone()],
+        }),
+        Message::ClockRequest { nonce },
+        Message::ClockResponse { nonce, wall_us: 28 },
+        Message::FinalAcknowledgement { from_height: height },
+        Message::HeightQuery { height, reason: QueryReason::Repair },
+        Message::HeightQuery { height, reason: QueryReason::CatchUp { parent: Some(proposer) } },
+        Message::StoredHeights { first: height, last: Height(29) },
+        Message::BlockLimit { body_bytes: 30 },
+        Message::SpaceClaim,
+        Message::NoncePath(path.clone()),
+    ];
+    for route in [ShareRoute::Regular, ShareRoute::Relayed] {
+        let shares = vec![(proposer, CheckedShare(vec![ByteArray([31; _])]))];
+        samples.push(Message::CheckedShares { block_id, shares, route });
+    }
+    for hop in [Hop::Direct, Hop::Shard, Hop::Region] {
+        samples.push(Message::Transactions { transactions: vec![(32, transaction.clone())], hop });
+        samples.push(Message::Nonce { nonce, hop });
+    }
+    let steps = build_survey_steps(&path, &aggregate).into_iter();
+    samples.extend(steps.map(|step| Message::Survey { step, certificates: vec![certificate.clone()] }));
+    samples
+}
+
+#[test]
+fn encoding_of_every_message_is_that_of_the_protocol_version() {
+    let encodings = Vec::from_iter(build_samples().iter().map(Message::encode));
+    let tags = BTreeSet::from_iter(encodings.iter().map(|bytes| bytes[0]));
+    for tag in (0..=u8::MAX).filter(|tag| !tags.contains(tag)) {
+        let error = Message::decode(&[tag]).unwrap_err();
+        let is_unknown = error.kind() == ErrorKind::InvalidData && error.to_string().contains("variant tag");
+        assert!(is_unknown, "the message with tag {tag} has no sample");
+    }
+    let digest = Hash::compute(&[&encodings.concat()]).to_string();
+    assert!(
+        DIGESTS.contains(&(PROTOCOL_VERSION, &digest)),
+        "the samples have the digest {digest}: raise PROTOCOL_VERSION, and add that to DIGESTS"
+    );
+}
