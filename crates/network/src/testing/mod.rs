@@ -148,6 +148,13 @@ impl VirtualNetwork {
         network
     }
 
+    /// Removes every datagram path, so that all messages go over TCP.
+    pub fn block_datagrams(&mut self) {
+        for node in &mut self.nodes {
+            node.transport = DatagramTransport::new(0, Limits::new(MESSAGE_BYTES, MESSAGE_BYTES), self.now);
+        }
+    }
+
     pub fn get_time(&self) -> Duration {
         self.now - self.origin
     }

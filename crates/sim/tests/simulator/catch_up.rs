@@ -127,7 +127,11 @@ fn late_answers_do_not_congest_slow_links() -> TestResult {
 }
 
 /// The only validator of a region is down for 20 s, and must then catch up while the load continues. `mbit_s` is its link.
-fn check_catch_up_on_links(mbit_s: u64, loss_probability: f64, load_bytes_per_second: u64, limit_s: u64) {
+fn check_catch_up_on_links(
+    (mbit_s, loss_probability, uses_datagrams): (u64, f64, bool),
+    load_bytes_per_second: u64,
+    limit_s: u64,
+) {
     const LAGGING: usize = 4;
     run_trials(4, |trial| {
         let config = Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) };
@@ -137,6 +141,9 @@ fn check_catch_up_on_links(mbit_s: u64, loss_probability: f64, load_bytes_per_se
         let senders = [Sender::new(0..LAGGING, load_bytes_per_second, MEDIUM_BYTES)];
         run.simulation.crash(LAGGING);
         assert!(run.apply_load(&senders, 20)? > load_bytes_per_second * 4 / 5);
+        if !uses_datagrams {
+            run.simulation.network.packet_network.as_mut().unwrap().block_datagrams();
+        }
         run.simulation.start(LAGGING);
         let mut elapsed_s = 0;
         while elapsed_s <= limit_s && run.simulation.get_state(LAGGING) != Some(State::Ready) {
@@ -151,12 +158,18 @@ fn check_catch_up_on_links(mbit_s: u64, loss_probability: f64, load_bytes_per_se
 /// With this loss, TCP carries less than the chain adds.
 #[test]
 fn region_catches_up_at_the_peak_load_despite_packet_loss() {
-    check_catch_up_on_links(1000, 0.001, 2_600_000, 20);
+    check_catch_up_on_links((1000, 0.001, true), 2_600_000, 20);
+}
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn region_catches_up_at_the_peak_load_with_udp_blocked() {
+    check_catch_up_on_links((1000, 0.001, false), 2_600_000, 20);
 }
 
 #[test]
 fn validator_catches_up_on_a_link_of_five_times_the_payload_rate() {
-    check_catch_up_on_links(6, 0.0, 150_000, 30);
+    check_catch_up_on_links((6, 0.0, true), 150_000, 30);
 }
 
 /// A round trip takes 30 slots, which is more than a validator may be behind and still vote.

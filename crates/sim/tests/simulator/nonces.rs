@@ -170,3 +170,13 @@ fn cut_between_two_regions_causes_no_refusal_at_a_long_interval() -> TestResult 
     drop_traffic(&mut simulation, &last, &first, &Traffic::ALL);
     assert_always_ready(&mut simulation, &first, 150 * SECOND)
 }
+
+/// Process 3 gets no nonce, and so proposes the blocks of one that omits them.
+#[test]
+#[should_panic(expected = "Some(FinalityStalled)")]
+fn proposer_that_omits_nonces_causes_no_refusal_at_a_long_interval() {
+    let mut simulation = Simulation::new(Config { block_interval_ms: 5000, ..build_config(4, &[3]) });
+    wait_until_ready(&mut simulation, &[0, 1, 2], 20 * SECOND).unwrap();
+    drop_traffic(&mut simulation, &[0, 1, 2], &[3], &[Traffic::Other]);
+    assert_always_ready(&mut simulation, &[0, 1, 2], 60 * SECOND).unwrap();
+}
