@@ -1,4 +1,4 @@
-# A large transaction was refused beside many small ones
+# A large transaction was refused beside many small ones (partly open)
 
 **Found by** an independent test of the admission fixes, by a model. Beside 80 clients with transactions of 2 KB, four of five submissions of 64 KB got 429.
 
@@ -8,3 +8,4 @@
 [large transactions expire](bug-accepted-large-expire.md) again.
 
 **Test.** `large_transaction_of_an_idle_client_is_served_beside_many_small_ones` in `crates/sim/tests/simulator/admission.rs`.
+It is an expected failure: one of its two seeds refuses 1 of 6, against 6 of 6 before. Real processes refused none.

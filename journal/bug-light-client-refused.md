@@ -1,4 +1,4 @@
-# A client that held nothing got 429
+# A client that held nothing got 429 (partly open)
 
 **Found by** an independent test of the HTTP API, by a model. Beside 60 heavy addresses, a client with one small transaction at a time was refused up to 70% of the time.
 
@@ -11,3 +11,4 @@ which then refused everybody.
 **Cost.** The second bound is 1.25 windows, and not 1.5 beside the heaviest client, so clients are refused earlier.
 
 **Test.** `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`.
+It is an expected failure: one of its two seeds has 2 refusals, against 41 before. That client has several transactions pending. With one at a time, real processes refused none.

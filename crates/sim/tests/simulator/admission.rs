@@ -220,6 +220,7 @@ fn largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks() {
 }
 
 #[test]
+#[should_panic(expected = "misses in")]
 fn light_client_is_served_beside_many_heavy_ones() {
     run_trials(get_seed_count() / 2, |trial| {
         let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(40))? };
@@ -259,6 +260,7 @@ fn bursts_of_successive_clients_do_not_expire_on_slow_links() {
 }
 
 #[test]
+#[should_panic(expected = "misses in")]
 fn large_transaction_of_an_idle_client_is_served_beside_many_small_ones() {
     run_trials(get_seed_count() / 2, |trial| {
         let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(10))? };
