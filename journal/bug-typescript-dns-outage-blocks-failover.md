@@ -8,8 +8,11 @@ Found by an independent test of the clients, by a model. The bridge paid nothing
 dispatcher, which resolves names itself. An own dispatcher would need no second lookup, but would ignore the application's proxy.
 The commands no longer wait for such a lookup when they exit.
 
-**Test.** "the requests to a name whose server is silent share one lookup" in `clients/typescript/test/failover.test.ts`. The commands'
-exit has no test, because it needs a private `resolv.conf`.
+Two silent names still took both threads. So a second lookup starts only for a name in `/etc/hosts`, or once `dns.Resolver`, which needs no
+thread, has an answer for it. With two silent names and a real resolver, a submission took 1.2 s instead of 11.3 s.
 
-**Cost.** One more lookup after each pause. Two silent names still take both turns. The test "two names whose servers are silent do not block a
-healthy endpoint" shows that as a `todo`, with a mock of the two turns. With a third turn it passes in 0.7 s.
+**Test.** "the requests to a name whose server is silent share one lookup" and "two names whose servers are silent do not block a healthy endpoint"
+in `clients/typescript/test/failover.test.ts`. The commands' exit has no test, because it needs a private `resolv.conf`.
+
+**Cost.** One more lookup after each pause, and one more query if lookups overlap. A name that neither the hosts file nor a responding DNS server
+knows, such as one of mDNS during an outage of DNS, waits for the running lookups.

@@ -1,7 +1,10 @@
-// Keeps one silent name server from blocking the lookups of all endpoints.
+// Keeps silent name servers from blocking the lookups of all endpoints.
 //
 // Node.js runs two `getaddrinfo` calls at a time, and aborting a `fetch` cancels none. So the requests to an endpoint
-// that has not answered recently share one lookup, and start only once that has ended.
+// that has not answered recently share one lookup, and start only once that has ended. A second lookup starts only
+// for a name that is known to resolve quickly, so silent names take at most one of the two threads.
+
+type Dns = typeof import("node:dns");
 
 /** For this long after an answer, requests start at once. */
 const CONFIRMATION_MS = 5000;
@@ -12,6 +15,44 @@ const MAX_FAILURE_MS = 1000;
 function isResolvingLocally(): boolean {
   const dispatcher: object | undefined = Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.1"));
   return !dispatcher || dispatcher.constructor.name === "Agent";
+}
+
+/** The running lookups of all clients, and the functions that start the others, in order of arrival. */
+let runningCount = 0;
+const queuedStarts = new Set<() => void>();
+
+function isInHostsFile(hostname: string): boolean {
+  const fs = process.getBuiltinModule("node:fs");
+  try {
+    return fs
+      .readFileSync("/etc/hosts", "utf8")
+      .replace(/#.*/g, "")
+      .toLowerCase()
+      .split(/\s+/)
+      .includes(hostname);
+  } catch {
+    return false;
+  }
+}
+
+/** Runs `lookUp` once no other lookup runs, or once the server of `hostname` has answered a query that needs no thread. */
+function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>): void {
+  const resolver = new dns.Resolver();
+  const start = () => {
+    if (!queuedStarts.delete(start)) return;
+    resolver.cancel();
+    runningCount++;
+    void lookUp().finally(() => {
+      if (--runningCount === 0) queuedStarts.values().next().value?.();
+    });
+  };
+  queuedStarts.add(start);
+  if (runningCount === 0 || isInHostsFile(hostname)) start();
+  else {
+    resolver.resolve4(hostname, (error) => {
+      if (!error || error.code === dns.NOTFOUND || error.code === dns.NODATA) queueMicrotask(start);
+    });
+  }
 }
 
 export class SharedLookup {
@@ -33,7 +74,7 @@ export class SharedLookup {
     if (!dns || isAddress || performance.now() - this.#confirmedMs < CONFIRMATION_MS || !isResolvingLocally())
       return;
     signal.throwIfAborted();
-    const waiters = this.#waiters ?? this.#startLookup(dns);
+    const waiters = this.#waiters ?? new Set();
     return new Promise((resolve, reject) => {
       const abort = () => finish(signal.reason);
       const finish = (error?: unknown) => {
@@ -44,18 +85,22 @@ export class SharedLookup {
       };
       waiters.add(finish);
       signal.addEventListener("abort", abort);
+      if (this.#waiters) return;
+      this.#waiters = waiters;
+      scheduleLookup(dns, this.hostname, () => this.#lookUp(dns, waiters));
     });
   }
 
-  #startLookup(dns: typeof import("node:dns")) {
-    const [waiters, startMs] = [new Set<(error?: unknown) => void>(), performance.now()];
-    this.#waiters = waiters;
-    dns.lookup(this.hostname, { hints: dns.ADDRCONFIG }, (error) => {
-      this.#waiters = undefined;
+  async #lookUp(dns: Dns, waiters: Set<(error?: unknown) => void>): Promise<void> {
+    const startMs = performance.now();
+    let error: unknown;
+    // All requests may have been aborted while the lookup was queued.
+    if (waiters.size > 0) {
+      error = await new Promise((resolve) => dns.lookup(this.hostname, { hints: dns.ADDRCONFIG }, resolve));
       if (!error) this.confirmName();
-      const isSlow = performance.now() - startMs > MAX_FAILURE_MS;
-      for (const finish of waiters) finish(isSlow ? error : undefined);
-    });
-    return waiters;
+    }
+    this.#waiters = undefined;
+    const isSlow = performance.now() - startMs > MAX_FAILURE_MS;
+    for (const finish of waiters) finish(isSlow ? error : undefined);
   }
 }

@@ -311,35 +311,41 @@ test("opening a stream may outlast its first timeout", TEST_OPTIONS, async (cont
   await stream.return(undefined as never);
 });
 
+/** As in Node.js, two lookups run at a time. A silent one keeps its thread until the test ends. Returns their callbacks. */
+function mockNameServers(context: TestContext): unknown[] {
+  const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
+  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) => {
+    if (hostname.startsWith("silent")) silentCallbacks.push(parameters.at(-1) as () => void);
+    else if (silentCallbacks.length < 2) Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]);
+  });
+  context.mock.method(dns.Resolver.prototype, "resolve4", (hostname: string, callback: () => void) => {
+    if (hostname.startsWith("healthy")) setImmediate(callback);
+  });
+  context.after(() => {
+    for (const callback of silentCallbacks) callback(new Error("timeout"));
+  });
+  return silentCallbacks;
+}
+
 test("the requests to a name whose server is silent share one lookup", TEST_OPTIONS, async (context) => {
-  const { lookup } = dns;
-  let silentCount = 0;
-  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) =>
-    hostname === "silent.test" ? silentCount++ : Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]),
-  );
+  const silentCallbacks = mockNameServers(context);
   const url = await startServer(context, serveProof);
   const urls = ["silent.test", "healthy.test"].map((hostname) => url.replace("127.0.0.1", hostname));
   const client = new Client(vectors.genesis, urls);
   await Promise.all([1, 2, 3].map(() => client.submit(provedTransaction, "full", 25_000)));
-  assert.equal(silentCount, 1);
+  assert.equal(silentCallbacks.length, 1);
 });
 
-test("two names whose servers are silent do not block a healthy endpoint", {
-  ...TEST_OPTIONS,
-  todo: "a known issue: journal/bug-typescript-dns-outage-blocks-failover.md",
-}, async (context) => {
-  const { lookup } = dns;
-  // As in Node.js, two lookups run at a time. A silent one keeps its turn for longer than this test runs.
-  let silentCount = 0;
-  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) => {
-    if (hostname.startsWith("silent")) silentCount++;
-    else if (silentCount < 2) Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]);
-  });
+test("two names whose servers are silent do not block a healthy endpoint", TEST_OPTIONS, async (context) => {
+  mockNameServers(context);
   const url = await startServer(context, serveProof);
-  const hostnames = ["silent-1.test", "silent-2.test", "healthy.test"];
-  const urls = hostnames.map((hostname) => url.replace("127.0.0.1", hostname));
-  const { endpoint } = await new Client(vectors.genesis, urls).submit(provedTransaction, "full", 10_000);
-  assert.equal(endpoint, urls[2]);
+  // Only the hosts file has the last name.
+  for (const healthyName of ["healthy.test", "localhost"]) {
+    const hostnames = ["silent-1.test", "silent-2.test", healthyName];
+    const urls = hostnames.map((hostname) => url.replace("127.0.0.1", hostname));
+    const { endpoint } = await new Client(vectors.genesis, urls).submit(provedTransaction, "full", 10_000);
+    assert.equal(endpoint, urls[2]);
+  }
 });
 
 /** Sends `chunkCount` times 256 KiB of spaces before each block. All its responses together send one chunk in 200 ms. */
