@@ -7,6 +7,7 @@ use tiercert_types::Level;
 
 use super::{
     answers::{get_staleness_limit_us, is_level_bounded},
+    clocks::compute_max_lag_us,
     violations::{Violations, format_time},
 };
 use crate::{
@@ -46,7 +47,7 @@ pub(super) fn get_stall_limit_us(recording: &Recording) -> i64 {
 }
 
 /// Returns when an observer first saw each block at `level`, by the time of its slot.
-pub(super) fn collect_observation_times(recording: &Recording, level: Level) -> BTreeMap<i64, i64> {
+fn collect_observation_times(recording: &Recording, level: Level) -> BTreeMap<i64, i64> {
     let mut observation_times = BTreeMap::new();
     for observation in recording.iter_observations().filter(|observation| observation.level == level) {
         let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
@@ -64,7 +65,13 @@ pub(super) fn list_block_gaps(recording: &Recording, level: Level) -> Vec<Range<
     let times = Vec::from_iter(
         [start_us].into_iter().chain(observation_times.range(start_us..).map(|(&time_us, _)| time_us)),
     );
-    let mut gaps = Vec::from_iter(times.windows(2).map(|pair| pair[0]..pair[1]));
+    // Slots follow the validators' clocks, and faults and probes the harness's. An injected clock error separates the two.
+    let max_lag_us = compute_max_lag_us(recording);
+    let mut gaps = Vec::from_iter(times.windows(2).map(|pair| {
+        let [first_us, second_us] =
+            [pair[0], pair[1]].map(|slot_us| *observation_times.get(&slot_us).unwrap_or(&slot_us));
+        first_us.clamp(pair[0], pair[0].saturating_add(max_lag_us))..second_us.min(pair[1])
+    }));
 
     let observed_heights =
         recording.iter_observations().map(|observation| observation.finality.header.height);

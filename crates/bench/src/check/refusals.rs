@@ -6,8 +6,8 @@ use tiercert_types::Level;
 
 use super::{
     answers::get_staleness_limit_us,
-    availability::{collect_observation_times, get_stall_limit_us, list_block_gaps},
-    clocks::{compute_max_lag_us, compute_quorum_lead_us},
+    availability::{get_stall_limit_us, list_block_gaps},
+    clocks::compute_quorum_lead_us,
     violations::{Violations, describe_observation, format_time},
 };
 use crate::{
@@ -55,14 +55,7 @@ pub(super) fn check_cut_off_validators(recording: &Recording, violations: &mut V
 /// A chain that stands still has no quorum, whether or not the harness knows the cause.
 pub(super) fn check_unplanned_outages(recording: &Recording, violations: &mut Violations) {
     let (probes, phases) = (group_probes(recording), Phases::from_certain_faults(recording));
-    let observation_times = collect_observation_times(recording, Level::Preliminary);
-    let max_lag_us = compute_max_lag_us(recording);
-    for mut gap in list_block_gaps(recording, Level::Preliminary) {
-        // Slots follow the validators' clocks, and probes the harness's. An injected clock error separates the two.
-        if let Some(&time_us) = observation_times.get(&gap.start) {
-            gap.start = time_us.clamp(gap.start, gap.start.saturating_add(max_lag_us));
-        }
-        gap.end = observation_times.get(&gap.end).map_or(gap.end, |&time_us| time_us.min(gap.end));
+    for gap in list_block_gaps(recording, Level::Preliminary) {
         let judged = Span {
             start_us: gap.start.saturating_add(get_stall_limit_us(recording)),
             end_us: Some(gap.end.saturating_sub(RECOVERY_MARGIN_US)),

@@ -218,3 +218,20 @@ fn step_of_the_clocks_is_no_outage_unless_the_blocks_stop() {
         }
     }
 }
+
+#[test]
+fn step_of_the_clocks_is_no_halt_after_the_fault_unless_the_blocks_stop() {
+    // The slots are 30 s apart, and the clocks are 25 s ahead from 1 s to 6 s.
+    for (block_time_s, is_violation) in [(5, false), (22, true)] {
+        let mut run = create_halted_run(&[]);
+        let fault = "{ kind = 'clock_skew', target.count = 0, offset_ms = 25000 }";
+        run.inject_fault(fault, &[0, 1, 2, 3], 1_000_000, Some(6_000_000));
+        for level in Level::ALL {
+            run.get_observation(level, 2).time_us = block_time_s * 1_000_000;
+        }
+        match is_violation {
+            true => run.assert_violation("availability", "from 6.000 s to 22.000 s"),
+            false => run.assert_no_violation(),
+        }
+    }
+}
