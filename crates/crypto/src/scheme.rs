@@ -91,6 +91,9 @@ pub trait Scheme: Send + Sync {
     /// Adds points without verifying them. Returns `None` if one does not decode.
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature>;
 
+    /// Whether `signature` is the identity, which never verifies. It is the sum of valid votes whose keys cancel.
+    fn is_identity(&self, signature: &Signature) -> bool;
+
     /// Returns, for each of the `shares` of distinct validators, its checked form or `None` if it is invalid.
     fn check_shares(
         &self,

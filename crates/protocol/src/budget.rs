@@ -146,6 +146,7 @@ impl Budget {
             | HeightQuery { .. }
             | Probe { .. }
             | ResendRequest { .. }
+            | ClockRequest { .. }
             | RecoveryRequest { .. } => {
                 return Some(Account::Requests);
             }

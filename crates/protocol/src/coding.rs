@@ -20,6 +20,8 @@ const MIN_STRIPE_COUNT: usize = 3;
 /// A body up to this size is copied, and not cut.
 const MAX_COPIED_BYTES: usize = 1024;
 const MIN_PARITY_COUNT: usize = MAX_STRIPE_COUNT - MAX_DATA_STRIPE_COUNT;
+/// The most stripes for each data stripe, unless the body is copied. It bounds the memory of a faulty proposal.
+const MAX_EXPANSION_FACTOR: usize = 1 + MIN_STRIPE_COUNT;
 const MAX_SEGMENT_COUNT: usize = 4;
 /// The parity is computed from this many bytes of each stripe at a time, which stay in the processor's cache.
 const COLUMN_BYTES: usize = 4096;
@@ -174,6 +176,7 @@ impl StripeLayout {
             && (segment_count == 1 || self.get_data_count().is_multiple_of(MAX_DATA_STRIPE_COUNT))
             && self.hashes.len().is_multiple_of(segment_count)
             && self.hashes.len() <= segment_count * MAX_STRIPE_COUNT
+            && (self.is_copied() || self.hashes.len() <= MAX_EXPANSION_FACTOR * self.get_data_count())
             && (self.data_count == 1 || self.body_bytes > 0)
     }
 
@@ -342,6 +345,17 @@ mod tests {
         let moved = (held - StripeSet::from_iter([21])) | StripeSet::from_iter([0]);
         assert_eq!([held, moved].map(|held| layout.count_needed(held)), [0, 1]);
         assert_eq!(decode_body(&layout, &mut keep_stripes(&stripes, held.0)), Ok(body));
+    }
+
+    #[test]
+    fn every_encoded_layout_is_well_formed() {
+        for stripe_bytes in [128, 1024, Parameters::default().max_block_bytes] {
+            for length in (0..40_000).step_by(205) {
+                let parameters = Parameters { stripe_bytes, ..Parameters::default() };
+                let (layout, _) = StripeLayout::encode(&build_body(length), &parameters, 1000);
+                assert!(layout.is_well_formed(), "{length} bytes in stripes of {stripe_bytes}");
+            }
+        }
     }
 
     #[test]

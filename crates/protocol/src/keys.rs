@@ -191,6 +191,13 @@ impl Verifier {
     pub fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
         self.scheme.add_signatures(signatures)
     }
+
+    /// Adds verified aggregates of disjoint signers. Returns `None` if their keys cancel, which takes faulty signers only.
+    pub fn add_verified(&self, mut first: Aggregate, second: &Aggregate) -> Option<Aggregate> {
+        first.signers.union_with(&second.signers);
+        first.signature = self.add_signatures(&[first.signature, second.signature])?;
+        (!self.scheme.is_identity(&first.signature)).then_some(first)
+    }
 }
 
 /// The latest signatures of one kind, each with its statement.

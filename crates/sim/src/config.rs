@@ -40,6 +40,8 @@ pub struct Config {
     pub byzantine: Vec<ValidatorIndex>,
     /// The Byzantine validators that run a second process with the same keys.
     pub twins: Vec<ValidatorIndex>,
+    /// Two Byzantine validators whose vote keys add up to the identity. It is ignored with `uses_bls`.
+    pub opposite_vote_keys: Option<[ValidatorIndex; 2]>,
     pub uses_bls: bool,
     /// If set, processes wait for the cores and the disk of their host. Otherwise the protocol thread takes no time.
     pub hosts: Option<HostConfig>,
@@ -67,6 +69,7 @@ impl Config {
             share_width: 1,
             byzantine: Vec::new(),
             twins: Vec::new(),
+            opposite_vote_keys: None,
             uses_bls: false,
             hosts: None,
             models_connections: false,
@@ -118,7 +121,11 @@ impl Keys {
                 .collect()
         } else {
             let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
-            let schemes = MockScheme::deal(validator_count, genesis.threshold, config.share_width, &mut rng);
+            let mut schemes =
+                MockScheme::deal(validator_count, genesis.threshold, config.share_width, &mut rng);
+            if let Some(validators) = config.opposite_vote_keys {
+                MockScheme::negate_vote_key(&mut schemes, validators);
+            }
             schemes.into_iter().map(|scheme| Arc::new(scheme) as _).collect()
         };
         Self { genesis, schemes }

@@ -152,6 +152,10 @@ impl Scheme for MeteredScheme {
         self.scheme.add_signatures(signatures)
     }
 
+    fn is_identity(&self, signature: &Signature) -> bool {
+        self.scheme.is_identity(signature)
+    }
+
     fn check_shares(
         &self,
         statement: &Statement,

@@ -70,6 +70,7 @@ fn hash_statement(statement: &Statement) -> u64 {
 }
 
 /// The secrets of all validators. Verification reads them in place of public keys.
+#[derive(Clone)]
 struct Secrets {
     threshold: usize,
     share_width: usize,
@@ -100,6 +101,14 @@ impl MockScheme {
         ValidatorIndex::iter_all(validator_count)
             .map(|index| Self { secrets: secrets.clone(), index })
             .collect()
+    }
+
+    /// Replaces the vote key of `second` in all `schemes` by the negative of that of `first`.
+    pub fn negate_vote_key(schemes: &mut [Self], [first, second]: [ValidatorIndex; 2]) {
+        let mut secrets = Secrets::clone(&schemes[0].secrets);
+        secrets.votes[second] = MODULUS - secrets.votes[first];
+        let secrets = Arc::new(secrets);
+        schemes.iter_mut().for_each(|scheme| scheme.secrets = secrets.clone());
     }
 
     /// The x coordinates of the points of `validator`.
@@ -157,7 +166,7 @@ impl MockScheme {
             signers.union_with(&part.signers);
         }
         let signature = self.add_signatures(&parts.map(|part| part.signature).collect::<Vec<_>>())?;
-        Some(Aggregate { signers, signature })
+        (!self.is_identity(&signature)).then_some(Aggregate { signers, signature })
     }
 }
 
@@ -212,6 +221,10 @@ impl Scheme for MockScheme {
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
         let sum = signatures.iter().try_fold(0, |sum, signature| Some(add(sum, decode_point(signature)?)))?;
         (!signatures.is_empty()).then(|| encode_point(sum))
+    }
+
+    fn is_identity(&self, signature: &Signature) -> bool {
+        *signature == encode_point(0)
     }
 
     fn check_shares(

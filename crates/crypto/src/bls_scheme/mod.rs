@@ -277,6 +277,10 @@ impl Scheme for BlsScheme {
         Some(encode_signature(G1Affine::add_all(&points?)))
     }
 
+    fn is_identity(&self, signature: &Signature) -> bool {
+        *signature == encode_signature(G1Affine::default())
+    }
+
     fn check_shares(
         &self,
         statement: &Statement,

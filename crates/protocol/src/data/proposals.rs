@@ -53,6 +53,9 @@ pub struct Proposals {
     assemblies: BTreeMap<Key, Assembly>,
     /// The complete proposals whose bodies are not yet hashed.
     completed: Vec<Key>,
+    /// The proposals that came before their view, until their proposer is the scheduled one in that view. Far ahead of
+    /// the root, the schedule names the validator in turn, whose view may then go to a substitute.
+    early: BTreeSet<Key>,
     /// The peers that asked for the proposal of this view before it was complete here.
     waiters: (View, BTreeSet<ValidatorIndex>),
     /// The assemblies of earlier views were dropped.
@@ -67,8 +70,14 @@ impl Proposals {
         self.assemblies.get(&get_key(header))
     }
 
+    /// The assemblies that may decide the vote in `view`.
+    fn iter_assemblies(&self, view: View) -> impl Iterator<Item = &Assembly> {
+        let assemblies = self.assemblies.range(get_keys(view));
+        assemblies.filter(|(key, _)| !self.early.contains(key)).map(|(_, assembly)| assembly)
+    }
+
     pub fn iter_blocks(&self, view: View) -> impl Iterator<Item = &Arc<Block>> {
-        self.assemblies.range(get_keys(view)).filter_map(|(_, assembly)| assembly.block.as_ref())
+        self.iter_assemblies(view).filter_map(|assembly| assembly.block.as_ref())
     }
 
     pub fn iter_proposals(&self, view: View) -> impl Iterator<Item = &Arc<VerifiedProposal>> {
@@ -80,9 +89,9 @@ impl Proposals {
     }
 
     pub fn get_arrival(&self, view: View) -> Arrival {
-        let assemblies = self.assemblies.range(get_keys(view));
-        let arrivals = assemblies
-            .map(|(_, assembly)| if assembly.is_complete() { Arrival::Complete } else { Arrival::Partial });
+        let arrivals = self
+            .iter_assemblies(view)
+            .map(|assembly| if assembly.is_complete() { Arrival::Complete } else { Arrival::Partial });
         arrivals.max().unwrap_or(Arrival::Nothing)
     }
 
@@ -97,6 +106,7 @@ impl Proposals {
     ) {
         let key = get_key(&proposal.header);
         if self.assemblies.contains_key(&key) || is_scheduled(&proposal.header, chain) {
+            self.early.extend((key.0 > chain.get_view()).then_some(key));
             let assembly =
                 self.assemblies.entry(key).or_insert_with(|| Assembly::new(proposal, &self.spreads, context));
             if assembly.insert(sender, content, context, outbox) {
@@ -181,6 +191,10 @@ impl Proposals {
         for block in self.assemblies.values().rev().filter_map(|assembly| assembly.block.as_ref()) {
             chain.insert_block(block);
         }
+        let is_due = |key: &Key| {
+            key.0 == chain.get_view() && is_scheduled(&self.assemblies[key].get_proposal().header, chain)
+        };
+        self.early.retain(|key| key.0 >= chain.get_view() && !is_due(key));
         self.first_view = self.get_first_view(chain);
         for (_, assembly) in self.assemblies.extract_if(..(self.first_view, ValidatorIndex(0)), |_, _| true) {
             assembly.record_spread(&mut self.spreads);

@@ -79,12 +79,11 @@ impl Combiner {
             outbox.reject_vote(voter, statement, false);
             self.rejected.insert(voter);
         }
-        if let Some(mut sum) = aggregation.aggregate {
-            if let Some(verified) = &self.verified {
-                sum.signers.union_with(&verified.signers);
-                let signature = verifier.add_signatures(&[sum.signature, verified.signature]);
-                sum.signature = signature.expect("verified signatures decode");
-            }
+        let sum = match (aggregation.aggregate, &self.verified) {
+            (Some(sum), Some(verified)) => verifier.add_verified(sum, verified),
+            (sum, _) => sum,
+        };
+        if let Some(sum) = sum {
             self.verified = Some(sum);
             self.transmission.mark_changed();
         }

@@ -33,7 +33,7 @@ use self::{
     requester::Requester, tree::Level,
 };
 use crate::{
-    budget::{Account, Budget},
+    budget::{Account, Budget, get_message_cost_us},
     chain::Chain,
     config::Config,
     keys::{Signer, Verifier},
@@ -56,6 +56,9 @@ pub struct Surveys {
     requester: Requester,
     pings: Pings,
     halt_warning: HaltWarning,
+    /// The sender of the latest result and the price of its checks, which is charged before the next step. A correct
+    /// gatherer passes on any groups unverified, so it pays only for those that were checked.
+    unpaid_checks: Option<(ValidatorIndex, u64)>,
 }
 
 impl Surveys {
@@ -69,6 +72,7 @@ impl Surveys {
             requester: Requester::new(config, rng.random()),
             pings: Pings::new(config, NonceKey(rng.random())),
             halt_warning: HaltWarning::default(),
+            unpaid_checks: None,
         }
     }
 
@@ -105,22 +109,29 @@ impl Surveys {
         wall_us: u64,
         context: &Context,
     ) {
+        let Some(at_us) = self.pings.get_request_time_us(nonce) else { return };
         let clock = &mut self.requester.clock;
-        if !clock.check_ping(wall_us, self.pings.has_asked_many(), context.now) {
-            self.pings.record_rejection(nonce);
-        } else if let Some(at_us) = self.pings.handle_response(sender, nonce, context) {
+        if clock.check_ping(wall_us, self.pings.has_asked_many(), context.now) {
+            self.pings.handle_response(sender, at_us, context);
             clock.record_ping(Reading { wall_us, at_us });
+        } else {
+            self.pings.record_rejection();
         }
     }
 
     /// Charges `sender` for the work that `step` causes here and in the subsets. Returns whether it is within budget.
     pub fn admit_step(
-        &self,
+        &mut self,
         sender: ValidatorIndex,
         step: &SurveyStep,
         budget: &mut Budget,
         context: &Context,
     ) -> bool {
+        if let Some((peer, cost_us)) =
+            self.unpaid_checks.take().filter(|(peer, _)| *peer != context.config.index)
+        {
+            budget.charge_work(Account::Surveys, peer, cost_us, context.now.monotonic_us);
+        }
         let is_own = |path: &NoncePath| self.key.get_issue_time_us(&path.nonce).is_some();
         let cost_us = match step {
             _ if sender == context.config.index => return true,
@@ -129,7 +140,8 @@ impl Surveys {
                 CALL_US / context.config.topology.region_count as u64
             }
             SurveyStep::Challenge { path, .. } if is_own(path) => ANSWER_US,
-            SurveyStep::Result { path, groups } if is_own(path) => ANSWER_US * groups.len() as u64,
+            SurveyStep::Call { scope: Scope::Validator, .. } => 2 * get_message_cost_us(0),
+            SurveyStep::Result { path, .. } if is_own(path) => get_message_cost_us(0),
             _ => return true,
         };
         let is_admitted = !budget.is_refused(Account::Surveys, sender, context.now.monotonic_us);
@@ -207,7 +219,10 @@ impl Surveys {
                 if let Some(gathering) = gatherer.find_by_path(sender, &path) {
                     gathering.handle_result(&path, &groups, environment, outbox);
                 } else if let Some(issued_at_us) = key.get_issue_time_us(&path.nonce) {
+                    let first_count = verifier.get_check_count();
                     requester.handle_result((path.compute_root(), issued_at_us), groups, environment);
+                    self.unpaid_checks =
+                        Some((sender, ANSWER_US * (verifier.get_check_count() - first_count)));
                 }
             }
         }

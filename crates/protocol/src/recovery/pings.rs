@@ -75,19 +75,16 @@ impl Pings {
     }
 
     /// Notes an implausible response. Its round trip is over, so the next witness is asked without waiting for another.
-    pub fn record_rejection(&mut self, nonce: &Hash) {
-        self.has_rejection |= self.key.get_issue_time_us(nonce) >= Some(self.answered_at_us);
+    pub fn record_rejection(&mut self) {
+        self.has_rejection = true;
     }
 
-    /// Returns the time of the request, unless the response is not awaited.
-    pub fn handle_response(
-        &mut self,
-        sender: ValidatorIndex,
-        nonce: &Hash,
-        context: &Context,
-    ) -> Option<u64> {
-        let asked_at_us =
-            self.key.get_issue_time_us(nonce).filter(|&time_us| time_us >= self.answered_at_us)?;
+    /// Returns the time of the request with `nonce`, if a response to it is awaited.
+    pub fn get_request_time_us(&self, nonce: &Hash) -> Option<u64> {
+        self.key.get_issue_time_us(nonce).filter(|&time_us| time_us >= self.answered_at_us)
+    }
+
+    pub fn handle_response(&mut self, sender: ValidatorIndex, asked_at_us: u64, context: &Context) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
         let is_remote = !config.is_region_member(sender);
         let distance_us = if is_remote { 2 * context.timeouts.delay_us } else { 0 };
@@ -100,7 +97,6 @@ impl Pings {
         // The first round trip includes a handshake, so the second follows at once.
         let interval_us = if self.round_trips_us.len() == 1 { 0 } else { context.timeouts.freshness_us / 2 };
         self.backoff = Backoff::starting_at(asked_at_us + interval_us);
-        Some(asked_at_us)
     }
 
     /// A new ping waits for `view` to advance, unless it `is_urgent`.

@@ -120,6 +120,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
         share_width: pick(rng, &[1, 1, 2]),
         twins: byzantine.iter().copied().filter(|_| rng.random_bool(0.25)).collect(),
         byzantine,
+        opposite_vote_keys: None,
         uses_bls: options.bls,
 
         hosts: rng.random_bool(0.15).then(|| HostConfig {
