@@ -260,6 +260,7 @@ impl Ingress<'_> {
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             Message::SpaceClaim => Message::SpaceClaim,
             Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
+            Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },

@@ -372,6 +372,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     /// Leads from a nonce or root of the recipient to the `nonce_root` of a block.
     NoncePath(NoncePath),
+    /// To a proposer: the largest blocks with which the sender catches up, or does not fall behind again.
+    CatchUpLimit {
+        body_bytes: u32,
+    },
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

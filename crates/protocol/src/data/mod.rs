@@ -19,6 +19,7 @@ mod usage;
 
 pub use self::{
     proposals::{Arrival, Proposals, is_scheduled},
+    region_limits::{get_view_period_us, report_catch_up_limit},
     sealing::seal_block,
     transactions::Transactions,
 };

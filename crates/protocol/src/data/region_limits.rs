@@ -1,7 +1,7 @@
 //! Keeps blocks small enough for a region with slow links, also if no quorum needs it.
 //!
 //! ```text
-//! reporters of each region --BlockLimit--> next proposers --Proposal::region_limit--> entry validators
+//! reporters of each region --BlockLimit, CatchUpLimit--> next proposers --Proposal::region_limit--> entry validators
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +11,7 @@ use tiercert_types::{ValidatorIndex, View};
 use super::capacity::Capacity;
 use crate::{
     chain::Chain,
-    message::{Message, RegionLimit, VerifiedProposal},
+    message::{Message, RegionLimit, VerifiedMessage, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -22,6 +22,9 @@ const MIN_REGION_PERCENT: usize = 10;
 /// A report goes to the proposers of this many views, since its sender may be behind.
 const REPORTED_VIEW_COUNT: u64 = 3;
 const REPORT_LIFETIME_SLOTS: u64 = REPORTED_VIEW_COUNT + 2;
+/// Likewise in a catch-up, where the sender learns of new views only between two stored blocks.
+const CATCH_UP_VIEW_COUNT: u64 = 16;
+const CATCH_UP_LIFETIME_SLOTS: u64 = CATCH_UP_VIEW_COUNT + 2;
 const PROPOSAL_COUNT: usize = 5;
 /// A proposer sends each byte about this many times.
 const SLOW_PROPOSER_DIVISOR: usize = 3;
@@ -35,15 +38,37 @@ fn list_reporters(region: usize, context: &Context) -> Vec<ValidatorIndex> {
     orders.iter().flat_map(|order| order.iter().take(count)).copied().collect()
 }
 
-/// Tells the next proposers that this validator keeps up with blocks of `limit` bytes, if it is a reporter.
-pub fn report_limit(limit: usize, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+/// The usual duration of a view.
+pub fn get_view_period_us(context: &Context) -> u64 {
+    context.timeouts.block_interval_us.max(3 * context.timeouts.delay_us)
+}
+
+/// Sends `report` to the proposers of the next `view_count` views, if this validator is a reporter.
+fn send_report(
+    report: VerifiedMessage,
+    view_count: u64,
+    chain: &Chain,
+    context: &Context,
+    outbox: &mut Outbox,
+) {
     let config = &context.config;
     if config.topology.region_count > 1 && list_reporters(config.region, context).contains(&config.index) {
-        let proposers = (0..REPORTED_VIEW_COUNT).map(|offset| chain.get_proposer(chain.get_view() + offset));
-        // A catch-up needs the link too.
-        let body_bytes = if chain.get_windows().is_lagging() { limit / 4 } else { limit } as u32;
-        outbox.send(proposers, Message::BlockLimit { body_bytes });
+        let proposers = (0..view_count).map(|offset| chain.get_proposer(chain.get_view() + offset));
+        outbox.send(proposers, report);
     }
+}
+
+/// Reports that this validator's link keeps up with blocks of `limit` bytes.
+pub fn report_limit(limit: usize, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    // A catch-up needs the link too.
+    let body_bytes = if chain.get_windows().is_lagging() { limit / 4 } else { limit } as u32;
+    send_report(Message::BlockLimit { body_bytes }, REPORTED_VIEW_COUNT, chain, context, outbox);
+}
+
+/// Reports that this validator's catch-up needs blocks of at most `limit` bytes.
+pub fn report_catch_up_limit(limit: usize, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    let report = Message::CatchUpLimit { body_bytes: limit as u32 };
+    send_report(report, CATCH_UP_VIEW_COUNT, chain, context, outbox);
 }
 
 fn get_bounded_bytes(limit: Option<RegionLimit>, capacity: &Capacity) -> usize {
@@ -54,6 +79,7 @@ fn get_bounded_bytes(limit: Option<RegionLimit>, capacity: &Capacity) -> usize {
 pub struct RegionLimits {
     /// The latest report of each validator, and the monotonic time at which it expires.
     reports: BTreeMap<ValidatorIndex, (u32, u64)>,
+    catch_up_reports: BTreeMap<ValidatorIndex, (u32, u64)>,
     /// The limits in the latest proposals, the latest first.
     proposed: VecDeque<(View, Option<RegionLimit>)>,
     /// A proposal without a limit counts as the highest.
@@ -62,8 +88,19 @@ pub struct RegionLimits {
 
 impl RegionLimits {
     pub fn record_report(&mut self, sender: ValidatorIndex, body_bytes: u32, context: &Context) {
-        let period_us = context.timeouts.block_interval_us.max(3 * context.timeouts.delay_us);
-        self.reports.insert(sender, (body_bytes, context.get_deadline_us(REPORT_LIFETIME_SLOTS * period_us)));
+        let expires_at_us = context.get_deadline_us(REPORT_LIFETIME_SLOTS * get_view_period_us(context));
+        self.reports.insert(sender, (body_bytes, expires_at_us));
+    }
+
+    pub fn record_catch_up_report(&mut self, sender: ValidatorIndex, body_bytes: u32, context: &Context) {
+        let expires_at_us = context.get_deadline_us(CATCH_UP_LIFETIME_SLOTS * get_view_period_us(context));
+        self.catch_up_reports.insert(sender, (body_bytes, expires_at_us));
+    }
+
+    /// The lowest limit that `reporter` asks for at `now_us`.
+    fn get_reported_bytes(&self, reporter: ValidatorIndex, now_us: u64) -> Option<u32> {
+        let reports = [&self.reports, &self.catch_up_reports].map(|reports| reports.get(&reporter));
+        reports.into_iter().flatten().filter(|report| now_us < report.1).map(|report| report.0).min()
     }
 
     /// The limit for this validator's proposal. What slows all regions is part of its own estimate instead.
@@ -95,9 +132,9 @@ impl RegionLimits {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
         let find_limit = |region| {
             let reporters = list_reporters(region, context);
-            let reports = reporters.iter().filter_map(|reporter| self.reports.get(reporter));
-            let mut limits =
-                Vec::from_iter(reports.filter(|report| now_us < report.1).map(|report| report.0));
+            let mut limits = Vec::from_iter(
+                reporters.iter().filter_map(|&reporter| self.get_reported_bytes(reporter, now_us)),
+            );
             limits.sort_unstable();
             limits
                 .get(reporters.len() * 2 / 3)

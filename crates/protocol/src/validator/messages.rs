@@ -41,6 +41,7 @@ impl Validator {
                 Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
                 Some(
                     Message::BlockLimit { .. }
+                    | Message::CatchUpLimit { .. }
                     | Message::SpaceClaim
                     | Message::Nonce { hop: Hop::Direct, .. },
                 ) => false,
@@ -189,6 +190,9 @@ impl Validator {
             Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
             Message::BlockLimit { body_bytes } => {
                 self.transactions.region_limits.record_report(sender, body_bytes, context)
+            }
+            Message::CatchUpLimit { body_bytes } => {
+                self.transactions.region_limits.record_catch_up_report(sender, body_bytes, context)
             }
             Message::Progress(progress) => {
                 chain

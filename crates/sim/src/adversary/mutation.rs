@@ -106,6 +106,7 @@ pub fn generate_message(
         14 => Message::ResendRequest { statement, is_share: rng.random() },
         15 => super::surveys::draw_survey_message(rng),
         16 if attempt.is_multiple_of(2) => Message::BlockLimit { body_bytes: attempt },
+        16 if attempt.is_multiple_of(3) => Message::CatchUpLimit { body_bytes: attempt },
         16 => Message::Probe { sent_at_us: 0 },
         17 if attempt.is_multiple_of(2) => Message::SpaceClaim,
         17 => Message::Probe { sent_at_us: view },

@@ -7,10 +7,10 @@ use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Level, State, development::Faults};
 
 use crate::{
-    load::{MEDIUM_BYTES, Sender},
+    load::{MEDIUM_BYTES, Run, Sender},
     packets::start_on_links,
     support::*,
-    trials::run_trials,
+    trials::{Trial, run_trials},
 };
 
 const MAX_BLOCK_BYTES: usize = 256 << 10;
@@ -161,10 +161,50 @@ fn region_catches_up_at_the_peak_load_despite_packet_loss() {
     check_catch_up_on_links((1000, 0.001, true), 2_600_000, 20);
 }
 
+/// A known issue: `journal/bug-region-never-catches-up-over-tcp.md`. The limit is that with datagrams.
 #[test]
 #[should_panic(expected = "misses in")]
 fn region_catches_up_at_the_peak_load_with_udp_blocked() {
     check_catch_up_on_links((1000, 0.001, false), 2_600_000, 20);
+}
+
+/// Four TCP connections carry about 1.2 MB/s here. The gap is 70 MB, and the smallest blocks add 0.3 MB/s.
+#[test]
+fn region_that_is_slower_than_the_chain_catches_up_under_smaller_blocks() {
+    check_catch_up_on_links((1000, 0.001, false), 2_600_000, 180);
+}
+
+/// Returns the bytes per second of 10 s of load, `delay_s` after the only validator of a region restarts far behind.
+fn measure_load_after_restart(
+    trial: &mut Trial,
+    serves_history: bool,
+    delay_s: u64,
+) -> Result<u64, Violation> {
+    let mut run = Run::start(trial, Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) }, None)?;
+    let senders = [Sender::new(0..4, 1_000_000, MEDIUM_BYTES)];
+    run.simulation.crash(4);
+    run.apply_load(&senders, 20)?;
+    if !serves_history {
+        drop_traffic(&mut run.simulation, &[0, 1, 2, 3], &[4], &[Traffic::Blocks]);
+    }
+    run.simulation.start(4);
+    run.apply_load(&senders, delay_s)?;
+    run.apply_load(&senders, 10)
+}
+
+#[test]
+fn region_that_catches_up_quickly_or_not_at_all_does_not_limit_the_load() {
+    for (serves_history, delay_s) in [(true, 1), (false, 45)] {
+        run_trials(2, |trial| {
+            let bytes_per_second = measure_load_after_restart(trial, serves_history, delay_s)?;
+            trial.record_figure(
+                "percent below the load",
+                100u64.saturating_sub(bytes_per_second / 10_000),
+                10,
+            );
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "6e4f19b95667687015729e4f12a98c4d8d98aa7edb85478a2af0a936846392a0")];
+const DIGESTS: [(u32, &str); 1] = [(4, "94a6f4c5885df4e0f3e94b7c1bf552d4efe66b7945cbef6370040995885f9b3f")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3 }, path.clone());
@@ -122,6 +122,7 @@ fn build_samples() -> Vec<Message> {
         Message::HeightQuery { height, reason: QueryReason::CatchUp { parent: Some(proposer) } },
         Message::StoredHeights { first: height, last: Height(29) },
         Message::BlockLimit { body_bytes: 30 },
+        Message::CatchUpLimit { body_bytes: 33 },
         Message::SpaceClaim,
         Message::NoncePath(path.clone()),
     ];

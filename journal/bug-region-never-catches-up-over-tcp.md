@@ -1,0 +1,24 @@
+# With UDP blocked, a region never caught up
+
+**Found by** an independent review of the [fix for datagrams](bug-region-never-catches-up.md), by a model.
+
+**Symptom.** With 0.1% packet loss and 2.6 MB/s of payload, a region that was down for 20 s gained 17 heights in 90 s, while the chain added 170.
+One more failure would have halted finality.
+
+**Cause.** Its four TCP connections carry about 1.2 MB/s, less than the live blocks alone, and stored blocks wait behind those. Proposers should have
+followed the region, but it reports the spacing of stripes. TCP delivers those in bursts after each loss, so it asked for blocks of 0.4 to 2 MB.
+
+**Fix.** A validator also compares its heights with the chain's. If it gains too little, it asks for the smallest blocks until it has caught up, and then for half of
+the size that it could not follow. That limit grows slowly, and halves at the next lag. The rules for a region's reports apply, so faulty validators gain no power.
+A catch-up that gains nothing for 30 s stops asking, since a hung disk or a cut link would otherwise limit the chain for good.
+
+**Not built.** More TCP connections for each peer would raise the rate, but the transport treats a second connection as a replacement or a duplicate key.
+A share of the link for stored blocks would not help, since the live blocks alone exceed it.
+
+**Tests.** `region_that_is_slower_than_the_chain_catches_up_under_smaller_blocks`, and `region_that_catches_up_quickly_or_not_at_all_does_not_limit_the_load`.
+
+**Cost.** A tenth of the peak load during such a catch-up, and less than the peak for a minute or more afterwards. One new peer message.
+
+**Open.** The catch-up takes 102 s in the median and 139 s at worst of four seeds, against 8 s with datagrams. The 20 s of
+`region_catches_up_at_the_peak_load_with_udp_blocked` need twice what these connections carry, so that test is an expected failure.
+A region with under a tenth of the validators limits no block, and may still not catch up.
