@@ -2,7 +2,8 @@
 //!
 //! TCP takes random loss for congestion, and between regions then carries less than the chain adds. The pacer of the
 //! process suits bursts for many peers, and would overflow the link of a single one. So stored blocks have a rate for
-//! each path, which grows until that path shows a long queue or more than random loss.
+//! each path, which grows until that path shows a long queue or more than random loss. Loss is random as far as a lower rate
+//! does not remove it.
 
 use std::time::{Duration, Instant};
 
@@ -18,9 +19,13 @@ const MIN_RATE: f64 = 32e3;
 const INITIAL_INCREASE_FACTOR: f64 = 2.5;
 const INCREASE_FACTOR: f64 = 1.2;
 const DECREASE_FACTOR: f64 = 0.7;
-/// A sample shows congestion above these fractions. The burst of a live block fills a queue only for a part of its time.
+/// A sample shows congestion above these fractions, the first beyond the random loss. The burst of a live block fills a
+/// queue only for a part of its time.
 const MAX_LOST_FRACTION: f64 = 0.04;
 const MAX_DELAYED_FRACTION: f64 = 0.75;
+/// The weights in the estimate of random loss: of a sample after a decrease, and of any other with less loss.
+const DECREASED_SAMPLE_WEIGHT: f64 = 0.5;
+const LOWER_SAMPLE_WEIGHT: f64 = 0.25;
 /// After this time without a stored block, the rate starts anew.
 const RATE_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -33,8 +38,36 @@ struct Sample {
     lost_count: usize,
 }
 
+/// The part of the packets that a path loses at any rate.
+#[derive(Default)]
+struct RandomLoss {
+    fraction: f64,
+    /// After a decrease for loss, the part that is still lost if congestion caused all of the excess.
+    remaining_fraction: Option<f64>,
+}
+
+impl RandomLoss {
+    /// Takes the next `sample`, and returns whether it lost more than the random part.
+    fn record_sample(&mut self, &Sample { packet_count, lost_count, .. }: &Sample) -> bool {
+        let lost_fraction = lost_count as f64 / packet_count as f64;
+        self.fraction += match self.remaining_fraction {
+            Some(remaining) => {
+                DECREASED_SAMPLE_WEIGHT * ((lost_fraction - remaining).max(0.0) - self.fraction)
+            }
+            None => LOWER_SAMPLE_WEIGHT * (lost_fraction - self.fraction).min(0.0),
+        };
+        let deviation = (self.fraction * (1.0 - self.fraction) / packet_count as f64).sqrt();
+        let excess = lost_fraction - self.fraction;
+        let is_excessive = lost_count > 1 && excess > MAX_LOST_FRACTION + 2.0 * deviation;
+        self.remaining_fraction =
+            is_excessive.then(|| (1.0 - self.fraction - (1.0 - lost_fraction) / DECREASE_FACTOR).max(0.0));
+        is_excessive
+    }
+}
+
 pub struct StoredPacer {
     rate: f64,
+    random_loss: RandomLoss,
     has_seen_congestion: bool,
     /// Packets that left before this time say nothing of the present rate.
     changed_at: Instant,
@@ -50,6 +83,7 @@ impl StoredPacer {
     pub fn new(now: Instant) -> Self {
         Self {
             rate: INITIAL_RATE,
+            random_loss: RandomLoss::default(),
             has_seen_congestion: false,
             changed_at: now,
             idle_at: now,
@@ -89,10 +123,8 @@ impl StoredPacer {
         if *packet_count < TRAIN_LENGTH || duration < SAMPLE_TIME {
             return;
         }
-        let get_fraction = |count: usize| count as f64 / *packet_count as f64;
-        if (*lost_count > 1 && get_fraction(*lost_count) > MAX_LOST_FRACTION)
-            || get_fraction(*delayed_count) > MAX_DELAYED_FRACTION
-        {
+        let is_delayed = *delayed_count as f64 / *packet_count as f64 > MAX_DELAYED_FRACTION;
+        if self.random_loss.record_sample(&self.sample) || is_delayed {
             (self.rate, self.has_seen_congestion) = ((DECREASE_FACTOR * self.rate).max(MIN_RATE), true);
         } else {
             // A rate that was not used has not been tested.

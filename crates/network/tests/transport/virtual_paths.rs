@@ -294,3 +294,17 @@ fn stored_blocks_cross_a_lossy_path_as_datagrams() {
         }
     });
 }
+
+/// No lower rate avoids such loss. At the least rate, one of these blocks takes over 30 s.
+#[test]
+fn random_loss_does_not_starve_stored_blocks() {
+    for loss_probability in [0.05, 0.08, 0.2] {
+        run_seeds(Path::default(), |network| {
+            change_paths(network, |path| path.loss_probability = loss_probability);
+            let block = vec![1; 1 << 20];
+            assert!((0..12).all(|_| network.try_send(0, 1, &block, Priority::Stored)));
+            network.run_until(network.get_time() + Duration::from_secs(40));
+            assert_eq!(network.arrivals.len(), 12, "at a loss of {loss_probability}");
+        });
+    }
+}
