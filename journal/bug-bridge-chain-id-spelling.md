@@ -9,4 +9,4 @@ transfers that 0.3.0 signed that way.
 
 **Test.** "a transfer's signature covers the value of the chain id, not its spelling" in `clients/typescript/test/bridge.test.ts`.
 
-**Cost.** A forged transfer takes four signature checks. Any other payload takes none.
+**Cost.** A forged transfer takes four signature checks, [which must be cheap](bug-bridge-falls-behind-other-custodian.md). Any other payload takes none.

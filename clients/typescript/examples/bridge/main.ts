@@ -8,7 +8,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { normalizeHash } from "../../src/encoding.js";
 import { Client, type Genesis } from "../../src/index.js";
 import { BridgeState } from "./state.js";
-import { parseTransfer, signTransfer } from "./transfer.js";
+import { isValidCustodianKey, parseTransfer, signTransfer } from "./transfer.js";
 import { prepareUpgrade } from "./upgrade.js";
 
 const USAGE = `usage:
@@ -29,7 +29,7 @@ async function readText(path: string, maxBytes: number): Promise<string> {
 
 async function runBridge(client: Client, chainId: string, custodianKey: string, directory: string) {
   const publicKey = hexToBytes(custodianKey);
-  if (!ed25519.utils.isValidPublicKey(publicKey)) throw new Error("PUBLIC_KEY is not an Ed25519 public key");
+  if (!isValidCustodianKey(publicKey)) throw new Error("PUBLIC_KEY is not an Ed25519 public key");
   await prepareUpgrade(client, directory);
   const state = await BridgeState.open(directory, {
     chainId: normalizeHash("chain_id", chainId),

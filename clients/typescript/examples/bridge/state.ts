@@ -28,12 +28,19 @@ const CHUNK_BYTES = 1 << 20;
 const REPLAY_ADVICE =
   "delete checkpoint.json to read the chain again, and to pay every transfer that releases.jsonl lacks";
 
-/** Yields each line that has its newline, with it. */
+/**
+ * Yields each line with its newline, which it adds to a last line that ends in a brace: an editor may omit it. Any
+ * other last line without one is a torn write.
+ */
 function* readLines(descriptor: number): Generator<Buffer> {
   for (let position = 0, rest = Buffer.alloc(0); ;) {
     const chunk = Buffer.allocUnsafe(CHUNK_BYTES);
     const byteCount = fs.readSync(descriptor, chunk, 0, CHUNK_BYTES, position);
-    if (byteCount === 0) return;
+    if (byteCount === 0) {
+      if (rest.toString().trimEnd().endsWith("}") && !rest.includes(0))
+        yield Buffer.concat([rest, Buffer.from("\n")]);
+      return;
+    }
     position += byteCount;
     const bytes = Buffer.concat([rest, chunk.subarray(0, byteCount)]);
     let start = 0;
@@ -45,7 +52,7 @@ function* readLines(descriptor: number): Generator<Buffer> {
 
 function parseNonce(line: Buffer): number | undefined {
   try {
-    const { nonce } = JSON.parse(line.toString());
+    const { nonce } = JSON.parse(line.toString().trim());
     return Number.isSafeInteger(nonce) ? nonce : undefined;
   } catch {
     return undefined;
@@ -107,18 +114,17 @@ export class BridgeState {
   #recoverReleases(directory: string, syncedBytes: number | undefined): void {
     const [path, { size }] = [join(directory, "releases.jsonl"), fs.fstatSync(this.#releases)];
     let [lastLine, lineNumber]: [Buffer, number] = [Buffer.alloc(0), 1];
-    // A line without its newline is a torn write: that payout did not happen.
     for (const line of readLines(this.#releases)) {
       const nonce = parseNonce(line);
-      if (nonce === undefined) {
-        // So is a last line with zeros, which stand for a block that never reached the disk.
+      if (nonce !== undefined) this.#nonces.add(nonce);
+      else if (line.toString().trim() !== "") {
+        // A last line with zeros is a torn write: they stand for a block that never reached the disk.
         const isUnsynced = this.#releasesBytes >= (syncedBytes ?? Infinity);
         if (isUnsynced && this.#releasesBytes + line.length === size && line.includes(0)) break;
         throw new Error(
           `line ${lineNumber} of ${path} is damaged. Restore it, or remove it and ${REPLAY_ADVICE}`,
         );
       }
-      this.#nonces.add(nonce);
       this.#releasesBytes += line.length;
       lastLine = line;
       lineNumber++;
@@ -128,7 +134,12 @@ export class BridgeState {
         `${path} has ${this.#releasesBytes} bytes of payouts, but had ${syncedBytes}. Restore it, or ${REPLAY_ADVICE}`,
       );
     }
-    fs.ftruncateSync(this.#releases, this.#releasesBytes);
+    if (size > this.#releasesBytes) {
+      console.error(
+        `removing line ${lineNumber} of ${path}: it is incomplete, so that payout did not happen`,
+      );
+      fs.ftruncateSync(this.#releases, this.#releasesBytes);
+    }
     // The previous process may have died before its sync, or after a failed one. Linux then keeps the line in the
     // page cache as clean, and no sync stores it unless it is written again.
     this.#writeAndSync(lastLine, this.#releasesBytes - lastLine.length);

@@ -1,6 +1,7 @@
 // The bridge's payload. The chain does not authenticate payloads, so the custodian, which holds the deposits,
 // signs each transfer. The payload is `signature:64 | JSON`.
 
+import { createPublicKey, verify } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { normalizeHash } from "../../src/encoding.js";
 
@@ -32,7 +33,12 @@ export function signTransfer(transfer: Transfer, chainId: string, secretKey: Uin
   return Buffer.concat([ed25519.sign(message, secretKey), json]).toString("hex");
 }
 
-/** Returns undefined for any payload that is not a transfer signed by `custodianKey`. */
+/** Anyone can sign for a key of small order. */
+export function isValidCustodianKey(key: Uint8Array): boolean {
+  return ed25519.utils.isValidPublicKey(key, false) && !ed25519.Point.fromBytes(key).isSmallOrder();
+}
+
+/** Returns undefined for any payload that is not a transfer signed by `custodianKey`, which must be valid. */
 export function parseTransfer(
   payload: string,
   chainId: string,
@@ -46,8 +52,10 @@ export function parseTransfer(
   const spellings = new Set([lowercase, `0x${lowercase}`, uppercase, `0x${uppercase}`, chainId]);
   try {
     const { nonce, recipient, amount } = JSON.parse(json.toString());
-    const isSigned = (text: string) =>
-      ed25519.verify(signature, encodeMessage(text, json), custodianKey, { zip215: false });
+    // Anyone can submit transfers, so each check must be cheap. OpenSSL is much faster than JavaScript.
+    const x = Buffer.from(custodianKey).toString("base64url");
+    const key = createPublicKey({ key: { kty: "OKP", crv: "Ed25519", x }, format: "jwk" });
+    const isSigned = (text: string) => verify(null, encodeMessage(text, json), key, signature);
     return isValidTransfer({ nonce, recipient, amount }) && [...spellings].some(isSigned)
       ? { nonce, recipient, amount }
       : undefined;
