@@ -123,6 +123,10 @@ export interface FetchOptions {
   signal?: AbortSignal;
 }
 
+const BODY_HEADERS = { "content-type": "application/json" };
+/** A proxy that compresses a stream may hold back its events. Browsers ignore this header. */
+const STREAM_HEADERS = { "accept-encoding": "identity" };
+
 export class Endpoint {
   /** The base URL, without credentials or a trailing slash. */
   readonly url: string;
@@ -148,11 +152,16 @@ export class Endpoint {
     this.#lookup = new SharedLookup(url.hostname);
   }
 
-  async #sendRequest(path: string, signal: AbortSignal, body?: string): Promise<Response> {
+  async #sendRequest(
+    path: string,
+    signal: AbortSignal,
+    headers: Record<string, string>,
+    body?: string,
+  ): Promise<Response> {
     await this.#lookup.waitForName(signal);
     const response = await fetch(this.url + path, {
       method: body === undefined ? "GET" : "POST",
-      headers: body === undefined ? this.#headers : { ...this.#headers, "content-type": "application/json" },
+      headers: { ...this.#headers, ...headers },
       // With "error", a garbage collection disconnects `signal` from the request in Node.js 20 and 22.
       redirect: "manual",
       body,
@@ -176,7 +185,12 @@ export class Endpoint {
     progress.listeners.add(startTimeout);
     try {
       startTimeout();
-      const response = await this.#sendRequest(path, attempt.signal, body);
+      const response = await this.#sendRequest(
+        path,
+        attempt.signal,
+        body === undefined ? {} : BODY_HEADERS,
+        body,
+      );
       return await readText(response, attempt.signal, maxBytes, progress);
     } finally {
       progress.listeners.delete(startTimeout);
@@ -193,7 +207,7 @@ export class Endpoint {
     let [buffer, name, data] = ["", "", ""];
     try {
       attempt.startTimeout(this.#openTimeoutFactor * this.#timing.streamOpenTimeoutMs, "no response");
-      const response = await this.#sendRequest(path, attempt.signal).catch((error) => {
+      const response = await this.#sendRequest(path, attempt.signal, STREAM_HEADERS).catch((error) => {
         // A slow name server or handshake would outlast every attempt with the same timeout.
         if (error instanceof TimeoutError)
           this.#openTimeoutFactor = Math.min(2 * this.#openTimeoutFactor, MAX_OPEN_TIMEOUT_FACTOR);

@@ -311,6 +311,17 @@ test("opening a stream may outlast its first timeout", TEST_OPTIONS, async (cont
   await stream.return(undefined as never);
 });
 
+test("a proxy that compresses does not hold back a stream", TEST_OPTIONS, async (context) => {
+  const holdIfCompressed: RequestListener = (request, response) => {
+    if (request.headers["accept-encoding"]?.includes("gzip")) response.flushHeaders();
+    else serveText(formatEvent(valid.full))(request, response);
+  };
+  const { client } = await startEndpoints(context, [holdIfCompressed]);
+  const stream = client.follow({ signal: context.signal });
+  assert.deepEqual((await stream.next()).value.value, valid.full);
+  await stream.return(undefined as never);
+});
+
 /** As in Node.js, two lookups run at a time. A silent one keeps its thread until the test ends. Returns their callbacks. */
 function mockNameServers(context: TestContext): unknown[] {
   const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];

@@ -42,8 +42,9 @@ pub(crate) struct Subscriber {
 }
 
 pub(crate) fn build_stream_response(body: Body) -> Response {
-    let headers =
-        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache, no-store")];
+    // A proxy that compresses the stream may hold back its events.
+    let cache_control = "no-cache, no-store, no-transform";
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, cache_control)];
     (headers, [("x-accel-buffering", "no")], body).into_response()
 }
 

@@ -159,7 +159,7 @@ async fn only_answers_that_never_change_may_be_cached() {
         }
         assert_eq!(
             validator.open_stream(build_get(STREAM_PATH)).await.headers["cache-control"],
-            "no-cache, no-store"
+            "no-cache, no-store, no-transform"
         );
     }
 }
