@@ -1,11 +1,12 @@
-# A large transaction was refused beside many small ones (partly open)
+# A large transaction was refused beside many small ones
 
 **Found by** an independent test of the admission fixes, by a model. Beside 80 clients with transactions of 2 KB, four of five submissions of 64 KB got 429.
 
-**Cause.** The [first fix for light clients](bug-light-client-refused.md) required such a transaction to fit beside all clients but the heaviest, which it never does among many equal ones.
+**Cause.** The small ones kept the backlog just above the window, and the second bound was too close to that for a large one, whatever its lifetime.
 
-**Fix.** A client below its equal part is served if the transaction fits into 1.25 windows, or the backlog is below one. Any size below 1.25 windows let 2 of 88
-[large transactions expire](bug-accepted-large-expire.md) again.
+**Fix.** [The second bound](bug-light-client-refused.md) is the measured rate over half of the lifetime. Clients at their equal part cannot use that room, so it stays free.
+
+**Tried in vain.** Where a block holds one transaction, the rate of 6 blocks is too noisy: [large transactions expired](bug-accepted-large-expire.md) in 12 of 12
+seeds. The measurement therefore omits one transaction of the submitted size, and none expires.
 
 **Test.** `large_transaction_of_an_idle_client_is_served_beside_many_small_ones` in `crates/sim/tests/simulator/admission.rs`.
-It is an expected failure: one of its two seeds refuses 1 of 6, against 6 of 6 before. Real processes refused none.

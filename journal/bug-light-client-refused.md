@@ -1,14 +1,16 @@
-# A client that held nothing got 429 (partly open)
+# A client that held nothing got 429
 
 **Found by** an independent test of the HTTP API, by a model. Beside 60 heavy addresses, a client with one small transaction at a time was refused up to 70% of the time.
 
-**Cause.** A heavy client with nothing pending passed the test for an equal part whatever the size of its transaction. A few dozen kept the backlog at an undocumented second bound,
-which then refused everybody.
+**Cause.** A few dozen heavy clients kept the backlog at an undocumented second bound, a multiple of the window, which then refused everybody.
 
-**Fix.** A client that stays within an eighth of an equal part, with the new transaction, is exempt from the second bound. The first attempt exempted the whole part, which
-[let too much in](bug-successive-bursts-expire.md) and [starved large transactions](bug-large-transaction-starved.md).
+**Fix.** The second bound is what the blocks really take from this validator in half of the transaction's lifetime. Only clients below an equal part
+of the window use it. That measurement lags a burst, and a falling estimate can leave the backlog above both bounds. So light clients also have a reserve
+with its own account.
 
-**Cost.** The second bound is 1.25 windows, and not 1.5 beside the heaviest client, so clients are refused earlier.
+**Tried in vain.** Exempting a whole equal part from any bound [let too much in](bug-successive-bursts-expire.md). Exempting an eighth of one, with a
+bound of 1.25 windows, still refused a client with several small transactions pending, and [large ones](bug-large-transaction-starved.md).
 
-**Test.** `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`.
-It is an expected failure: one of its two seeds has 2 refusals, against 41 before. That client has several transactions pending. With one at a time, real processes refused none.
+**Cost.** One byte in each entry of the pool. Until blocks have measured a burst, a second client gets only its part of the reserve.
+
+**Test.** `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`, and the unit tests of `crates/protocol/src/data/admission.rs`.

@@ -14,8 +14,11 @@ use crate::{
 /// Under overload, an accepted transaction waits for about this many blocks, or for [`BACKLOG_US`] if that is longer.
 const BACKLOG_BLOCK_COUNT: u64 = 8;
 const BACKLOG_US: u64 = 4_000_000;
-/// The equal parts of k successive clients add up to ln(k) windows, so the exemption is for this fraction of one.
-const LIGHT_CLIENT_DIVISOR: usize = 8;
+/// The least lifetime for a wait of [`BACKLOG_US`]. The ratio is nearly 4, since the predicted limit may be twice the true
+/// one, and only half of a full block goes to the transactions that expire first.
+const BACKLOG_LIFETIME_US: u64 = 15_000_000;
+/// The reserve for light clients is this fraction of the window.
+const RESERVE_DIVISOR: usize = 8;
 
 /// The encoded bytes of the accepted transactions that are not final.
 pub struct Backlog {
@@ -23,22 +26,30 @@ pub struct Backlog {
     /// Those of the submitting client.
     pub client_bytes: usize,
     pub client_count: usize,
-    /// Those of the client that has the most.
-    pub heaviest_bytes: usize,
+    /// Those that were accepted as [`Room::Reserve`].
+    pub reserve_bytes: usize,
+}
+
+/// The part of the backlog that takes a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Regular,
+    /// It has its own account, so light clients are served even after the estimates have fallen below the backlog.
+    Reserve,
 }
 
 impl Backlog {
-    /// Beyond `window`, a client is served below its equal part of it, up to a second bound. Heavy clients can keep the
-    /// backlog at that bound, so one that stays far below its part is exempt.
-    pub fn has_room(&self, size: usize, window: usize) -> bool {
-        let equal_bytes = window / (self.client_count + usize::from(self.client_bytes == 0));
-        let is_within_bound = self.total_bytes < window
-            || self.total_bytes + size <= window * 5 / 4
-            || self.total_bytes == self.heaviest_bytes;
-        self.total_bytes == 0
-            || self.total_bytes + size <= window
-            || (self.client_bytes < equal_bytes && is_within_bound)
-            || self.client_bytes + size <= equal_bytes / LIGHT_CLIENT_DIVISOR
+    /// Invariant, for any number of clients: after an admission the backlog is a single transaction, or is within the
+    /// larger of `total_bytes` and `drained_bytes` of `window`, or its reserve is within its limit.
+    pub fn find_room(&self, size: usize, window: &Window) -> Option<Room> {
+        let client_count = self.client_count + usize::from(self.client_bytes == 0);
+        let is_below_equal_part = self.client_bytes * client_count < window.total_bytes;
+        let max_bytes = window.total_bytes.max(if is_below_equal_part { window.drained_bytes } else { 0 });
+        if self.total_bytes == 0 || self.total_bytes + size <= max_bytes {
+            return Some(Room::Regular);
+        }
+        let reserve_bytes = (self.reserve_bytes + size).max((self.client_bytes + size) * client_count);
+        (reserve_bytes <= window.total_bytes / RESERVE_DIVISOR).then_some(Room::Reserve)
     }
 }
 
@@ -92,18 +103,29 @@ pub struct Window {
     pub total_bytes: usize,
     /// The part that needs no claim to unused space.
     pub unclaimed_bytes: usize,
+    /// What the blocks take from this validator in half of the lifetime, at their measured rate.
+    pub drained_bytes: usize,
 }
 
-/// For a transaction that expires after `lifetime_us`, if a full block has `limit` bytes and the latest ones have up to
-/// `used_bytes`. Several claimants count on blocks of `shared_limit` bytes. No block ever exceeds `max_bytes`.
+/// For a transaction of `size` bytes that expires after `lifetime_us`, if a full block has `limit` bytes and the latest ones have up to
+/// `used_bytes`. Several claimants count on blocks of `shared_limit` bytes. Both are predictions from `measured_limit`.
+/// No block ever exceeds `max_bytes`.
 pub fn compute_window(
     usage: &Usage,
-    ([limit, shared_limit, max_bytes], used_bytes): ([usize; 3], usize),
-    lifetime_us: u64,
-    (config, claimant_count): (&Config, usize),
+    ([limit, shared_limit, measured_limit, max_bytes], used_bytes): ([usize; 4], usize),
+    (size, lifetime_us): (usize, u64),
+    (context, claimant_count): (&Context, usize),
 ) -> Window {
-    let period_us = usage.get_period_us();
-    let horizon_us = (lifetime_us * 2 / 3).min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
+    let (config, period_us) = (&context.config, usage.get_period_us());
+    // Without any backlog a transaction is pending for up to `inclusion_us`, so a shorter horizon would cost throughput.
+    let max_horizon_us = (lifetime_us * BACKLOG_US / BACKLOG_LIFETIME_US)
+        .max(context.timeouts.inclusion_us.min(lifetime_us * 2 / 3));
+    let horizon_us = max_horizon_us.min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
+    // At long intervals, a limit above the measured one counts only for the first blocks.
+    let predicted_us = context.timeouts.inclusion_us.max(BACKLOG_US).min(horizon_us);
+    let [limit, shared_limit] = [limit, shared_limit].map(|limit| {
+        ((limit as u64 * predicted_us.max(1) / horizon_us.max(1)) as usize).max(measured_limit.min(limit))
+    });
     let scale_to_horizon =
         |block_bytes: usize| (block_bytes as u64 * horizon_us.max(period_us) / period_us) as usize;
     // The validators' estimates of `limit` differ.
@@ -117,6 +139,7 @@ pub fn compute_window(
     Window {
         total_bytes: scale_to_horizon(own_bytes).max(scale_to_horizon(claimed_bytes).min(max_claimed_bytes)),
         unclaimed_bytes: scale_to_horizon(own_bytes),
+        drained_bytes: usage.predict_local_bytes(lifetime_us / 2, size),
     }
 }
 
@@ -131,4 +154,33 @@ pub fn compute_quota(usage: &Usage, limit: usize, claimant_count: usize, config:
     let rival_count = (forwarder_count * claimant_count / config.validator_count).max(1);
     let unused_bytes = limit.saturating_sub(used_bytes * 3 / 2);
     (own_bytes + unused_bytes / rival_count).max(limit / forwarder_count).max(1) * 5 / 4
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WINDOW: Window = Window { total_bytes: 80_000, unclaimed_bytes: 0, drained_bytes: 200_000 };
+
+    #[test]
+    fn no_number_of_clients_exceeds_the_drained_bytes_and_the_reserve() {
+        let mut backlog = Backlog { total_bytes: 0, client_bytes: 0, client_count: 0, reserve_bytes: 0 };
+        for _ in 0..100_000 {
+            while let Some(room) = backlog.find_room(10, &WINDOW) {
+                backlog.client_count += usize::from(backlog.client_bytes == 0);
+                backlog.client_bytes += 10;
+                backlog.total_bytes += 10;
+                backlog.reserve_bytes += if room == Room::Reserve { 10 } else { 0 };
+            }
+            backlog.client_bytes = 0;
+        }
+        assert_eq!((backlog.total_bytes, backlog.reserve_bytes), (210_000, 10_000));
+    }
+
+    #[test]
+    fn light_client_is_served_after_the_estimates_have_fallen() {
+        let backlog =
+            Backlog { total_bytes: 900_000, client_bytes: 500, client_count: 10, reserve_bytes: 500 };
+        assert_eq!([500, 501].map(|size| backlog.find_room(size, &WINDOW)), [Some(Room::Reserve), None]);
+    }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use tiercert_types::{Block, ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
-use super::admission::Backlog;
+use super::admission::{Backlog, Room};
 use crate::{budget::get_transaction_cost_us, chain::Chain, overlay::backoff::Backoff};
 
 /// The memory of an entry beyond its payload.
@@ -62,6 +62,7 @@ pub struct Entry {
     pub forwarder: Option<ValidatorIndex>,
     pub offer: Option<Offer>,
     pub backoff: Backoff,
+    pub room: Room,
 }
 
 impl Entry {
@@ -71,13 +72,17 @@ impl Entry {
         (sender, flow): (ValidatorIndex, u64),
         received_at_us: u64,
     ) -> Self {
-        let backoff = Backoff::default();
-        Self { id, transaction, received_at_us, sender, flow, forwarder: None, offer: None, backoff }
+        let (backoff, room) = (Backoff::default(), Room::Regular);
+        Self { id, transaction, received_at_us, sender, flow, forwarder: None, offer: None, backoff, room }
     }
 
     /// Tells the next validator which transactions share a sender and a flow, without naming the client.
     pub fn get_flow_label(&self) -> u16 {
         ((self.flow ^ u64::from(self.sender.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
+    }
+
+    fn get_reserve_bytes(&self) -> usize {
+        if self.room == Room::Reserve { self.transaction.get_encoded_size() } else { 0 }
     }
 
     fn get_size(&self) -> usize {
@@ -180,8 +185,8 @@ pub struct Pool {
     /// The encoded bytes of the local entries, by client and in all.
     client_bytes: BTreeMap<u64, usize>,
     local_bytes: usize,
-    /// The client with the most bytes, among those that submitted since it became that.
-    heaviest_client: u64,
+    /// Those in [`Room::Reserve`].
+    reserve_bytes: usize,
     next_entry_id: EntryId,
     total_bytes: usize,
     /// By peer, the price of its transactions that were already held, or that left without becoming final.
@@ -196,7 +201,7 @@ impl Pool {
             accounts,
             client_bytes,
             local_bytes,
-            heaviest_client,
+            reserve_bytes,
             next_entry_id,
             total_bytes,
         ) = Default::default();
@@ -208,7 +213,7 @@ impl Pool {
             accounts,
             client_bytes,
             local_bytes,
-            heaviest_client,
+            reserve_bytes,
             next_entry_id,
             total_bytes,
             waste_us: BTreeMap::new(),
@@ -240,12 +245,11 @@ impl Pool {
     }
 
     pub fn get_backlog(&self, client: ClientId) -> Backlog {
-        let get_bytes = |flow| self.client_bytes.get(&flow).copied().unwrap_or(0);
         Backlog {
             total_bytes: self.local_bytes,
-            client_bytes: get_bytes(client.0),
+            client_bytes: self.client_bytes.get(&client.0).copied().unwrap_or(0),
             client_count: self.client_bytes.len(),
-            heaviest_bytes: get_bytes(self.heaviest_client),
+            reserve_bytes: self.reserve_bytes,
         }
     }
 
@@ -290,9 +294,7 @@ impl Pool {
         if entry.sender == self.own_index {
             self.local_bytes += entry.transaction.get_encoded_size();
             *self.client_bytes.entry(entry.flow).or_default() += entry.transaction.get_encoded_size();
-            if self.client_bytes.get(&entry.flow) > self.client_bytes.get(&self.heaviest_client) {
-                self.heaviest_client = entry.flow;
-            }
+            self.reserve_bytes += entry.get_reserve_bytes();
         }
         self.entry_ids.insert(entry.id, entry_id);
         self.entries.entry(entry_id).insert_entry(entry).into_mut()
@@ -309,6 +311,7 @@ impl Pool {
         self.total_bytes -= entry.get_size();
         if entry.sender == self.own_index {
             self.local_bytes -= entry.transaction.get_encoded_size();
+            self.reserve_bytes -= entry.get_reserve_bytes();
             let client_bytes = self.client_bytes.get_mut(&entry.flow)?;
             *client_bytes -= entry.transaction.get_encoded_size();
             if *client_bytes == 0 {

@@ -40,7 +40,7 @@ pub struct Transactions {
     config: Arc<Config>,
     pool: Pool,
     pub arrivals: Arrivals,
-    capacity: Capacity,
+    pub capacity: Capacity,
     pub region_limits: RegionLimits,
     pub claims: Claims,
     /// The monotonic time until which the last refusal shows an overload.
@@ -108,8 +108,13 @@ impl Transactions {
         }
         let load_bytes =
             self.usage.get_peak_load_bytes((self.arrivals.latest_slot, self.arrivals.latest_body_bytes));
-        let claimants = (&*self.config, self.claims.estimate_claimant_count(context));
-        compute_window(&self.usage, ([limit, shared_limit, max_bytes], load_bytes), lifetime_us, claimants)
+        let claimants = (context, self.claims.estimate_claimant_count(context));
+        compute_window(
+            &self.usage,
+            ([limit, shared_limit, self.capacity.get_limit().max(delivered_bytes), max_bytes], load_bytes),
+            (size, lifetime_us),
+            claimants,
+        )
     }
 
     /// Accepts a client's transaction, at a validator that is ready.
@@ -132,18 +137,16 @@ impl Transactions {
         let is_heavy = backlog.client_bytes * backlog.client_count >= backlog.total_bytes;
         let max_bytes = (POOL_BLOCK_COUNT - usize::from(is_heavy)) * config.parameters.max_block_bytes;
         let window = self.compute_window(size, lifetime_us, context);
-        if self.pool.get_bytes(config.index) >= max_bytes
-            || chain.get_windows().is_backlog_full()
-            || !backlog.has_room(size, window.total_bytes)
-        {
+        let is_open = self.pool.get_bytes(config.index) < max_bytes && !chain.get_windows().is_backlog_full();
+        let Some(room) = backlog.find_room(size, &window).filter(|_| is_open) else {
             self.overloaded_until_us = context.get_deadline_us(2 * context.timeouts.inclusion_us);
             return Err(Refusal::Overloaded);
-        }
+        };
         if backlog.total_bytes > window.unclaimed_bytes {
             self.claims.make_own_claim(context);
         }
         let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
-        let entry = Entry::new(id, transaction, (config.index, client.0), clock_us);
+        let entry = Entry { room, ..Entry::new(id, transaction, (config.index, client.0), clock_us) };
         self.forwarding.add(self.pool.insert(entry), context);
         Ok(())
     }

@@ -85,8 +85,15 @@ impl Usage {
 
     /// The bytes that this validator's clients can expect in a block of `limit` bytes.
     pub fn scale_local_part(&self, limit: usize) -> usize {
-        let local_bytes: usize = self.blocks.iter().map(|block| block.local_bytes).sum();
-        limit * local_bytes / self.sum_body_bytes().max(IDLE_BYTES)
+        limit * self.sum_local_bytes() / self.sum_body_bytes().max(IDLE_BYTES)
+    }
+
+    /// The bytes of this validator's clients that blocks take within `duration_us`, at the rate of the latest ones.
+    /// Blocks hold whole transactions, so one of `size` bytes is within the error of that measurement.
+    pub fn predict_local_bytes(&self, duration_us: u64, size: usize) -> usize {
+        let (Some(latest), Some(oldest)) = (self.blocks.front(), self.blocks.back()) else { return 0 };
+        let elapsed_us = (latest.slot - oldest.slot) * self.timeouts.block_interval_us + self.get_period_us();
+        (self.sum_local_bytes().saturating_sub(size) as u64 * duration_us / elapsed_us) as usize
     }
 
     /// The part of such a block about which the latest ones say nothing.
@@ -98,6 +105,10 @@ impl Usage {
     pub fn get_saturated_bytes(&self, max_bytes: usize) -> Option<usize> {
         Some(self.sum_body_bytes() / BLOCK_COUNT)
             .filter(|&mean_bytes| mean_bytes >= self.latest_limit.min(max_bytes) / 4 * 3)
+    }
+
+    fn sum_local_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.local_bytes).sum()
     }
 
     fn sum_body_bytes(&self) -> usize {

@@ -1,9 +1,12 @@
 //! A load that fits is not refused, and one that does not fit costs no finality on any network.
 
 use rand::RngExt;
-use tiercert_sim::{Config, MILLISECOND};
+use tiercert_sim::{Config, MILLISECOND, Violation};
 
-use crate::{load::*, trials::run_trials};
+use crate::{
+    load::*,
+    trials::{Trial, run_trials},
+};
 
 const FOUR_REGION_DELAYS_MS: [[u64; 4]; 4] =
     [[0, 45, 80, 100], [45, 0, 110, 58], [80, 110, 0, 165], [100, 58, 165, 0]];
@@ -220,7 +223,6 @@ fn largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn light_client_is_served_beside_many_heavy_ones() {
     run_trials(get_seed_count() / 2, |trial| {
         let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(40))? };
@@ -254,13 +256,11 @@ fn bursts_of_successive_clients_do_not_expire() {
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn bursts_of_successive_clients_do_not_expire_on_slow_links() {
     check_successive_bursts(20);
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn large_transaction_of_an_idle_client_is_served_beside_many_small_ones() {
     run_trials(get_seed_count() / 2, |trial| {
         let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(10))? };
@@ -279,4 +279,38 @@ fn large_transaction_of_an_idle_client_is_served_beside_many_small_ones() {
         run.trial.record_figure("refused large transactions", refused_count, 0);
         Ok(())
     });
+}
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn first_burst_does_not_expire_at_5_mbit_s() {
+    check_successive_bursts(5);
+}
+
+/// Overloads the first `entry_count` validators at 20 Mbit/s, and returns the outcome.
+fn run_long_interval_overload(
+    trial: &mut Trial,
+    entry_count: usize,
+    lifetime_ms: u64,
+) -> Result<Outcome, Violation> {
+    let config = Config { block_interval_ms: 5000, ..Config::new(4) };
+    let mut run = Run { max_latency_ms: lifetime_ms + 2000, ..Run::start(trial, config, Some(20))? };
+    run.apply_load(&[Sender { lifetime_ms, ..Sender::new(0..entry_count, 2_500_000, 4000..=4000) }], 40)?;
+    run.simulation.run_for(lifetime_ms * MILLISECOND)?;
+    Ok(run.finish()?.remove(0))
+}
+
+#[test]
+fn overload_with_blocks_every_5_s_lets_no_accepted_transaction_expire() {
+    for entry_count in [1, 4] {
+        run_trials(get_seed_count(), |trial| {
+            run_long_interval_overload(trial, entry_count, 60_000).map(drop)
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn overload_lets_no_transaction_with_a_lifetime_of_three_blocks_expire() {
+    run_trials(get_seed_count() / 2, |trial| run_long_interval_overload(trial, 1, LIFETIME_MS).map(drop));
 }
