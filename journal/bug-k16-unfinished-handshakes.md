@@ -9,9 +9,11 @@ ClientHello needs no key. So one host could fill the kernel's backlog, and a val
 largest host of the genesis has validators. An IPv6 /64 is one source. A fixed limit for each address was rejected: hundreds of validators may share a host,
 and must wait in the backlog instead of displacing each other.
 
-**Tests.** `unfinished_handshakes_of_one_source_lock_nobody_out` in `crates/network/tests/transport/limits.rs`.
+That left many addresses together. So next the oldest handshake gives way whose source is not known as a validator's: from the genesis, a name lookup or its latest connection.
 
-**Open.** Many addresses together still cause the delay, as `unfinished_handshakes_of_many_sources_lock_nobody_out` shows, which is expected
-to fail. So does one address if a host has 256 validators or more. Telling those dials from a validator's takes a credential in the ClientHello.
+**Tests.** The three `unfinished_handshakes_*` in `crates/network/tests/transport/limits.rs`.
 
-**Cost.** Validators that have their own addresses, but dial from one translated address, are redialled instead of queued if over 512 dial at once.
+**Limit.** Faulty validators can still hold handshakes from their own addresses, which fills the limit of 512 if they have 256 addresses, or fewer where hosts are shared. Only a credential in the ClientHello would tell those
+from correct ones. A flood also displaces a dial from an unknown address if 512 connections arrive within its round trip.
+
+**Cost.** Validators that dial from translated addresses are redialled instead of queued if over 512 dial at once for the first time.

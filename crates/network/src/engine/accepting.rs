@@ -3,10 +3,10 @@
 //! Their number is capped. At the cap, a connection that has not sent a ClientHello is closed first. One that
 //! has is closed only after a grace period, and until then new connections wait in the kernel's backlog.
 //! A source with more handshakes than the validators of one host can have gets no grace period, so it cannot
-//! keep others in that backlog.
+//! keep others in that backlog. Nor does a source that is not known to be a validator's.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     io::{self, ErrorKind},
     net::{IpAddr, Ipv6Addr},
     time::{Duration, Instant},
@@ -39,8 +39,11 @@ fn get_source(address: IpAddr) -> IpAddr {
 impl Engine {
     pub(super) fn accept_connection(&mut self) {
         let is_at_limit = self.unauthenticated.len() >= self.limits.connection_count;
-        let evicted =
-            is_at_limit.then(|| self.find_stalled_handshake().or_else(|| self.find_excess_handshake()));
+        let evicted = is_at_limit.then(|| {
+            self.find_stalled_handshake()
+                .or_else(|| self.find_excess_handshake())
+                .or_else(|| self.find_foreign_handshake())
+        });
         if evicted == Some(None) {
             return self.pause_accepting();
         }
@@ -80,6 +83,15 @@ impl Engine {
         }
         let (count, oldest_id) = sources.into_values().max()?;
         (count > self.source_handshake_limit).then_some(oldest_id)
+    }
+
+    /// Returns the oldest handshake from a source at which no validator is known.
+    fn find_foreign_handshake(&self) -> Option<SocketId> {
+        let addresses = self.peers.iter().flat_map(|peer| peer.addresses.iter().chain(&peer.last_address));
+        let sources: HashSet<_> = addresses.map(|address| get_source(address.ip().to_canonical())).collect();
+        let is_foreign =
+            |&id: &SocketId| !sources.contains(&get_source(self.connections[id].remote_address.ip()));
+        self.unauthenticated.iter().copied().find(is_foreign)
     }
 
     pub(super) fn find_stalled_handshake(&self) -> Option<SocketId> {

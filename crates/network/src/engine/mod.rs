@@ -124,6 +124,8 @@ struct Peer {
     /// Dialled connections that are not yet authenticated.
     attempts: Vec<SocketId>,
     addresses: Vec<SocketAddr>,
+    /// That of its latest authenticated connection, or before any the IP address in the genesis.
+    last_address: Option<SocketAddr>,
     next_dial_at: Option<Instant>,
     last_dial_at: Option<Instant>,
     backoff: Duration,
@@ -241,10 +243,11 @@ impl Engine {
         let waker = Waker::from(Arc::new(PollWaker(mio::Waker::new(poll.registry(), Token(WAKER))?)));
 
         let region = &genesis.validators[index].region;
-        let peers = genesis
-            .validators
-            .iter()
-            .map(|validator| Peer { is_cross_region: validator.region != *region, ..Peer::default() });
+        let peers = genesis.validators.iter().map(|validator| Peer {
+            is_cross_region: validator.region != *region,
+            last_address: validator.address.parse().ok(),
+            ..Peer::default()
+        });
         let parameters = list_parameters(&genesis).map(|(_, value)| value);
         let instance_id = rand::random();
         let mut engine = Self {

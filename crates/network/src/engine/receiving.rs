@@ -59,6 +59,7 @@ impl Engine {
         self.unauthenticated.retain(|&other| other != id);
         let state = &mut self.peers[peer];
         state.attempts.retain(|&other| other != id);
+        state.last_address = Some(self.connections[id].remote_address);
         for &older in &state.connections {
             // If the peer has restarted or timed out, this write draws the reset that removes the connection.
             self.connections[older].announced_keep_open = None;

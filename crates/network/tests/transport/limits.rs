@@ -193,13 +193,13 @@ async fn capture_client_hello(cluster: &mut Cluster) -> Vec<u8> {
 }
 
 /// A peer dials behind 250 handshakes that never finish. With a grace period of 2 s for each 16, those take 30 s.
-async fn assert_delivery_behind_unfinished_handshakes(source_count: u8) {
+async fn assert_delivery_behind_unfinished_handshakes(get_source: fn(u8) -> [u8; 4]) {
     let mut cluster = start_with_low_limit(3);
     cluster.nodes.pop();
     let hello = capture_client_hello(&mut cluster).await;
     let start_handshake = |index: u8| {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from(([127, 0, 1, 1 + index % source_count], 0)).into()).unwrap();
+        socket.bind(&SocketAddr::from((get_source(index), 0)).into()).unwrap();
         socket.connect(&cluster.get_address(0).into()).unwrap();
         assert_eq!(socket.send(&hello).unwrap(), hello.len());
         socket
@@ -215,18 +215,21 @@ async fn assert_delivery_behind_unfinished_handshakes(source_count: u8) {
 #[tokio::test]
 async fn unfinished_handshakes_of_one_source_lock_nobody_out() {
     if enter_own_process() {
-        assert_delivery_behind_unfinished_handshakes(1).await;
+        assert_delivery_behind_unfinished_handshakes(|_| [127, 0, 1, 1]).await;
     }
 }
 
-/// A known issue: `journal/bug-k16-unfinished-handshakes.md`.
 #[tokio::test]
-#[should_panic(expected = "the dial timed out behind unfinished handshakes")]
 async fn unfinished_handshakes_of_many_sources_lock_nobody_out() {
-    match run_in_own_process() {
-        None => assert_delivery_behind_unfinished_handshakes(250).await,
-        // The output holds the message of the panic in that process.
-        Some(stdout) => assert!(!stdout.contains("1 passed"), "{stdout}"),
+    if enter_own_process() {
+        assert_delivery_behind_unfinished_handshakes(|index| [127, 0, 1, 1 + index]).await;
+    }
+}
+
+#[tokio::test]
+async fn unfinished_handshakes_from_the_address_of_a_validator_lock_nobody_out() {
+    if enter_own_process() {
+        assert_delivery_behind_unfinished_handshakes(|_| [127, 0, 0, 1]).await;
     }
 }
 
