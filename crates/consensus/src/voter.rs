@@ -194,7 +194,9 @@ impl Voter {
         let Some(block_hash) = tree.get_final_hash(height) else { return Vec::new() };
         let id = BlockId { height, block_hash };
         let mut actions = vec![Action::SignShare(SharePermit(id))];
-        let Some(block) = tree.get_block(&block_hash) else { return actions };
+        // The current log may still be put back, and a certificate with this vote would then show it to be old.
+        let may_be_replaced = self.recovery.get_phase() == Phase::Querying && !self.recovery.can_resume();
+        let Some(block) = tree.get_block(&block_hash).filter(|_| !may_be_replaced) else { return actions };
         let vote = Vote { view: block.header.get_view(), kind: VoteKind::Commit(block_hash) };
         let statement = id.to_statement();
         if !self.votes.contains(&vote) {
@@ -210,9 +212,10 @@ impl Voter {
             .then(|| self.persist(Vec::new(), Unsynced::Vote(Statement::Store { height })))
     }
 
-    /// Until the peers have answered, a store vote for a new height would hide an earlier one that the log lacks.
+    /// Until the peers have answered, a store vote for a new height would hide an earlier one that the log lacks. If
+    /// the log is lost, it would be missing from the current one, which its operator may still put back.
     pub fn can_store(&self) -> bool {
-        self.recovery.get_phase() != Phase::Querying || self.recovery.is_log_lost()
+        self.recovery.get_phase() != Phase::Querying
     }
 
     /// Whether rules 2 to 4 apply in `view`. Votes up to the root's view are pruned, so none is cast there.

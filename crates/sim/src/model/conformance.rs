@@ -323,7 +323,8 @@ impl Step<'_> {
         self.process.get_phase() == Some(self.replica.phase)
     }
 
-    /// Whether rule 5 yields a logged commit vote for `block` and its ancestors, and for no other block.
+    /// Whether rule 5 yields a logged commit vote for `block` and its ancestors, and for no other block. A log that
+    /// is lost or a copy yields none until its peers have answered.
     fn finalize_block(&mut self, block: Chain) -> bool {
         self.process.insert_proofs(self.history, MAX_VIEW);
         self.process.tree.insert_certificate(certify_statement(get_statement(Vote::Commit(block))));
@@ -334,7 +335,9 @@ impl Step<'_> {
             .map(|(statement, _)| statement)
             .skip_while(|statement| *statement == get_statement(Vote::Commit(block)))
             .collect();
-        let expected = block.iter_ancestry().skip(1).map(|ancestor| get_statement(Vote::Commit(ancestor)));
+        let is_silent = self.replica.phase == Phase::Querying && self.replica.log.is_lost;
+        let ancestors = block.iter_ancestry().skip(1).filter(|_| !is_silent);
+        let expected = ancestors.map(|ancestor| get_statement(Vote::Commit(ancestor)));
         let logged_votes = self.process.list_logged_votes();
         statements.iter().all(|statement| logged_votes.contains(statement))
             && statements.into_iter().eq(expected)

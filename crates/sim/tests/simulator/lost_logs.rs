@@ -1,7 +1,7 @@
 //! What a validator sends once its log is lost, and what too many lost logs cost.
 
 use tiercert_protocol::{Message, RecoveryResponse};
-use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND};
+use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Traffic};
 use tiercert_types::{Bitmap, Certificate, Hash, Level, Statement, View, VoteLogState};
 
 use crate::support::*;
@@ -52,6 +52,41 @@ fn check_revocation(regions: Vec<usize>) -> TestResult {
     messages.take();
     simulation.run_for(30 * SECOND)?;
     assert!(!messages.take().iter().any(is_skip), "a lost log repeats its skip vote");
+    Ok(())
+}
+
+/// Validators 1 and 2 lack the last full certificate when all stop. They then start without their disks, as
+/// if those were not mounted. A vote of theirs would be missing from the logs on those disks.
+#[test]
+fn start_without_the_disk_during_a_halt_does_not_outdate_its_log() -> TestResult {
+    let (mut simulation, all) = (start_cluster(Config::new(4))?, [0, 1, 2, 3]);
+    drop_traffic(
+        &mut simulation,
+        &all,
+        &[1, 2],
+        &[Traffic::FullCertificates, Traffic::Blocks, Traffic::Merging],
+    );
+    drop_traffic(&mut simulation, &all, &all, &[Traffic::StoreVotes]);
+    simulation.wait_until("validator 0 stores more", 30 * SECOND, |simulation| {
+        [1, 2].iter().all(|&process| simulation.get_stored_height(process) < simulation.get_stored_height(0))
+    })?;
+    all.into_iter().for_each(|process| simulation.crash(process));
+    simulation.network.drop_rules.clear();
+    for process in [1, 2] {
+        simulation.back_up_disk(process);
+        simulation.replace_disk(process, DiskFault::Empty);
+    }
+    let votes = record_messages(&mut simulation, |sender, message| match message {
+        Message::Vote { statement, .. } if sender != 0 => Some(*statement),
+        _ => None,
+    });
+    (0..3).for_each(|process| simulation.start(process));
+    simulation.run_for(20 * SECOND)?;
+    let statements = votes.take();
+    [1, 2].into_iter().for_each(|process| simulation.replace_disk(process, DiskFault::Old));
+    restart_processes(&mut simulation, &all);
+    simulation.wait_for_new_block(&all, Level::Saved, 60 * SECOND)?;
+    assert_eq!(statements, []);
     Ok(())
 }
 
