@@ -61,12 +61,19 @@ fn replace_index_file(
     open_index_file(directory)
 }
 
-fn index_sealed_segments(directory: &Directory, identity: Identity, index_file: &NamedFile) -> Result<()> {
+/// Removes each height that it finds from `unindexed`.
+fn index_sealed_segments(
+    directory: &Directory,
+    identity: Identity,
+    index_file: &NamedFile,
+    unindexed: &mut RangeSet<u64>,
+) -> Result<()> {
     for number in directory.list_sealed_segments()? {
         let Some((file, header)) = find_sealed_segment(&directory.path, number, identity)? else { continue };
         for (entry, extent) in scan_segment(&file, &header)?.entries {
             if let Entry::Final { height, .. } = entry {
                 write_extent(index_file, height, extent)?;
+                unindexed.remove(height.0..height.0 + 1);
             }
         }
     }
@@ -87,8 +94,14 @@ fn copy_readable_pages(source: &NamedFile, target: &NamedFile) -> Result<()> {
 }
 
 impl HeightIndex {
-    /// Opens the index, after rebuilding it if it does not reach `indexed_height` or its end is corrupt.
-    pub fn open(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Self> {
+    /// Opens the index, after rebuilding it if it does not reach `indexed_height` or its end is corrupt. Also returns the
+    /// heights that such a rebuild found in no segment.
+    pub fn open(
+        directory: &Directory,
+        identity: Identity,
+        indexed_height: Height,
+    ) -> Result<(Self, RangeSet<u64>)> {
+        let mut unindexed = RangeSet::new();
         let length = indexed_height.0 * ENTRY_BYTES;
         let checked_length = length.min(CHECKED_BYTES);
         let file = match tolerate_corruption(open_index_file(directory))? {
@@ -107,12 +120,13 @@ impl HeightIndex {
                     "{} is missing, truncated or corrupt: rebuilding it from the log",
                     path.display()
                 );
+                unindexed.extend((length > 0).then_some(1..indexed_height.0 + 1));
                 replace_index_file(directory, length, |file| {
-                    index_sealed_segments(directory, identity, file)
+                    index_sealed_segments(directory, identity, file, &mut unindexed)
                 })?
             }
         };
-        Ok(Self { file: Mutex::new(Arc::new(file)), has_read_error: AtomicBool::new(false) })
+        Ok((Self { file: Mutex::new(Arc::new(file)), has_read_error: AtomicBool::new(false) }, unindexed))
     }
 
     pub fn read_extent(&self, height: Height) -> Result<Extent> {

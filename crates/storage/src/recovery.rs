@@ -17,6 +17,7 @@ use crate::{
     origin::Origin,
     reader::{Reader, Shared},
     scan::{Scan, scan_segment},
+    scrub::record_suspects,
     sealed::{Segment, find_newest_segment, find_segment, sync_sealed_segments},
     writer::{Limits, Writer},
 };
@@ -61,7 +62,8 @@ fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, C
 }
 
 fn create_reader(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Reader> {
-    let index = HeightIndex::open(directory, identity, indexed_height)?;
+    let (index, unindexed) = HeightIndex::open(directory, identity, indexed_height)?;
+    record_suspects(&directory.path, unindexed)?;
     if indexed_height > Height::ZERO {
         index.sync()?;
     }

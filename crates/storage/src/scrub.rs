@@ -1,6 +1,6 @@
 //! Reads the whole log in steps, so that damage is found while peers can still repair it.
 
-use std::{fs, ops::Range, time::Duration};
+use std::{fs, ops::Range, path::Path, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
@@ -63,10 +63,30 @@ fn compute_step_bytes(history_bytes: u64) -> u64 {
     history_bytes.div_ceil(PASS_STEPS).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES)
 }
 
-fn read_progress(reader: &Reader) -> Option<Progress> {
-    let bytes = fs::read(reader.0.directory.join(PROGRESS_NAME)).ok()?;
+fn read_progress(directory: &Path) -> Option<Progress> {
+    let bytes = fs::read(directory.join(PROGRESS_NAME)).ok()?;
     let (checksum, content) = bytes.split_first_chunk()?;
     (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| borsh::from_slice(content).ok())?
+}
+
+fn write_progress(directory: &Path, progress: &Progress) -> Result<()> {
+    let content = borsh::to_vec(progress).expect("a Vec accepts any write");
+    let bytes = [&crc32fast::hash(&content).to_le_bytes()[..], &content].concat();
+    // A rename or a truncation to zero would make ext4 flush the file.
+    let path = directory.join(PROGRESS_NAME);
+    let file = NamedFile::open(path, fs::File::options().write(true).create(true))?;
+    file.write_at(0, &bytes)?;
+    file.set_length(bytes.len() as u64)
+}
+
+/// Has the next [`Scrubber::start`] in `directory` read `heights` first, also in another process.
+pub fn record_suspects(directory: &Path, heights: RangeSet<u64>) -> Result<()> {
+    if heights.is_empty() {
+        return Ok(());
+    }
+    let mut progress = read_progress(directory).unwrap_or_default();
+    progress.suspects.extend(heights);
+    write_progress(directory, &progress)
 }
 
 fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
@@ -89,7 +109,7 @@ impl Scrubber {
     /// Resumes the scrub. It first reads the heights of missing segments, and those that were damaged before the
     /// restart, so that the damage is known before any store vote.
     pub fn start(reader: Reader) -> Result<Self> {
-        let stored_progress = read_progress(&reader).unwrap_or_default();
+        let stored_progress = read_progress(&reader.0.directory).unwrap_or_default();
         restore_damage(&reader, collect_ranges(&stored_progress.damaged));
         let active = reader.0.catalog.lock().synced.map(|(header, _)| header);
         let missing =
@@ -179,13 +199,7 @@ impl Scrubber {
         let next_height = self.pass.as_ref().map_or(Height::ZERO, |pass| pass.next_height);
         let progress = Progress { next_height, damaged, suspects, missing: self.missing.clone() };
         if progress != self.stored_progress {
-            let content = borsh::to_vec(&progress).expect("a Vec accepts any write");
-            let bytes = [&crc32fast::hash(&content).to_le_bytes()[..], &content].concat();
-            // A rename or a truncation to zero would make ext4 flush the file.
-            let path = self.reader.0.directory.join(PROGRESS_NAME);
-            let file = NamedFile::open(path, fs::File::options().write(true).create(true))?;
-            file.write_at(0, &bytes)?;
-            file.set_length(bytes.len() as u64)?;
+            write_progress(&self.reader.0.directory, &progress)?;
             self.stored_progress = progress;
         }
         Ok(())

@@ -101,6 +101,17 @@ fn missing_or_empty_segment_is_known_at_the_start() {
     assert_eq!(run_steps(&log, 0), [1, 2, 7, 8].map(Height));
 }
 
+/// The first segment of the backup ends at a lower height. A command opens the log before the validator does.
+#[test]
+fn gap_behind_a_segment_that_a_backup_has_replaced_is_known_at_the_start() {
+    let [backup, log] = [1, 2].map(|factor| TestLog::create_with_heights(factor * SMALL_SEGMENT_FRAMES, 11));
+    log.write_file(&get_sealed_name(1), &backup.read_file(&get_sealed_name(1)));
+    log.remove_file(INDEX);
+    let expected = find_damaged_heights(&log.open().1);
+    assert!(!expected.is_empty());
+    assert_eq!(run_steps(&log, 0), expected);
+}
+
 /// Returns a log with two final blocks and one that has votes, all in the active segment.
 fn open_running_log() -> (TestLog, Writer, Scrubber) {
     let log = TestLog::create_with_heights(usize::MAX, 2);
