@@ -4,7 +4,7 @@ use rand::{RngExt, seq::SliceRandom};
 use tiercert_types::{Height, Level, Parameters};
 
 use super::{Campaign, pick};
-use crate::{DiskFault, MILLISECOND, ProcessId, SECOND, Traffic, Violation};
+use crate::{DiskFault, MILLISECOND, ProcessId, SECOND, Tactics, Traffic, Violation};
 
 const COMMIT_TRAFFIC: [Traffic; 2] = [Traffic::CommitVotes, Traffic::Shares];
 const VIEW_VOTE_TRAFFIC: [Traffic; 2] = [Traffic::PrepareVotes, Traffic::SkipVotes];
@@ -52,6 +52,21 @@ impl Campaign {
             Episode::SlowClockAndLinks => self.run_slow_clock_and_links(),
             Episode::SmallerBlocks => self.run_smaller_blocks(),
         }
+    }
+
+    /// Restores disks that their validators know to be copies, alone or among other faults, and then requires progress.
+    pub(super) fn restore_copies(&mut self) -> Result<(), Violation> {
+        self.start_all(Tactics::default())?;
+        self.configure_processes();
+        self.restore_fault = DiskFault::Copy;
+        for _ in 0..self.rng.random_range(1..=3) {
+            self.run_disk_fault()?;
+            if self.rng.random_bool(0.3) {
+                self.inject_faults()?;
+            }
+        }
+        self.end_faults()?;
+        self.require_progress()
     }
 
     fn run_for_up_to(&mut self, max_duration_us: u64) -> Result<(), Violation> {
@@ -151,7 +166,7 @@ impl Campaign {
         if !self.is_within_fault_bound(victim) {
             return Ok(());
         }
-        let fault = pick(&mut self.rng, &[DiskFault::Old, DiskFault::Old, DiskFault::Empty]);
+        let fault = pick(&mut self.rng, &[self.restore_fault, self.restore_fault, DiskFault::Empty]);
         self.log(format_args!("{fault:?} disk on process {victim}"));
         self.simulation.replace_disk(victim, fault);
         if self.rng.random_bool(0.3) {

@@ -260,7 +260,7 @@ impl Campaign {
         let fault = match self.rng.random_range(0..3) {
             _ if self.exceeds_fault_bound => DiskFault::Empty,
             0 if is_within_bound => DiskFault::Empty,
-            1 if is_within_bound => DiskFault::Old,
+            1 if is_within_bound => self.restore_fault,
             _ => return self.simulation.back_up_disk(process),
         };
         self.log(format_args!("{fault:?} disk on process {process}"));

@@ -23,7 +23,8 @@ use tiercert_types::{Parameters, Transaction, ValidatorIndex, development::Combi
 
 use self::requirements::allows_schedule_capture;
 use crate::{
-    Config, Flood, HostConfig, MILLISECOND, ProcessId, Property, Simulation, Violation, config::Keys,
+    Config, DiskFault, Flood, HostConfig, MILLISECOND, ProcessId, Property, Simulation, Violation,
+    config::Keys,
 };
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -62,6 +63,8 @@ struct Campaign {
     fault_bound: usize,
     /// Whether any number of disks may be emptied. P1 to P3 must still hold, but not P4 or progress.
     exceeds_fault_bound: bool,
+    /// How a disk is set back to its backup: [`DiskFault::Old`] or [`DiskFault::Copy`].
+    restore_fault: DiskFault,
     /// The validators whose clock has been set back.
     slow_clocks: BTreeSet<ValidatorIndex>,
     undos: BTreeMap<u64, Undo>,
@@ -154,6 +157,7 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
         simulation: Simulation::new(config),
         rng,
         options,
+        restore_fault: DiskFault::Old,
         slow_clocks: BTreeSet::new(),
         undos: BTreeMap::new(),
         transactions: Vec::new(),
@@ -265,6 +269,9 @@ impl Campaign {
             }
             if self.simulation.config.block_interval_ms <= 500 && self.rng.random_bool(0.05) {
                 self.require_recovery()?;
+            }
+            if self.simulation.config.byzantine.len() < self.fault_bound && self.rng.random_bool(0.3) {
+                self.restore_copies()?;
             }
         }
         self.simulation.finish()
