@@ -9,4 +9,4 @@ once cost the same. So was the account of unneeded messages, whose refusal drops
 
 **Cost.** A peer beyond its share of 10% of a core has its transactions dropped, and entry validators then repeat them.
 
-**Test.** `transactions_of_a_peer_are_dropped_unread_after_many_useless_ones` in `crates/sim/tests/simulator/work_budget.rs`. The limit on a batch's time has no test.
+**Test.** `transactions_of_a_peer_are_dropped_unread_after_many_useless_ones` in `crates/sim/tests/simulator/work_budget.rs`. `batch_of_costly_events_ends_after_5_ms` in `crates/node/src/driver.rs`.

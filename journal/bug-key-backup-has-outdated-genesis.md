@@ -7,4 +7,4 @@
 **Fix.** The manual and the output of `set-address` ask for a new backup, and the restore procedure says how to update an older one. No code can
 repair it: a validator has no trusted source of addresses but its genesis.
 
-**Test.** None can fail, as the defect was in the procedure. **Cost.** A backup after each such change.
+**Test.** `a_backup_of_the_keys_from_before_a_move_is_restored_as_written` in `crates/cli/tests/process/operations.rs` follows the manual. **Cost.** A backup after each such change.

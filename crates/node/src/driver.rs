@@ -63,6 +63,16 @@ fn poll_channel<T>(
     Some(())
 }
 
+/// Calls `handle_next` until it returns `None` or the batch reaches a limit, and at least once.
+fn handle_batch(mut handle_next: impl FnMut() -> Option<()>) {
+    let batch_end = Instant::now() + MAX_BATCH_DURATION;
+    for _ in 0..MAX_BATCH_LENGTH {
+        if handle_next().is_none() || Instant::now() >= batch_end {
+            return;
+        }
+    }
+}
+
 impl Driver {
     /// The thread blocks in the network's own `epoll`. See `journal/cpu-roofline.md` for the cost of a runtime.
     pub fn run(&mut self, mut channels: Channels, notifier: Arc<Notifier>) -> Result<()> {
@@ -101,11 +111,7 @@ impl Driver {
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
                     .context("the HTTP server stopped")?;
             }
-            let batch_end = Instant::now() + MAX_BATCH_DURATION;
-            for _ in (0..MAX_BATCH_LENGTH).take_while(|&index| index == 0 || Instant::now() < batch_end) {
-                let Some(event) = self.network.try_next_event() else { break };
-                self.handle_event(event);
-            }
+            handle_batch(|| self.network.try_next_event().map(|event| self.handle_event(event)));
         }
     }
 
@@ -234,5 +240,24 @@ impl Driver {
             }
         }
         self.network.flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A sleep may take longer, so only the upper limits are exact.
+    #[test]
+    fn batch_of_costly_events_ends_after_5_ms() {
+        for (cost_ms, max_count) in [(0, 64), (1, 5), (5, 1)] {
+            let mut event_count = 0;
+            handle_batch(|| {
+                std::thread::sleep(Duration::from_millis(cost_ms));
+                event_count += 1;
+                Some(())
+            });
+            assert!((1..=max_count).contains(&event_count), "{event_count} events of {cost_ms} ms");
+        }
     }
 }

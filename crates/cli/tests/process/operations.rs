@@ -158,6 +158,38 @@ fn the_procedure_for_a_changed_address_works_as_written() {
 }
 
 #[test]
+fn a_backup_of_the_keys_from_before_a_move_is_restored_as_written() {
+    let (mut operators, _) = Operators::set_up();
+    let proof = operators.save_transaction(3, "before");
+    operators.run_commands(3, "cp -a /etc/tiercert backup");
+    for index in [3, 0, 1, 2] {
+        let output = operators.run_commands(index, &find_commands("## Change a validator's address"));
+        assert!(output.contains("back up its genesis and configuration again"), "{output}");
+    }
+    (0..VALIDATOR_COUNT).for_each(|index| operators.stop_node(index));
+    operators.nodes = (0..VALIDATOR_COUNT).map(|index| operators.spawn_node(index)).collect();
+    operators.save_transaction(3, "after the move");
+
+    operators.stop_node(3);
+    operators.run_commands(3, "rm -r /etc/tiercert /var/lib/tiercert && mv backup /etc/tiercert");
+    let page = read_repository_file("docs/operations.md").replace('\n', " ");
+    assert!(page.contains("copy another operator's `genesis.json` and check `listen_address`"));
+    operators.run_commands(3, "cp etc-0/genesis.json /etc/tiercert");
+    operators.run_commands(
+        3,
+        "sed -i s/validator.example.com:9600/moved.example.com:9601/ /etc/tiercert/config.toml",
+    );
+    operators.nodes[3] = operators.spawn_node(3);
+    wait_for_status(&operators.get_api_url(3), |status| status.vote_log == Some(VoteLogState::Confirmed));
+    assert_retained(&operators.get_api_url(3), &proof);
+    TcpStream::connect(operators.get_address(2 * VALIDATOR_COUNT))
+        .expect("validator 3 listens at its new address");
+    let read_own_genesis =
+        |index| read_genesis(&operators.workspace.get_path(&format!("etc-{index}/genesis.json")));
+    assert_eq!(read_own_genesis(3).unwrap(), read_own_genesis(0).unwrap());
+}
+
+#[test]
 fn the_procedures_for_a_restore_and_for_a_halted_chain_work_as_written() {
     let (mut operators, _) = Operators::set_up();
     let proof = operators.save_transaction(3, "before");
