@@ -9,4 +9,4 @@ which no witness can report as inactive.
 
 **Test.** `handover_of_the_only_validator_of_a_region_leaves_time_for_the_exit`.
 
-**Cost.** Such a validator still keeps its roles until it exits, so its exit can cost a slot.
+**Cost.** Such a validator kept its roles until it exited, until `bug-small-region-keeps-roles.md` was fixed.

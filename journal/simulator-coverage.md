@@ -187,7 +187,7 @@ With consecutive turns, more seeds of 60 s and eight cycles, seed 917 finds it.
 [unconfirmed slack](view-timeouts.md) accounts for up to 1.5 s of it. With 0.75 s, a sudden delay misses its 10 s in 8 of 100 seeds, and with 1 s it reaches 9.7 s.
 Seed 41018928 misses the limit on catch-up, with 604 of about 650 heights. At 100 ms slots and 100 kB/s, many heights are requested twice.
 Seed 41054576 misses the bound on inclusion, which allows 2 s for a retry. With blocks every 2 s, an entry validator leaves a withholding forwarder after 4.5 s.
-Each slot then began with a faulty proposer, which got the offer.
+Each slot then began with a faulty proposer, which got the offer. That was the cause: `bug-k8-late-inclusion.md`.
 Seed 41095432 is `ready` 3.5 s after the last quorum, in the case that P5 excludes. One survey had f+1 clocks behind, two of them Byzantine, no block
 arrived afterwards, and a Byzantine peer answered the ping.
 

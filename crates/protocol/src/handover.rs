@@ -1,12 +1,16 @@
 //! Lets a validator stop without costing the others a slot.
 //!
 //! It sends no further commit vote, so the reports drop it, and it loses its roles and turns like any inactive
-//! validator. Until then it serves in all of them.
+//! validator. Until then it serves in all of them. A small region may have no other aggregator to witness the missing
+//! votes, so an aggregator also tells the next proposers.
 
-use tiercert_types::Height;
+use tiercert_types::{Height, View};
 
 use crate::{
-    chain::Chain, overlay::context::Context, schedule::CONNECT_AHEAD_VIEWS, time::Timers,
+    chain::Chain,
+    message::Message,
+    overlay::{INFORMED_PROPOSER_COUNT, context::Context, outbox::Outbox},
+    schedule::CONNECT_AHEAD_VIEWS,
     timeouts::HANDOVER_US,
 };
 
@@ -17,6 +21,8 @@ pub struct Handover {
     end_us: u64,
     /// The preliminary height, and when it counts as stalled.
     progress: (Height, u64),
+    /// The view in which the next proposers were last told.
+    announced_view: View,
     pub is_complete: bool,
 }
 
@@ -32,21 +38,28 @@ impl Handover {
         Self {
             end_us: context.get_deadline_us(HANDOVER_US),
             progress: measure_progress(chain, context),
+            announced_view: View::ZERO,
             is_complete: false,
         }
     }
 
     /// A chain that stalls drops nobody from its reports, so that ends the handover too.
-    pub fn poll(&mut self, chain: &Chain, context: &Context, timers: &mut Timers) {
+    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         if chain.get_preliminary_height() > self.progress.0 {
             self.progress = measure_progress(chain, context);
         }
         let (view, index) = (chain.get_view(), context.config.index);
+        if std::mem::replace(&mut self.announced_view, view) != view
+            && context.get_current_roles().get_aggregator_rank(index).is_some()
+        {
+            let offsets = 0..INFORMED_PROPOSER_COUNT as u64;
+            outbox.send(offsets.map(|offset| chain.get_proposer(view + offset)), Message::Handover);
+        }
         let is_needed =
             view.saturating_sub(LATE_VIEW_COUNT).iter_through(view + CONNECT_AHEAD_VIEWS).any(|other| {
                 context.get_roles(other).active.contains(index)
                     || (other >= view && chain.get_proposer(other) == index)
             });
-        self.is_complete = !is_needed || timers.poll(self.end_us.min(self.progress.1));
+        self.is_complete = !is_needed || outbox.timers.poll(self.end_us.min(self.progress.1));
     }
 }

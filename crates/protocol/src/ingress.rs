@@ -259,6 +259,7 @@ impl Ingress<'_> {
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             Message::SpaceClaim => Message::SpaceClaim,
+            Message::Handover => Message::Handover,
             Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
             Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),

@@ -376,6 +376,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     CatchUpLimit {
         body_bytes: u32,
     },
+    /// To a proposer: the sender is about to exit, and must not be reported as active.
+    Handover,
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

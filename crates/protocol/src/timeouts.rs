@@ -129,9 +129,11 @@ impl Timeouts {
         timeouts
     }
 
-    /// With long block intervals, a lost transaction must still be repeated before its expiry.
+    /// Until a transaction is repeated. With long block intervals, that is after the first block that could hold it,
+    /// and still before its expiry.
     pub fn get_transaction_us(&self) -> u64 {
-        self.inclusion_us.min(self.view_us.max(10_000_000))
+        let spare_us = self.block_interval_us.saturating_sub(500_000);
+        (self.inclusion_us - spare_us).min(self.view_us.max(10_000_000))
     }
 
     /// From the proof of one view until that of the next is overdue: 900 ms.

@@ -190,6 +190,7 @@ impl Validator {
         let syncing_us = self.sync_started_at_us.map_or(0, |start_us| now.monotonic_us - start_us);
         self.context.timeouts.set_syncing_us(syncing_us);
         self.context.clock_error_us = self.surveys.get_clock().get_error_us(now);
+        self.context.shortest_round_trip = self.overlay.get_shortest_round_trip();
         let revision = self.chain.get_revision();
         self.outbox.timers = Timers::new(now);
         let has_effect = STEPS.iter().any(|step| {
@@ -444,6 +445,9 @@ impl Validator {
                     if self.handover.is_some()
                         && matches!(permit.get_statement(), Statement::Commit { .. }) => {}
                 Permit::Vote(permit) => {
+                    if let Statement::Skip { view } = permit.get_statement() {
+                        self.transactions.offers.skipped_view = view;
+                    }
                     overlay.cast_vote(permit, chain, context);
                     traces.record_vote(&permit.get_statement(), chain, context.now);
                 }
@@ -522,7 +526,7 @@ impl Validator {
 
     fn advance_readiness(&mut self) {
         if let Some(handover) = &mut self.handover {
-            handover.poll(&self.chain, &self.context, &mut self.outbox.timers);
+            handover.poll(&self.chain, &self.context, &mut self.outbox);
         }
 
         if !self.surveys.is_starting() {

@@ -1,9 +1,9 @@
 //! Chooses when a view times out. The voter only learns that it has.
 
 use tiercert_consensus::Missing;
-use tiercert_types::{Slot, View};
+use tiercert_types::{Slot, ValidatorIndex, View};
 
-use super::slowness::Slowness;
+use super::slowness::{Slowness, compute_link_slack_us};
 use crate::{
     chain::Chain,
     data::{Arrival, Proposals},
@@ -13,13 +13,16 @@ use crate::{
 #[derive(Default)]
 pub struct Pacemaker {
     view: View,
+    /// The proposer of the view when it was entered. A later root may name another.
+    first_proposer: ValidatorIndex,
     /// When the view was entered, or the validator began to vote if that is later.
     started_at_us: u64,
     /// The proposal time of the view, once this validator has taken part in it.
     measured_from_us: Option<u64>,
     /// Whether this validator voted to skip the view without its whole timeout. Such a view shows no slowness.
     is_skipped_early: bool,
-    skipped_at_us: Option<u64>,
+    /// When this validator voted to skip the view, and whether it had only a part of the proposal then.
+    skip_vote: Option<(u64, bool)>,
     slowness: Slowness,
     pub timeout_count: u64,
 }
@@ -42,7 +45,7 @@ impl Pacemaker {
             if let Some(start_us) = self.measured_from_us.filter(|_| !self.is_skipped_early) {
                 self.measure_view(start_us, proposals, chain, context);
             }
-            self.view = chain.get_view();
+            (self.view, self.first_proposer) = (chain.get_view(), chain.get_proposer(chain.get_view()));
             self.restart_view(context.now.monotonic_us);
         }
         self.slowness.observe_root(chain.get_tree().get_root().header.get_view(), context.now.monotonic_us);
@@ -51,8 +54,10 @@ impl Pacemaker {
 
     fn measure_view(&mut self, start_us: u64, proposals: &Proposals, chain: &Chain, context: &Context) {
         let (now_us, timeouts) = (context.now.monotonic_us, &context.timeouts);
-        let skipped_at_us = self.skipped_at_us.unwrap_or(now_us);
-        self.slowness.record_wait(skipped_at_us.saturating_sub(start_us), timeouts.view_us);
+        let (skipped_at_us, was_partial) = self.skip_vote.unwrap_or((now_us, false));
+        // A wait for the first stripe is what a slow link causes, so it is charged only beyond the longest timeout.
+        let timeout_us = if was_partial { timeouts.body_us } else { timeouts.view_us };
+        self.slowness.record_wait(skipped_at_us.saturating_sub(start_us), timeout_us);
         // On a healthy network, a proposal that reaches too few costs their timeout and a round of skip votes.
         let skipped_by_us = start_us
             + timeouts.proposal_us
@@ -70,7 +75,7 @@ impl Pacemaker {
 
     pub fn restart_view(&mut self, now_us: u64) {
         (self.started_at_us, self.measured_from_us, self.is_skipped_early) = (now_us, None, false);
-        self.skipped_at_us = None;
+        self.skip_vote = None;
     }
 
     /// Notes a prepare or skip vote. The views that a validator passes while it catches up are not measured.
@@ -87,7 +92,8 @@ impl Pacemaker {
         context: &Context,
     ) {
         self.timeout_count += 1;
-        self.skipped_at_us = Some(context.now.monotonic_us);
+        self.skip_vote =
+            Some((context.now.monotonic_us, proposals.get_arrival(self.view) == Arrival::Partial));
         self.is_skipped_early = is_rejected || self.is_proposer_absent(proposals, chain, context);
         self.record_vote(chain, context);
     }
@@ -123,11 +129,13 @@ impl Pacemaker {
                 || earlier_proof.is_some_and(|proof| !proof.aggregate.signers.contains(proposer)))
     }
 
-    /// Whether the proposer signed a proof of the previous view, and so was running a moment ago.
+    /// Whether the proposer signed a proof of the previous view, and so was running a moment ago. One that got the turn
+    /// during the view may already have voted to skip it.
     fn has_proposer_voted(&self, chain: &Chain) -> bool {
         let (tree, proposer) = (chain.get_tree(), chain.get_proposer(self.view));
         let proofs = [tree.get_skip_proof(self.view - 1), tree.get_prepare_proof(self.view - 1)];
-        proofs.into_iter().flatten().any(|proof| proof.aggregate.signers.contains(proposer))
+        proposer == self.first_proposer
+            && proofs.into_iter().flatten().any(|proof| proof.aggregate.signers.contains(proposer))
     }
 
     /// The monotonic time at which the current view times out.
@@ -135,7 +143,10 @@ impl Pacemaker {
         let (timeouts, proposal_time_us) = (&context.timeouts, self.get_proposal_time_us(chain, context));
         let timeout_us = match proposals.get_arrival(self.view) {
             // The fault may be this validator's own, and then its skip vote would only cost the view a commit vote.
-            Arrival::Nothing if context.heard_at_us < proposal_time_us + timeouts.delay_us => {
+            Arrival::Nothing
+                if context.heard_at_us < proposal_time_us + timeouts.delay_us
+                    || context.shortest_round_trip.is_awaited() =>
+            {
                 timeouts.body_us
             }
             Arrival::Nothing if proposal_time_us > self.started_at_us + timeouts.delay_us / 2 => {
@@ -145,12 +156,17 @@ impl Pacemaker {
             Arrival::Complete => timeouts.view_us,
             Arrival::Partial => timeouts.body_us,
         };
-        let slack_us =
-            match self.has_proposer_voted(chain) || proposals.get_arrival(self.view) != Arrival::Nothing {
-                true => self.slowness.get_slack_us(timeout_us, context.now.monotonic_us, timeouts),
-                false => self.slowness.get_confirmed_slack_us(timeout_us),
-            };
-        if !self.is_proposer_absent(proposals, chain, context) {
+        let (now_us, is_absent) =
+            (context.now.monotonic_us, self.is_proposer_absent(proposals, chain, context));
+        let is_running =
+            self.has_proposer_voted(chain) || proposals.get_arrival(self.view) != Arrival::Nothing;
+        let latency_us = if is_running { self.slowness.get_latest_latency_us(now_us) } else { 0 };
+        let round_trip_us = if is_absent { 0 } else { context.shortest_round_trip.get_duration_us(now_us) };
+        let slack_us = self
+            .slowness
+            .get_slack_us(timeout_us, latency_us, timeouts)
+            .max(compute_link_slack_us(round_trip_us, timeouts));
+        if !is_absent {
             proposal_time_us + timeout_us + slack_us
         } else if chain.get_tree().get_prepare_proof(self.view - 1).is_some() {
             // Prepare votes are cast as the block arrives, so a missing one may only be late.

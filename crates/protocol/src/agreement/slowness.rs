@@ -22,6 +22,8 @@ const MAX_SAMPLE_COUNT: usize = 48;
 const EXCESS_FACTOR: u64 = 2;
 /// The slack adds at most this multiple to a timeout.
 const MAX_SLACK_FACTOR: u64 = 8;
+/// A round trip adds at most this multiple of the longest timeout. Its probes may also be lost.
+const MAX_LINK_SLACK_FACTOR: u64 = 2;
 
 struct Sample {
     view: View,
@@ -46,25 +48,33 @@ fn compute_slack_us(latency_us: u64, timeouts: &Timeouts) -> u64 {
     EXCESS_FACTOR * latency_us.saturating_sub(3 * timeouts.delay_us)
 }
 
+/// The slack while the quickest peer answers after `round_trip_us`. No proposer can forge that, so it needs no budget.
+pub fn compute_link_slack_us(round_trip_us: u64, timeouts: &Timeouts) -> u64 {
+    compute_slack_us(round_trip_us, timeouts).min(MAX_LINK_SLACK_FACTOR * timeouts.view_us)
+}
+
 impl Slowness {
     /// What nearly all recent views justify adding to `timeout_us`.
     pub fn get_confirmed_slack_us(&self, timeout_us: u64) -> u64 {
         self.confirmed_us.min(MAX_SLACK_FACTOR * timeout_us)
     }
 
-    /// What the slowest of the latest views justifies adding to `timeout_us`, as far as the budget allows.
-    pub fn get_slack_us(&self, timeout_us: u64, now_us: u64, timeouts: &Timeouts) -> u64 {
+    /// The time to finality of the slowest of the latest views, or its age while it is not final.
+    pub fn get_latest_latency_us(&self, now_us: u64) -> u64 {
         let latest =
             self.samples.iter().take(LATEST_SAMPLE_COUNT).filter(|sample| !sample.has_proposer_failed);
-        let latency_us =
-            latest.map(|sample| sample.latency_us.min(now_us.saturating_sub(sample.start_us))).max();
-        let confirmed_us = self.get_confirmed_slack_us(timeout_us);
-        let budget_us = timeouts.view_us.saturating_sub(self.spent_us);
-        compute_slack_us(latency_us.unwrap_or(0), timeouts).clamp(confirmed_us, confirmed_us + budget_us)
+        latest.map(|sample| sample.latency_us.min(now_us.saturating_sub(sample.start_us))).max().unwrap_or(0)
     }
 
-    /// Charges the budget for a view in which the validator withheld its skip vote for `waited_us`. A faulty proposer
-    /// can take the longest timeout, `timeout_us`, in any case.
+    /// What an unconfirmed `latency_us` justifies adding to `timeout_us`, as far as the budget allows.
+    pub fn get_slack_us(&self, timeout_us: u64, latency_us: u64, timeouts: &Timeouts) -> u64 {
+        let confirmed_us = self.get_confirmed_slack_us(timeout_us);
+        let budget_us = timeouts.view_us.saturating_sub(self.spent_us);
+        compute_slack_us(latency_us, timeouts).clamp(confirmed_us, confirmed_us + budget_us)
+    }
+
+    /// Charges the budget for a view in which the validator withheld its skip vote for `waited_us`, of which
+    /// `timeout_us` needed no slack.
     pub fn record_wait(&mut self, waited_us: u64, timeout_us: u64) {
         self.spent_us += waited_us.saturating_sub(timeout_us + self.get_confirmed_slack_us(timeout_us));
     }
@@ -153,8 +163,10 @@ mod tests {
     fn unconfirmed_slack_is_spent_once_between_final_blocks() {
         let (mut slowness, timeouts) = (Slowness::default(), Timeouts::new(&Config::for_test(4)));
         record_views(&mut slowness, 9, Some(350), 0);
-        let get_slack_ms =
-            |slowness: &Slowness| slowness.get_slack_us(timeouts.view_us, 5_000_000, &timeouts) / 1000;
+        let get_slack_ms = |slowness: &Slowness| {
+            slowness.get_slack_us(timeouts.view_us, slowness.get_latest_latency_us(5_000_000), &timeouts)
+                / 1000
+        };
         assert_eq!(get_slack_ms(&slowness), 0);
         for expected_ms in [1500, 500, 0] {
             record_views(&mut slowness, 1, None, 0);

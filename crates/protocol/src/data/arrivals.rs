@@ -8,7 +8,12 @@ use super::{
     capacity::Delivery,
     proposals::{Arrival, Proposals},
 };
-use crate::{chain::Chain, config::Config, message::VerifiedProposal, overlay::context::Context};
+use crate::{
+    chain::Chain,
+    config::Config,
+    message::VerifiedProposal,
+    overlay::{context::Context, failures::Failure},
+};
 
 /// The views that are remembered, and the samples of each [`Samples`].
 const HISTORY_LENGTH: usize = 8;
@@ -102,6 +107,8 @@ fn compute_quorum_delay_us(region_delays_us: &BTreeMap<usize, u64>, config: &Con
 struct ViewTimes {
     due_at_us: Option<u64>,
     train: Option<StripeTrain>,
+    /// Whether its proposer was absent or down before the view ended.
+    is_proposer_absent: bool,
     /// When the view had ended and its block was complete, or was no longer awaited.
     delivered_at_us: Option<u64>,
 }
@@ -179,7 +186,10 @@ impl Arrivals {
         context: &Context,
     ) -> Option<Delivery> {
         let (view, now_us) = (chain.get_view(), context.now.monotonic_us);
-        self.views.entry(view).or_default().due_at_us = Some(due_at_us);
+        let times = self.views.entry(view).or_default();
+        times.due_at_us = Some(due_at_us);
+        times.is_proposer_absent =
+            context.failures.get_failure(chain.get_proposer(view)) >= Some(Failure::Absent);
         while self.views.first_key_value().is_some_and(|(&first, _)| first + (HISTORY_LENGTH as u64) < view) {
             self.views.pop_first();
         }
@@ -218,14 +228,16 @@ impl Arrivals {
     /// If a view above the root was skipped, or its stripes took longer than its timeout, returns the first view of
     /// this period of stalls. The links may have lost their capacity, which a sample shows only two views later.
     ///
-    /// A view without any stripe usually has a failed proposer, so it counts only while blocks are near their `limit`.
+    /// A view without any stripe usually has a failed proposer, so it counts only while blocks are near their `limit`, and
+    /// unless that proposer was already absent.
     pub fn find_stall(&self, limit: usize, chain: &Chain, context: &Context) -> Option<View> {
         let (tree, view, now_us) = (chain.get_tree(), chain.get_view(), context.now.monotonic_us);
         let timeout_us = context.timeouts.body_us + context.timeouts.view_slack_us;
         let (&stalled_view, _) =
             self.views.range(tree.get_root().header.get_view() + 1..).find(|(view, times)| {
                 (tree.get_skip_proof(**view).is_some()
-                    && (times.train.is_some() || 2 * self.latest_body_bytes >= limit))
+                    && (times.train.is_some()
+                        || (2 * self.latest_body_bytes >= limit && !times.is_proposer_absent)))
                     || times.train.as_ref().is_some_and(|train| {
                         train.first_at_us + timeout_us <= now_us
                             && (train.received_bytes < train.body_bytes

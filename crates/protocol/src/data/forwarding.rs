@@ -11,20 +11,25 @@ use super::{
     pool::{Entry, EntryId, PendingIds, Pool},
 };
 use crate::{
+    config::Config,
     message::Hop,
-    overlay::{backoff::Backoff, context::Context, failures::Failure, outbox::Outbox},
+    overlay::{backoff::Backoff, context::Context, failures::Failure, outbox::Outbox, roles::LARGE_SET_SIZE},
     time::{Time, Timers},
 };
 
-/// In this attempt the entry validator is the forwarder itself, which no peer can prevent.
-const DIRECT_ATTEMPT: usize = 2;
+/// The attempt in which the entry validator is the forwarder itself, which no peer can prevent. Faulty proposers can make
+/// all validators repeat at once, and those of a large set would then open too many connections to each proposer.
+fn get_direct_attempt(config: &Config) -> usize {
+    if config.validator_count < LARGE_SET_SIZE { 1 } else { 2 }
+}
 
-/// Returns the forwarder in `shard` that this validator uses in `attempt`.
-pub fn select_forwarder(shard: usize, attempt: usize, context: &Context) -> ValidatorIndex {
+/// Returns the forwarder in `shard` that this validator uses in `attempt`, unless all members are inactive or have failed.
+pub fn select_forwarder(shard: usize, attempt: usize, context: &Context) -> Option<ValidatorIndex> {
     let (config, roles) = (&context.config, context.get_current_roles());
     let rank = config.index.as_usize() % config.topology.get_combiner_count() + attempt;
-    let candidates = context.select(&roles.shards[shard].combiners, 0, rank + 1);
-    if attempt == DIRECT_ATTEMPT { config.index } else { candidates[rank % candidates.len()] }
+    let combiners = roles.shards[shard].combiners.iter().copied();
+    let usable = combiners.filter(|&peer| roles.active.contains(peer) && !context.failures.is_avoided(peer));
+    usable.cycle().nth(rank).filter(|_| attempt != get_direct_attempt(config))
 }
 
 #[derive(Default)]
@@ -100,9 +105,9 @@ impl Forwarding {
             self.unsent.remove(&entry_id);
             let Some(entry) = pool.get_entry_mut(entry_id) else { continue };
             let attempt = entry.backoff.get_attempt_count() as usize;
-            let forwarder = *forwarders
-                .entry(attempt)
-                .or_insert_with(|| select_forwarder(context.config.shard, attempt, context));
+            let forwarder = *forwarders.entry(attempt).or_insert_with(|| {
+                select_forwarder(context.config.shard, attempt, context).unwrap_or(context.config.index)
+            });
             entry.forwarder = Some(forwarder);
             batches.entry(forwarder).or_default().push(entry_id);
         }

@@ -1,6 +1,6 @@
 //! As a forwarder, offers each transaction to the first proposer that it reaches before that proposer's slot.
 //!
-//! It is offered again only when that view's block lacks it or is overdue.
+//! It is offered again only when that view's block lacks it, is overdue or is rejected.
 
 use std::collections::BTreeSet;
 
@@ -51,8 +51,8 @@ impl Forecast {
 struct Target {
     view: View,
     proposer: ValidatorIndex,
-    /// The region through which the proposer is still reached in time, once the direct link is too slow.
-    transit: Option<usize>,
+    /// The forwarder of a third region through which the proposer is still reached in time, once the direct link is too slow.
+    transit: Option<ValidatorIndex>,
     /// How long this route remains in time.
     slack_us: u64,
 }
@@ -68,8 +68,9 @@ fn find_target(forecast: Forecast, chain: &Chain, context: &Context) -> Target {
     let target = forecast.iter_views(context.now.monotonic_us).find_map(|(view, remaining_us)| {
         let proposer = chain.get_proposer(view);
         let region = config.topology.get_region(proposer);
-        let indirect = context.delays.find_transit(config.region, region).map(|via| {
-            (Some(via), get_delay_us(config.region, via) + MIN_INTERVAL_US + get_delay_us(via, region))
+        let indirect = context.delays.find_transit(config.region, region).and_then(|via| {
+            let delay_us = get_delay_us(config.region, via) + MIN_INTERVAL_US + get_delay_us(via, region);
+            Some((Some(select_transit(via, context)?), delay_us))
         });
         let mut routes = [(None, get_delay_us(config.region, region))].into_iter().chain(indirect);
         let (transit, delay_us) = routes.find(|(_, delay_us)| *delay_us < remaining_us)?;
@@ -88,7 +89,7 @@ fn find_target(forecast: Forecast, chain: &Chain, context: &Context) -> Target {
 }
 
 /// Returns the forwarder of `region` that passes on this validator's offers.
-fn select_transit(region: usize, context: &Context) -> ValidatorIndex {
+fn select_transit(region: usize, context: &Context) -> Option<ValidatorIndex> {
     let (topology, index) = (&context.config.topology, context.config.index.as_usize());
     let members = &topology.regions[region];
     select_forwarder(topology.get_shard(members[index % members.len()]), 0, context)
@@ -102,6 +103,8 @@ pub struct Offers {
     /// The view and proposer of the latest offer, and the bytes that were offered to it.
     sent: Option<(View, ValidatorIndex, usize)>,
     batcher: Batcher,
+    /// The latest view that this validator has voted to skip. The next proposer seals as soon as it has the proof.
+    pub skipped_view: View,
 }
 
 impl Offers {
@@ -132,12 +135,13 @@ impl Offers {
         }
         let transits = (0..config.topology.region_count)
             .filter_map(|region| context.delays.find_transit(config.region, region))
-            .map(|via| select_transit(via, context));
+            .filter_map(|via| select_transit(via, context));
         (0..CONNECTED_VIEW_COUNT).map(|offset| chain.get_proposer(view + offset)).chain(transits).collect()
     }
 
     /// Finds the entries that no pending block holds, and that no proposer from `awaited_view` on has been offered.
     pub fn scan_entries(&mut self, awaited_view: View, pool: &Pool, pending_ids: &PendingIds, chain: &Chain) {
+        let awaited_view = awaited_view.max(self.skipped_view + 1);
         let key = Some((awaited_view, pending_ids.block_hash));
         if std::mem::replace(&mut self.scanned, key) == key {
             return;
@@ -186,8 +190,7 @@ impl Offers {
                 }
             }
             if proposer != config.index {
-                let route = transit
-                    .map_or((proposer, Hop::Direct), |via| (select_transit(via, context), Hop::Region));
+                let route = transit.map_or((proposer, Hop::Direct), |peer| (peer, Hop::Region));
                 self.batcher.send((pool, &entry_ids), route, outbox);
             }
             self.batcher.finish_batch(rate, slack_us, !self.due.is_empty(), &mut outbox.timers);

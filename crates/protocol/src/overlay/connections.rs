@@ -90,6 +90,7 @@ impl Connections {
                 widen_at_us: None,
                 end_us: now_us + (ROUND_GROWTH * overdue_us).min(FAILURE_US).max(timeouts.hedge_us),
             };
+            self.prober.shortest_round_trip.start_round(now_us);
             peers = list_recipients(0, &context.get_current_roles(), context);
         } else if round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some()
             || (is_open && previous.1 != self.computed_for.1)
@@ -105,7 +106,8 @@ impl Connections {
             let routes = routes.filter(|route| route.list_peers(0, &roles, context).iter().any(is_doubtful));
             peers.extend(routes.flat_map(|route| route.list_peers(STANDBY_COUNT, &roles, context)));
             if peers.iter().all(|peer| round.probed.contains(peer))
-                && self.prober.get_round_trip_us(context).is_none()
+                && (self.prober.shortest_round_trip.is_awaited()
+                    || self.prober.get_round_trip_us(context).is_none())
             {
                 peers.extend(
                     roles

@@ -11,6 +11,7 @@ use super::{
     delays::RegionDelays,
     failures::{Failure, Failures},
     roles::{RoleCache, Roles},
+    round_trip::ShortestRoundTrip,
 };
 use crate::{config::Config, nonce::NonceKey, schedule::Metadata, time::Time, timeouts::Timeouts};
 
@@ -27,6 +28,7 @@ pub struct Context {
     pub timeouts: Timeouts,
     pub failures: Failures,
     pub delays: RegionDelays,
+    pub shortest_round_trip: ShortestRoundTrip,
     /// When the last message came from any peer, and from one of this region.
     pub heard_at_us: u64,
     pub region_heard_at_us: u64,
@@ -45,6 +47,7 @@ impl Context {
             timeouts: Timeouts::new(&config),
             failures: Failures::new(&config),
             delays: RegionDelays::new(config.region, config.topology.region_count),
+            shortest_round_trip: ShortestRoundTrip::default(),
             heard_at_us: 0,
             region_heard_at_us: 0,
             gateway: None,

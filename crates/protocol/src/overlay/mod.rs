@@ -23,6 +23,7 @@ pub mod relays;
 mod report;
 pub mod results;
 pub mod roles;
+mod round_trip;
 pub mod routes;
 mod tally;
 pub mod transmission;
@@ -45,6 +46,7 @@ use self::{
     outbox::Outbox,
     own_votes::OwnVotes,
     results::Results,
+    round_trip::ShortestRoundTrip,
 };
 use crate::{
     chain::Chain,
@@ -55,7 +57,7 @@ use crate::{
 };
 
 /// The number of next proposers to which an aggregator reports the prompt voters.
-const INFORMED_PROPOSER_COUNT: usize = 4;
+pub const INFORMED_PROPOSER_COUNT: usize = 4;
 
 pub struct Overlay {
     config: Arc<Config>,
@@ -138,6 +140,10 @@ impl Overlay {
         }
     }
 
+    pub fn handle_handover(&mut self, sender: ValidatorIndex, chain: &Chain) {
+        self.activity.record_handover(sender, chain.get_view());
+    }
+
     /// Returns the metadata of a child of `parent` with `header`, and its evidence.
     pub fn build_metadata(
         &self,
@@ -215,6 +221,10 @@ impl Overlay {
 
     pub fn is_region_silent(&self, probed_at_us: u64, context: &Context) -> bool {
         self.connections.prober.is_region_silent(probed_at_us, context)
+    }
+
+    pub fn get_shortest_round_trip(&self) -> ShortestRoundTrip {
+        self.connections.prober.shortest_round_trip
     }
 
     /// Returns the round trip, if the reply matches a probe.

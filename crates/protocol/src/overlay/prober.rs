@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tiercert_types::ValidatorIndex;
 
-use super::{context::Context, failures::Failure, outbox::Outbox};
+use super::{context::Context, failures::Failure, outbox::Outbox, round_trip::ShortestRoundTrip};
 use crate::message::Message;
 
 struct Probe {
@@ -22,6 +22,7 @@ pub struct Prober {
     probes: BTreeMap<ValidatorIndex, Probe>,
     /// The shortest of the recent round trips, and when it was measured.
     round_trip: Option<(u64, u64)>,
+    pub shortest_round_trip: ShortestRoundTrip,
 }
 
 impl Prober {
@@ -60,6 +61,7 @@ impl Prober {
 
     /// Returns the round trip, if the reply matches a probe.
     pub fn handle_reply(&mut self, peer: ValidatorIndex, sent_at_us: u64, context: &Context) -> Option<u64> {
+        self.shortest_round_trip.record_reply(sent_at_us, context.now.monotonic_us);
         self.probes.extract_if(peer..=peer, |_, probe| probe.sent_at_us == sent_at_us).next()?;
         let (topology, round_trip_us) = (&context.config.topology, context.now.monotonic_us - sent_at_us);
         if self.get_round_trip_us(context).is_none_or(|shortest_us| round_trip_us < shortest_us) {

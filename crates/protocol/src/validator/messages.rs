@@ -43,6 +43,7 @@ impl Validator {
                     Message::BlockLimit { .. }
                     | Message::CatchUpLimit { .. }
                     | Message::SpaceClaim
+                    | Message::Handover
                     | Message::Nonce { hop: Hop::Direct, .. },
                 ) => false,
                 Some(_) => true,
@@ -142,6 +143,7 @@ impl Validator {
             Message::Votes(votes) => overlay.handle_votes(sender, votes, chain, context),
             Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
+            Message::Handover => overlay.handle_handover(sender, chain),
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],
                 Message::ProbeReply { sent_at_us, delays_us: context.delays.get_own_row_us() },

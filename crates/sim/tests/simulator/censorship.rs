@@ -1,6 +1,7 @@
 //! Faulty validators cannot keep the transactions of correct ones out of the chain.
 
 use rand::RngExt;
+use tiercert_consensus::compute_proposer_order;
 use tiercert_sim::{Config, ProcessId, Property, ProposalTactic, SECOND, Simulation, Tactics, Traffic};
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 
@@ -63,9 +64,7 @@ fn faulty_proposers_cannot_keep_the_turn_until_a_transaction_expires() -> TestRe
     simulation.finish()
 }
 
-/// A known issue: `journal/bug-k8-late-inclusion.md`.
 #[test]
-#[should_panic(expected = "misses in 24 seeds")]
 fn withholding_forwarders_do_not_delay_inclusion_with_blocks_every_2_s() {
     run_trials(24, |trial| {
         let byzantine = trial.select(0..13, 4);
@@ -80,5 +79,32 @@ fn withholding_forwarders_do_not_delay_inclusion_with_blocks_every_2_s() {
         let is_late = result.as_ref().is_err_and(|violation| violation.property == Property::Inclusion);
         trial.record_figure("late inclusions", is_late.into(), 0);
         if is_late { Ok(()) } else { result }
+    });
+}
+
+/// Every slot begins with a Byzantine proposer, whose view is skipped at once. The next proposer seals in the same slot.
+#[test]
+fn proposer_after_a_rejected_block_gets_the_transactions() {
+    run_trials(4, |trial| {
+        let config = Config {
+            seed: trial.rng.random(),
+            block_interval_ms: 2000,
+            regions: vec![0; 16],
+            ..Config::new(16)
+        };
+        let chain_id = Simulation::new(config.clone()).get_genesis().chain_id;
+        let order = compute_proposer_order(&chain_id, [&Vec::from_iter((0..16).map(to_index))].into_iter());
+        let byzantine = Vec::from_iter(order.into_iter().step_by(2).take(5));
+        let mut simulation = Simulation::new(Config { byzantine, ..config });
+        simulation.set_tactics(Tactics { proposals: ProposalTactic::ClaimedViews, ..Tactics::default() });
+        simulation.run_for(7 * SECOND)?;
+        let correct = Vec::from_iter((0..16).filter(|&process| simulation.is_correct(process)));
+        for _ in 0..16 {
+            let first_index = simulation.get_chain().len();
+            simulation.require_inclusion(&correct)?;
+            let block_count = simulation.get_chain().len() - first_index;
+            trial.record_figure("blocks until inclusion", block_count as u64, 2);
+        }
+        Ok(())
     });
 }

@@ -134,7 +134,8 @@ fn transaction_is_included_once_and_never_after_its_expiry() -> TestResult {
 #[test]
 fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
     // The preliminary level shows the view timeout alone, and the full level adds the hedges of the merge.
-    for period in [(700, 1), (1500, 2)] {
+    // Probes show a delay of all validators before a view times out.
+    for period in [(&ALL[..], 700, 0), (&ALL, 1500, 0), (&ALL[2..], 700, 1), (&ALL[2..], 1500, 2)] {
         check_rounds_after_slow_period(period, Level::Preliminary, 1000)?;
         check_rounds_after_slow_period(period, Level::Full, 2000)?;
     }
@@ -142,13 +143,14 @@ fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
 }
 
 fn check_rounds_after_slow_period(
-    (delay_ms, min_timeout_count): (u64, u64),
+    (delayed, delay_ms, min_timeout_count): (&[usize], u64, u64),
     level: Level,
     limit_ms: u64,
 ) -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
-    ALL.into_iter()
-        .for_each(|process| simulation.set_faults(process, Faults { delay_ms, ..Faults::default() }));
+    delayed
+        .iter()
+        .for_each(|&process| simulation.set_faults(process, Faults { delay_ms, ..Faults::default() }));
     simulation.run_for(2 * SECOND)?;
     simulation.wait_for_new_block(&ALL, Level::Saved, 60 * SECOND)?;
     assert!(get_diagnostics(&simulation, 0).statistics.view_timeouts >= min_timeout_count);

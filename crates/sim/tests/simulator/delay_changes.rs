@@ -115,9 +115,8 @@ fn lost_votes_are_repeated_quickly_after_slow_disks_recover() {
     });
 }
 
-/// A known issue: `journal/bug-k11-pause-after-sudden-delay.md`. The limit is 3 s and the three delays of a block.
+/// The limit is 3 s and the three delays of a block.
 #[test]
-#[should_panic(expected = "misses in 8 seeds")]
 fn sudden_delay_of_all_links_pauses_finality_for_at_most_5400_ms() {
     run_trials(8, |trial| {
         let (mut simulation, _) = start_bare_quorum(trial)?;

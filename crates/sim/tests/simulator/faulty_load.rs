@@ -78,9 +78,8 @@ fn no_transaction_fails_when_f_validators_fall_silent() {
     run_trials(get_seed_count(), |trial| check_sudden_silence(trial, Config::new(40), 40));
 }
 
-/// A known issue: `journal/bug-k9-silent-middle-region.md`. The others reach each other fastest through the first region.
+/// The others reach each other fastest through the first region, of which one validator remains.
 #[test]
-#[should_panic(expected = "misses in 8 seeds")]
 fn no_transaction_fails_or_is_late_when_f_validators_of_the_middle_region_fall_silent() {
     run_trials(8, |trial| {
         check_sudden_silence(trial, Config { models_connections: true, ..Config::new(40) }, 14)

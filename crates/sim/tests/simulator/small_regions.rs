@@ -1,5 +1,7 @@
 //! Merges in small, uneven regions, which borrow mergers from each other.
 
+use std::ops::Range;
+
 use rand::RngExt;
 use tiercert_sim::{Config, MILLISECOND, SECOND};
 use tiercert_types::{Level, Parameters};
@@ -58,14 +60,11 @@ fn handover_of_the_only_validator_of_a_region_leaves_time_for_the_exit() -> Test
     Ok(())
 }
 
-/// A known issue: no other validator witnesses that its commit votes have stopped, so it keeps its turns until the limit of
-/// 8 s, and the first one after its exit is late. Other validators hand over in about 4 s, and slow no round.
-#[test]
-#[should_panic(expected = "misses in 8 seeds")]
-fn only_validator_of_a_region_loses_its_roles_before_it_exits() {
+/// No other aggregator of its region can report that the commit votes of one of `candidates` have stopped.
+fn check_handover(candidates: Range<usize>) {
     run_trials(8, |trial| {
         let config = Config { seed: trial.rng.random(), regions: vec![0, 0, 1, 2], ..Config::new(4) };
-        let (mut simulation, stopping) = (start_cluster(config)?, trial.rng.random_range(2..4));
+        let (mut simulation, stopping) = (start_cluster(config)?, trial.rng.random_range(candidates.clone()));
         simulation.run_for(trial.rng.random_range(0..2 * SECOND))?;
         let (start_us, observers) = (simulation.get_time_us(), list_others(&simulation, &[stopping]));
         simulation.start_handover(stopping);
@@ -79,4 +78,14 @@ fn only_validator_of_a_region_loses_its_roles_before_it_exits() {
         trial.record_figure("missed slots", rounds.missed_slot_count as u64, 0);
         simulation.finish()
     });
+}
+
+#[test]
+fn only_validator_of_a_region_loses_its_roles_before_it_exits() {
+    check_handover(2..4);
+}
+
+#[test]
+fn one_of_two_validators_of_a_region_loses_its_roles_before_it_exits() {
+    check_handover(0..2);
 }
