@@ -152,13 +152,17 @@ export class Endpoint {
     this.#lookup = new SharedLookup(url.hostname);
   }
 
+  /** `fetch` repeats the shared lookup, so `startTimeout` is called before each of the two. */
   async #sendRequest(
     path: string,
     signal: AbortSignal,
+    startTimeout: () => void,
     headers: Record<string, string>,
     body?: string,
   ): Promise<Response> {
+    startTimeout();
     await this.#lookup.waitForName(signal);
+    startTimeout();
     const response = await fetch(this.url + path, {
       method: body === undefined ? "GET" : "POST",
       headers: { ...this.#headers, ...headers },
@@ -184,13 +188,8 @@ export class Endpoint {
     const { progress = new Progress() } = options;
     progress.listeners.add(startTimeout);
     try {
-      startTimeout();
-      const response = await this.#sendRequest(
-        path,
-        attempt.signal,
-        body === undefined ? {} : BODY_HEADERS,
-        body,
-      );
+      const headers = body === undefined ? {} : BODY_HEADERS;
+      const response = await this.#sendRequest(path, attempt.signal, startTimeout, headers, body);
       return await readText(response, attempt.signal, maxBytes, progress);
     } finally {
       progress.listeners.delete(startTimeout);
@@ -206,13 +205,16 @@ export class Endpoint {
     const attempt = new Attempt(signal);
     let [buffer, name, data] = ["", "", ""];
     try {
-      attempt.startTimeout(this.#openTimeoutFactor * this.#timing.streamOpenTimeoutMs, "no response");
-      const response = await this.#sendRequest(path, attempt.signal, STREAM_HEADERS).catch((error) => {
-        // A slow name server or handshake would outlast every attempt with the same timeout.
-        if (error instanceof TimeoutError)
-          this.#openTimeoutFactor = Math.min(2 * this.#openTimeoutFactor, MAX_OPEN_TIMEOUT_FACTOR);
-        throw error;
-      });
+      const timeoutMs = this.#openTimeoutFactor * this.#timing.streamOpenTimeoutMs;
+      const startTimeout = () => attempt.startTimeout(timeoutMs, "no response");
+      const response = await this.#sendRequest(path, attempt.signal, startTimeout, STREAM_HEADERS).catch(
+        (error) => {
+          // A slow name server or handshake would outlast every attempt with the same timeout.
+          if (error instanceof TimeoutError)
+            this.#openTimeoutFactor = Math.min(2 * this.#openTimeoutFactor, MAX_OPEN_TIMEOUT_FACTOR);
+          throw error;
+        },
+      );
       this.#openTimeoutFactor = 1;
       attempt.startTimeout(this.#timing.streamOpenTimeoutMs, "no heartbeat");
       yield [];

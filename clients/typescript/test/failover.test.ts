@@ -359,6 +359,19 @@ test("two names whose servers are silent do not block a healthy endpoint", TEST_
   }
 });
 
+test("a lookup that fits in the timeout once does not fail the request", TEST_OPTIONS, async (context) => {
+  const { lookup } = dns;
+  context.mock.method(dns, "lookup", (_: string, ...parameters: unknown[]) => {
+    setTimeout(() => Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]), 3000);
+  });
+  context.mock.method(dns.Resolver.prototype, "resolve4", (_: string, callback: () => void) => {
+    setImmediate(callback);
+  });
+  const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "slow.test");
+  const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, { requestTimeoutMs: 5900 }));
+  assert.equal(await endpoint.fetchJson("/"), "answer");
+});
+
 /** Sends `chunkCount` times 256 KiB of spaces before each block. All its responses together send one chunk in 200 ms. */
 function createSlowLink(context: TestContext, chunkCount: number): RequestListener {
   const queue: (() => void)[] = [];
