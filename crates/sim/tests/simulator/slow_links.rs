@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::Message;
-use tiercert_sim::{Config, Violation};
+use tiercert_sim::{Config, SECOND, Violation};
 use tiercert_types::Level;
 
 use crate::{
@@ -94,10 +94,38 @@ fn false_reports_of_a_slow_region_have_a_bounded_effect() {
     check_false_reports(&[3, 7, 11, 15], 200_000);
 }
 
+/// A known issue: `journal/bug-k5-faulty-region-limits-blocks.md`.
 #[test]
 #[should_panic(expected = "misses in")]
 fn false_reports_of_a_whole_region_do_not_limit_the_load() {
     check_false_reports(&[3, 7, 11, 15], 1_500_000);
+}
+
+/// One of four regions has links of half the load. After 20 s another region fails, so every quorum needs the slow one.
+/// Returns the number of blocks of the next 15 s.
+fn count_blocks_after_region_loss(trial: &mut Trial, delivers_reports: bool) -> Result<u64, Violation> {
+    let mut run = start_run(trial, build_four_regions(16), &[1000, 1000, 1000, 10])?;
+    run.simulation.network.filter = Some(Box::new(move |message| {
+        delivers_reports || !matches!(message, Message::BlockLimit { .. } | Message::CatchUpLimit { .. })
+    }));
+    run.apply_load(&[Sender::new(0..3, 2_600_000, MEDIUM_BYTES)], 20)?;
+    [0, 4, 8, 12].into_iter().for_each(|process| run.simulation.crash(process));
+    run.simulation.run_for(2 * SECOND)?;
+    let height = run.simulation.get_height(1, Level::Full);
+    run.simulation.run_for(15 * SECOND)?;
+    Ok(run.simulation.get_height(1, Level::Full).distance_from(height))
+}
+
+/// A faulty region can send the same reports, so proposers cannot ignore only the false ones.
+#[test]
+fn finality_survives_the_loss_of_a_region_only_if_proposers_follow_a_slow_one() {
+    run_trials(1, |trial| {
+        let block_count = count_blocks_after_region_loss(trial, true)?;
+        trial.record_figure("missed slots with the reports", 30u64.saturating_sub(block_count), 10);
+        let block_count = count_blocks_after_region_loss(trial, false)?;
+        trial.record_figure("blocks without the reports", block_count, 0);
+        Ok(())
+    });
 }
 
 /// Each batch alone would be accepted whole. Together they are twice what the links carry within the lifetime.
