@@ -160,6 +160,10 @@ function matchesRoot(root: Uint8Array, header: Header): boolean {
   return bytesToHex(root) === normalizeHash("transactions_root", header.transactions_root);
 }
 
+export function checkProofId(proof: TransactionProof, id: string): void {
+  check(normalizeHash("id", proof?.id) === id, `the proof is not for transaction ${id}`);
+}
+
 /** The caller has verified `proof.finality`. */
 export function checkAuditPath({ id, index, path, finality: { header } }: TransactionProof): void {
   check(Number.isInteger(index) && index >= 0 && index < header.transaction_count, "index is out of range");

@@ -2,7 +2,9 @@
 
 import {
   check,
+  checkAuditPath,
   checkBody,
+  checkProofId,
   computeBlockHash,
   normalizeFinality,
   normalizeHeader,
@@ -19,6 +21,8 @@ import { Verifier } from "./verifier.js";
  * is no limit for old blocks, since operators may have lowered it.
  */
 export const MAX_BLOCK_RESPONSE_BYTES = 5 * (16 << 20) + MAX_RESPONSE_BYTES;
+
+const MAX_CACHED_FINALITY_COUNT = 256;
 
 export interface Block {
   header: Header;
@@ -53,6 +57,8 @@ export class Reader {
   readonly verifier: Verifier;
   readonly timing: Timing;
   readonly endpoints: Endpoints;
+  /** Without it, each proof of one block would block the thread for a pairing check, while other requests time out. */
+  readonly #verifiedFinalities = new Map<string, Finality>();
 
   constructor(
     readonly genesis: Genesis,
@@ -71,14 +77,20 @@ export class Reader {
 
   async checkFinality(finality: Finality, level: Level): Promise<Finality> {
     await this.verifier.loadKeys();
-    this.verifier.verifyFinality(finality, level);
-    return normalizeFinality(finality);
+    const [cache, key] = [this.#verifiedFinalities, JSON.stringify([level, finality])];
+    if (!cache.has(key)) {
+      this.verifier.verifyFinality(finality, level);
+      if (cache.size === MAX_CACHED_FINALITY_COUNT) cache.delete(cache.keys().next().value as string);
+      cache.set(key, normalizeFinality(finality));
+    }
+    return structuredClone(cache.get(key) as Finality);
   }
 
   async checkProof(proof: TransactionProof, id: string, level: Level): Promise<TransactionProof> {
-    await this.verifier.loadKeys();
-    this.verifier.verifyTransaction(proof, id, level);
-    return normalizeProof(proof);
+    checkProofId(proof, id);
+    const certifiedProof = { ...proof, finality: await this.checkFinality(proof.finality, level) };
+    checkAuditPath(certifiedProof);
+    return normalizeProof(certifiedProof);
   }
 
   async fetchFinality(endpoint: Endpoint, height: number | "latest", level: Level, signal?: AbortSignal) {

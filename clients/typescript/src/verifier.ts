@@ -5,6 +5,7 @@ import { sleep } from "./attempt.js";
 import {
   check,
   checkAuditPath,
+  checkProofId,
   computeBlockHash,
   computeTransactionId,
   decodeHex,
@@ -73,7 +74,7 @@ export class GroupVerifier {
   ): Level {
     const id =
       typeof transaction === "string" ? normalizeHash("id", transaction) : computeTransactionId(transaction);
-    check(normalizeHash("id", proof?.id) === id, `the proof is not for transaction ${id}`);
+    checkProofId(proof, id);
     const level = this.verifyFinality(proof.finality, least);
     checkAuditPath(proof);
     return level;

@@ -99,3 +99,19 @@ test("a block body must match the verified header", async (context) => {
   );
   assert.deepEqual(await client.getTransactions(valid.full), { value: transactions, endpoint: endpoints[2] });
 });
+
+test("the proofs of one block share one verification, which vouches for no other certificate", async (context) => {
+  let answer = valid.transaction;
+  const { client } = await startEndpoints(context, [(...parameters) => serveJson(answer)(...parameters)]);
+  const verify = context.mock.method(client.verifier, "verifyFinalities");
+  (await client.submit(provedTransaction)).value.finality.header.height = 9;
+  const results = await Promise.all(Array.from({ length: 20 }, () => client.submit(provedTransaction)));
+  for (const { value } of results) assert.deepEqual(value, valid.transaction);
+  assert.equal(verify.mock.callCount(), 1);
+  const { finality, id, index } = valid.transaction;
+  const preliminary = { ...finality.preliminary, signature: finality.full?.signature ?? "" };
+  answer = { ...valid.transaction, finality: { ...finality, preliminary } };
+  await assert.rejects(client.getProof(id), /preliminary.signature is invalid/);
+  answer = { ...valid.transaction, index: index ^ 1 };
+  await assert.rejects(client.getProof(id), /audit path|index/);
+});
