@@ -3,16 +3,14 @@
 Found by an independent test of the clients, by a model. All four validators were killed right after a proof at level saved, and two
 restarted. Their saved height was one lower, and `outcome --level saved` printed `pending`. No block was lost, and level full still proved it.
 
-**Cause.** The record of a saved certificate waited in the process's memory for the next sync, up to one block interval after clients had seen it.
+**Cause.** A validator served a saved certificate at once, and its record waited for the next sync, up to one block interval later.
 
-**Fix.** The record goes to the log's thread at once, and that writes it at once. A kill then loses it only during that handover, or while
-the thread is in a sync. The handover alone changed nothing, because the writer has a buffer of its own.
+**Fix.** The certificate is delivered only after its record is synced. An idle disk syncs at once. On a busy one the record shares the next
+vote's sync, and later certificates wait for it. Readiness follows the delivered height, so a slow disk causes a refusal and no stale `latest`.
 
-**Still open.** A power cut before the next sync loses it too, until a quorum is back. Serving the certificate only after its own sync was
-not built: it adds a sync to every block, and a slow disk would make a `ready` validator serve a stale `latest` at level saved.
+**Tried first.** Writing the record at once, without a sync, covered a kill and not a power cut. That write is gone.
 
-**Tests.** `a_saved_certificate_survives_a_kill_before_the_next_block` in `crates/cli/tests/process/recovery.rs`, and
-`saved_certificate_is_written_without_a_sync` in `crates/storage/tests/log/operation.rs`. The open part is
-`saved_height_survives_a_power_cut_without_a_quorum` in `crates/sim/tests/simulator/outages.rs`, which is expected to fail.
+**Tests.** `saved_height_survives_a_power_cut_without_a_quorum` in `crates/sim/tests/simulator/outages.rs`, and
+`a_saved_certificate_survives_a_kill_before_the_next_block` in `crates/cli/tests/process/recovery.rs`.
 
-**Cost.** One more wake-up of the log's thread, and one small write, for each block.
+**Cost.** Up to four syncs for each block instead of three, and level saved arrives one or two syncs later.

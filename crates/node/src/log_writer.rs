@@ -119,10 +119,9 @@ impl LogWriter {
         self.send_batch(Some(sync_id));
     }
 
-    /// Makes buffered final blocks readable, and writes saved certificates, which clients have seen, so that they outlast
-    /// the process. Other records wait for the next sync, which saves a wake-up.
+    /// Makes buffered final blocks readable. Other records wait for the next sync, which saves a wake-up.
     pub fn flush(&mut self) {
-        if self.records.iter().any(|record| matches!(record, Record::Final(_) | Record::Saved(_))) {
+        if self.records.iter().any(|record| matches!(record, Record::Final(_))) {
             self.send_batch(None);
         }
     }

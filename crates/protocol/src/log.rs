@@ -44,6 +44,11 @@ impl Log {
         self.requested_sync
     }
 
+    /// The sync that will cover the records that are appended now.
+    pub fn get_next_sync(&self) -> SyncId {
+        self.requested_sync + 1
+    }
+
     pub fn handle_synced(&mut self, sync_id: SyncId) {
         while self.completed_sync < sync_id
             && let Some((_, height)) = self.syncs.pop_front()

@@ -135,11 +135,7 @@ impl Writer {
             Record::Floor(view) => drop(appender.push(Entry::Floor(*view), &())?),
             Record::StateLost => drop(appender.push(Entry::StateLost, &())?),
             Record::Proof(proof) => drop(appender.push(Entry::Proof, proof)?),
-            Record::Saved(saved) => {
-                appender.push(Entry::Saved, saved)?;
-                // Clients have seen it, so it must outlast the process even before the next sync.
-                appender.flush()?;
-            }
+            Record::Saved(saved) => drop(appender.push(Entry::Saved, saved)?),
             Record::Block(block) if block_extents.contains_key(&block.hash) => {}
             Record::Block(block) => {
                 let extent = appender.push(Entry::Block { view: block.header.get_view() }, block)?;

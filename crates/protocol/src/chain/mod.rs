@@ -29,7 +29,7 @@ pub use self::{
 };
 use crate::{
     config::Config,
-    interface::Output,
+    interface::{Output, SyncId},
     keys::{LoggedCertificates, get_preliminary},
     log::Log,
     message::{FullProof, Message, Progress, VerifiedMessage},
@@ -56,6 +56,8 @@ pub struct Chain {
     recent_headers: BTreeMap<Height, Header>,
     /// The highest saved certificate. It may be above the tip.
     saved: Option<Verified<Certificate>>,
+    /// The appended saved certificate that awaits this sync.
+    unsynced_saved: Option<(SavedCertificate, SyncId)>,
     delivered_saved_height: Height,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     pub damage: Damage,
@@ -89,6 +91,7 @@ impl Chain {
             recent_headers: BTreeMap::from([(root.header.get_height(), root.header.clone())]),
             tip: tip.map(|proof| (root, proof)),
             saved,
+            unsynced_saved: None,
             delivered_saved_height: state.saved.as_ref().map_or(Height::ZERO, SavedCertificate::get_height),
             transaction_index,
             damage,
@@ -490,18 +493,26 @@ impl Chain {
         Some(height)
     }
 
-    /// Delivers and appends the highest saved certificate, once its height is full.
+    /// Appends the highest saved certificate once its height is full, and delivers it once that record is durable.
     pub fn deliver_saved(&mut self, log: &mut Log) {
+        if let Some((saved, _)) = self.unsynced_saved.take_if(|(_, sync_id)| log.is_synced(*sync_id)) {
+            self.delivered_saved_height = saved.get_height();
+            self.outputs.push_back(Output::Saved(saved));
+        }
         let height = self.get_highest_saved();
-        if let Some(certificate) = &self.saved
+        if self.unsynced_saved.is_none()
+            && let Some(certificate) = &self.saved
             && (self.delivered_saved_height + 1..=self.get_full_height()).contains(&height)
         {
             let (signers, signature) =
                 (certificate.aggregate.signers.clone(), certificate.aggregate.signature);
             let saved = SavedCertificate { height: height.0, signers, signature };
-            self.outputs.push_back(Output::Saved(saved.clone()));
+            self.unsynced_saved = Some((saved.clone(), log.get_next_sync()));
             log.append(Record::Saved(saved));
-            self.delivered_saved_height = height;
+        }
+        // On a busy disk the record shares the sync of a vote.
+        if self.unsynced_saved.is_some() && !log.is_syncing() {
+            log.request_sync();
         }
     }
 

@@ -104,9 +104,7 @@ fn blocks_of_skipped_views_pin_no_memory() -> TestResult {
     simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 120 * SECOND).map(drop)
 }
 
-/// A known bug: a saved certificate is served before its record is synced.
 #[test]
-#[should_panic(expected = "the saved height has fallen")]
 fn saved_height_survives_a_power_cut_without_a_quorum() {
     let mut simulation = start_cluster(Config::new(4)).unwrap();
     // A crash keeps the unsynced records at random.

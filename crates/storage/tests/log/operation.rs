@@ -171,15 +171,3 @@ fn format_version_1_opens() {
     expected.restore_snapshot(&names.map(|name| (name.clone(), fs::read(fixture.join(name)).unwrap())));
     expected.assert_intact();
 }
-
-#[test]
-fn saved_certificate_is_written_without_a_sync() {
-    let log = TestLog::create(usize::MAX);
-    let (mut writer, ..) = log.open();
-    let [prepare, commit, final_block, saved] = CHAIN.build_batches(1);
-    writer.append(&[prepare, commit, final_block].concat()).unwrap();
-    let get_written_length = || get_data_length(&log.read_file("active.log"));
-    let length = get_written_length();
-    writer.append(&saved).unwrap();
-    assert!(get_written_length() > length);
-}
