@@ -18,8 +18,7 @@ blocks, and not the transport. A survey's nonce bounds the age of each answer, a
 | Drop a validator at once when it leaves the active set | A validator at the limit of promptness would be listed as down again and again |
 
 An independent test of this fix, by a model, found that it counted a disk whose syncs took 3 s, and a hung one for a whole long block interval. The limit was
-2.2 s plus the interval, on the outstanding sync only. It is 500 ms, on the last syncs too. **Still open:** a validator that reaches only one peer counts. Seeing
-that takes probes between all pairs, or a sample of them. `validator_that_reaches_only_one_peer_is_down` shows it.
+2.2 s plus the interval, on the outstanding sync only. It is 500 ms, on the last syncs too. [Links](bug-margin-ignores-links.md) have a test of their own.
 
 **Tests.** `crates/sim/tests/simulator/margin.rs`. `healthy_cluster_sends_no_queries_for_ten_minutes` became a test that allows one survey a period.
 

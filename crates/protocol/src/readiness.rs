@@ -178,7 +178,7 @@ impl Readiness {
         context: &Context,
     ) {
         let (config, tree, mut up_validators) = (&context.config, chain.get_tree(), voters.clone());
-        if is_voter && !context.timeouts.is_disk_too_slow() {
+        if is_voter {
             up_validators.insert(config.index)
         } else {
             up_validators.remove(config.index)

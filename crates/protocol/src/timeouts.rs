@@ -29,6 +29,9 @@ const LOCAL_WAIT_COUNT: u64 = 4;
 const MAX_OWN_SLOWDOWN: u64 = 32;
 const MAX_LOCAL_SLOWDOWN: u64 = 8;
 
+/// What each validator adds to the period of repeated surveys, which bounds their share of a crowded host's CPU.
+const PERIOD_US_PER_VALIDATOR: u64 = 5_000;
+
 /// The latest measurements of one duration.
 #[derive(Clone, Copy, Default)]
 struct Samples([u32; 16]);
@@ -82,6 +85,8 @@ pub struct Timeouts {
     pub staleness_us: u64,
     /// The time from a submission to its block, with one slot to spare: 1,600 ms.
     pub inclusion_us: u64,
+    /// Between two periodic surveys: 3,300 ms, and 5 ms for each validator.
+    pub survey_period_us: u64,
     certificate_samples: Samples,
     sync_samples: Samples,
     lateness_samples: Samples,
@@ -101,6 +106,7 @@ impl Timeouts {
         let block_interval_us = config.slots.interval_ms * 1000;
         // A longer interval has larger blocks.
         let transfer_us = (block_interval_us.saturating_sub(500_000) / 2).min(750_000);
+        let connect_us = 6 * delay_us + 200_000;
         let mut timeouts = Self {
             delay_us,
             block_interval_us,
@@ -108,7 +114,8 @@ impl Timeouts {
             batch_us: 0,
             pull_us: 0,
             hedge_us: 0,
-            connect_us: 6 * delay_us + 200_000,
+            connect_us,
+            survey_period_us: 3 * connect_us + PERIOD_US_PER_VALIDATOR * config.validator_count as u64,
             fallback_term_us: (7 * get_base_hedge_us(delay_us)).max(2_000_000),
             proposal_us: delay_us + 300_000,
             punctual_proposal_us: delay_us + 200_000,

@@ -302,19 +302,27 @@ impl Validator {
         self.agreement.is_voting(&self.chain)
     }
 
+    fn is_halted(&self) -> bool {
+        self.context.now.monotonic_us
+            >= self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us)
+    }
+
+    /// With fewer running validators nobody reaches a quorum, and the margin is negative whatever the links are.
+    fn is_quorum_running(&self) -> bool {
+        !self.is_halted() || self.surveys.lists_quorum()
+    }
+
     /// Whether this validator would cast a prepare vote in time, or waits only for enough peers to end a halt.
     fn is_voter(&self) -> bool {
-        let Self { chain, context: Context { timeouts, now, clock_error_us, .. }, .. } = self;
-        let is_halted = now.monotonic_us >= self.readiness.get_progress_expiry_us(timeouts.quorum_us);
-        let can_resume = is_halted
+        let Self { chain, context: Context { timeouts, clock_error_us, .. }, .. } = self;
+        let can_resume = self.is_halted()
             && self.agreement.get_voter().get_recovery().can_resume()
             && !chain.get_windows().is_far_behind();
-        let is_disk_hung =
-            self.sync_started_at_us.is_some_and(|time_us| time_us + timeouts.quorum_us < now.monotonic_us);
         (self.is_voting() || can_resume)
             && self.handover.is_none()
             && chain.damage.is_index_complete()
-            && !is_disk_hung
+            && !timeouts.is_disk_too_slow()
+            && !(self.overlay.links.is_isolated() && self.is_quorum_running())
             // It votes to skip a block whose slot is further ahead of its clock.
             && -clock_error_us <= timeouts.proposal_us as i64
             && !matches!(self.get_health().not_ready_reason, Some(NotReadyReason::CatchingUp | NotReadyReason::WrongClock))
@@ -504,6 +512,9 @@ impl Validator {
     }
 
     fn advance_recovery(&mut self) {
+        if self.is_quorum_running() && !self.surveys.is_starting() {
+            self.overlay.links.poll(&self.context, &mut self.outbox);
+        }
         let stalled_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us);
         let cluster = ClusterStatus { has_recent_progress: !self.outbox.timers.poll(stalled_at_us) };
         let recovery = self.agreement.get_voter().get_recovery();

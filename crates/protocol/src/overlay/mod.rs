@@ -16,6 +16,7 @@ pub mod context;
 mod delays;
 pub mod failures;
 pub mod goal;
+mod links;
 pub mod outbox;
 mod own_votes;
 mod prober;
@@ -43,6 +44,7 @@ use self::{
     connections::Connections,
     context::Context,
     goal::{Goal, GoalKind},
+    links::Links,
     outbox::Outbox,
     own_votes::OwnVotes,
     results::Results,
@@ -66,6 +68,7 @@ pub struct Overlay {
     aggregation: Aggregation,
     activity: Activity,
     connections: Connections,
+    pub links: Links,
     pub results: Results,
 }
 
@@ -78,6 +81,7 @@ impl Overlay {
             activity: Activity::new(verifier.clone()),
             verifier,
             connections: Connections::default(),
+            links: Links::default(),
             results: Results::default(),
         }
     }
@@ -234,6 +238,7 @@ impl Overlay {
         sent_at_us: u64,
         context: &Context,
     ) -> Option<u64> {
+        self.links.handle_reply(peer, sent_at_us);
         self.connections.prober.handle_reply(peer, sent_at_us, context)
     }
 

@@ -81,6 +81,11 @@ impl Surveys {
         self.requester.voters.get_signers()
     }
 
+    /// Whether the latest result names t running validators. That is not verified.
+    pub fn lists_quorum(&self) -> bool {
+        self.requester.lists_quorum
+    }
+
     /// See [`Requester::is_starting`].
     pub fn is_starting(&self) -> bool {
         self.requester.is_starting()
@@ -193,10 +198,7 @@ impl Surveys {
                     // A validator that has just started does not know yet how far behind it is.
                     let is_behind =
                         condition == Condition::Recovering && environment.get_highest_view() < min_view;
-                    facts.extend(
-                        (is_voter && !is_behind && !context.timeouts.is_disk_too_slow())
-                            .then_some(Fact::Voter),
-                    );
+                    facts.extend((is_voter && !is_behind).then_some(Fact::Voter));
                     let (root, signers) =
                         (path.compute_root(), Bitmap::from_indices(config.validator_count, [config.index]));
                     let groups = facts.into_iter().map(|fact| {

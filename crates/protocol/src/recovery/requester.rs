@@ -37,6 +37,7 @@ pub struct Requester {
     /// Only nonces since this time count for `restart`.
     restart_started_at_us: u64,
     pub voters: Voters,
+    pub lists_quorum: bool,
     urgency: Urgency,
     requests: Requests,
     /// See [`Requester::is_starting`].
@@ -54,6 +55,7 @@ impl Requester {
             restart: Some(Restart::new(rng.random(), config)),
             restart_started_at_us: 0,
             voters: Voters::new(config.validator_count),
+            lists_quorum: false,
             urgency: Urgency::Required,
             requests: Requests::default(),
             is_starting: true,
@@ -116,10 +118,11 @@ impl Requester {
         }
 
         let peers = join_peers(states, config);
+        self.lists_quorum = peers.count() + 1 >= config.threshold;
         let is_recovering =
             |group: &AnswerGroup| matches!(group.fact, Fact::State { condition: Condition::Recovering, .. });
         let can_serve_restart = issued_at_us >= self.restart_started_at_us
-            && (peers.count() + 1 >= config.threshold || !states.iter().all(is_recovering));
+            && (self.lists_quorum || !states.iter().all(is_recovering));
         if let Some(restart) = self.restart.as_mut().filter(|_| can_serve_restart && are_valid(states)) {
             let to_state_group = |group: &AnswerGroup| match group.fact {
                 Fact::State { highest_view, condition } => Some(StateGroup {

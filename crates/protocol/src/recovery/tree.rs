@@ -10,9 +10,6 @@ use crate::{
     overlay::context::Context,
 };
 
-/// What each validator adds to the period of repeated surveys, which bounds their share of a crowded host's CPU.
-const PERIOD_US_PER_VALIDATOR: u64 = 5_000;
-
 /// The validators that one gatherer covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Level {
@@ -42,7 +39,7 @@ pub struct LevelTimeouts {
 
 /// The longest time between two surveys that a validator needs, and the term of the origin of flat surveys.
 pub fn get_period_us(context: &Context) -> u64 {
-    3 * context.timeouts.connect_us + PERIOD_US_PER_VALIDATOR * context.config.validator_count as u64
+    context.timeouts.survey_period_us
 }
 
 /// The longest timeout for a round trip that a requester can ask of the gatherers of a tree.

@@ -134,9 +134,8 @@ fn validator_whose_syncs_take_seconds_is_down() -> TestResult {
     Ok(())
 }
 
-/// An open bug. Validator 3 reaches only validator 0, so finality does not survive the failure of that one.
+/// Validator 3 reaches only validator 0, so finality does not survive the failure of that one.
 #[test]
-#[should_panic(expected = "the margin counts a validator behind one peer")]
 fn validator_that_reaches_only_one_peer_is_down() {
     let mut simulation = start_cluster(Config::new(4)).unwrap();
     drop_traffic(&mut simulation, &[3], &[1, 2], &Traffic::ALL);
@@ -147,4 +146,67 @@ fn validator_that_reaches_only_one_peer_is_down() {
         let margin = simulation.get_validator(0).unwrap().get_health().quorum_margin;
         assert!(margin <= 0, "the margin counts a validator behind one peer");
     }
+}
+
+/// Cuts the links between `first` and `second`, and waits for the part of the detection delay that links add.
+fn cut_links(simulation: &mut Simulation, first: &[ProcessId], second: &[ProcessId]) -> TestResult {
+    drop_traffic(simulation, first, second, &Traffic::ALL);
+    drop_traffic(simulation, second, first, &Traffic::ALL);
+    simulation.run_for(get_detection_us(simulation) * 2 / 3)
+}
+
+/// Each of the last three reaches more than f peers, and the failure of validators 0 and 1 would cut all of them off.
+#[test]
+fn group_that_reaches_the_others_through_two_peers_is_down() -> TestResult {
+    let mut simulation = start_cluster(Config::new(10))?;
+    let (group, others) = (Vec::from_iter(7..10), Vec::from_iter(2..7));
+    cut_links(&mut simulation, &group, &others)?;
+    assert_down(&mut simulation, &group)?;
+    simulation.network.drop_rules.clear();
+    assert_down(&mut simulation, &[])
+}
+
+#[test]
+fn validator_that_reaches_only_its_region_is_down_in_a_large_set() -> TestResult {
+    for seed in 0..4 {
+        let mut simulation = start_cluster(Config { seed, ..Config::new(60) })?;
+        simulation.run_for(seed * SECOND)?;
+        cut_links(&mut simulation, &[59], &Vec::from_iter(0..40))?;
+        assert_down(&mut simulation, &[59])?;
+        simulation.network.drop_rules.clear();
+        assert_down(&mut simulation, &[])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_link_between_regions_that_is_down_drops_no_validator() -> TestResult {
+    for validator_count in [4, 22] {
+        let mut simulation = start_cluster(Config::new(validator_count))?;
+        cut_links(&mut simulation, &[0], &[validator_count - 1])?;
+        assert_down(&mut simulation, &[])?;
+    }
+    Ok(())
+}
+
+/// The survivors reach no quorum, which is not the fault of their links.
+#[test]
+fn loss_of_the_quorum_drops_no_running_validator() -> TestResult {
+    for offset_ms in (0..3400).step_by(200) {
+        let mut simulation = start_cluster(Config::new(4))?;
+        simulation.run_for(offset_ms * MILLISECOND)?;
+        (2..4).for_each(|process| simulation.crash(process));
+        assert_down(&mut simulation, &[2, 3])?;
+    }
+    Ok(())
+}
+
+/// It is `ready`, and prepares each block too late for a quorum that needs it.
+#[test]
+fn validator_whose_clock_is_900_ms_behind_is_down() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.processes[3].clock_offset_us = -900 * MILLISECOND as i64;
+    simulation.run_for(2 * SECOND)?;
+    assert_down(&mut simulation, &[3])?;
+    wait_until_ready(&mut simulation, &[3], 0).map(drop)
 }
