@@ -1,24 +1,35 @@
-# A block becomes final over one-way links (open)
+# A block became final over one-way links
 
 **Found by** the simulator, and shown on real processes by an independent test of recorded histories, by a model.
 
 **Symptom.** Of five validators, three reach each other, the proposer can only send, and one can only receive. The block is prepared with the
-proposer's vote, and the receiver completes its certificate with its own commit vote. The block is valid and is never retracted, but P5 as first worded excludes it.
+proposer's vote, and the receiver completes its certificate with its own commit vote. The block is valid and is never retracted, but P5 excludes it.
+
+**Cause.** Two rounds of t votes show that each commit voter hears t validators, and not that those hear it.
+
+**Fix.** No correct validator forms a block's first certificate before a round trip from one validator through t has followed the proposal.
+The proposer's prepare proof is one, and it confirms that to the aggregators. A final descendant or a later survey of the aggregator replaces the
+confirmation, so a proposer that fails or withholds it causes no halt.
+
+| Rejected | Why |
+|---|---|
+| Not counting one's own commit vote | Two receivers that reach each other defeat it |
+| Only the proposer's commit vote | It waits for a sync, and is not cast after a timeout, below the floor or during a handover. An aggregator also needs the block to know the proposer |
+| Only a descendant as the fallback | At long intervals, each faulty proposer would delay finality by an interval |
+| A third round of votes | A wide-area hop for every block |
+
+The first version stalled for up to 4 s when f validators fell silent, with the present and the next proposer among them. The view timeout took the
+age of the unconfirmed block for a slow network. A view that was prepared promptly is therefore no such sample until it is final.
 
 **What no protocol can do.** Take a healthy run up to the first finality of a block. In a second run, each link is up only while one of those messages
 crosses it. Every validator receives the same at the same times, so the block becomes final, although the links that are up at any instant need not connect t
-validators. That argument covers only links that change. For links that stay down, a fix exists.
+validators. So P5 counts the links of the whole outage together.
 
-**The attempt.** No correct validator forms a block's first certificate without the commit vote of its proposer. That vote shows that the proposal reached t
-validators and that their votes came back, so all of them reach each other, at least through others. The proposer sends it straight to all aggregators, and an ancestor of a final block
-is exempt. It takes about 25 lines in `overlay/aggregation.rs`, `tally.rs` and `own_votes.rs`, and the test below passes with it.
+**Not covered.** The rule binds correct validators. A Byzantine one that receives t commit votes can assemble the certificate, and a Byzantine proposer can
+confirm without a proof. Excluding that takes the third round.
 
-It is not merged, because it changes liveness, and only part of the simulator's tests ran with it, with no measurement on real processes:
+**Tests.** `block_that_is_proposed_over_one_way_links_does_not_become_final` and the two tests after it, in `crates/sim/tests/simulator/readiness.rs`.
+Half of the random partitions of the seeds have one-way links.
 
-- A proposer that fails after proposing, or times out in its own view, delays its block until the next one is final.
-- A proposer that hands over casts no commit vote, and needs an exemption that does not keep it active.
-- An aggregator cannot certify before it holds the block, and a distant proposer adds latency where the quorum does not need its region.
-
-Not counting one's own commit vote was rejected: two receivers that reach each other defeat it.
-
-**Test.** `block_that_is_proposed_over_one_way_links_does_not_become_final` in `crates/sim/tests/simulator/readiness.rs` is expected to fail.
+**Cost.** One message from the proposer to each aggregator, and one back. Where the quorum does not need the proposer's region, the others wait for one
+more round trip to it. A proposer that fails between its proposal and the proof delays its block until the next one is final.

@@ -117,6 +117,7 @@ impl Ingress<'_> {
         let is_set = |bitmap: &Bitmap| bitmap.is_valid_for(*validator_count);
         match message {
             Message::NoncePath(path) => path.is_well_formed(),
+            Message::ProposalConfirmation(header) => header.get_proposer() == sender,
             Message::Votes(Certificate { aggregate: Aggregate { signers, .. }, .. }) => {
                 signers.iter_validators().next().filter(|_| is_set(signers)).is_some_and(|first| {
                     let origin = topology.get_region(first);
@@ -242,6 +243,7 @@ impl Ingress<'_> {
             }
             Message::Nonce { nonce, hop } => Message::Nonce { nonce, hop },
             Message::NoncePath(path) => Message::NoncePath(path),
+            Message::ProposalConfirmation(header) => Message::ProposalConfirmation(header),
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
             Message::Votes(votes) => Message::Votes(votes),
             Message::ProposalSignature(signature) => Message::ProposalSignature(signature),

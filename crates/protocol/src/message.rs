@@ -372,6 +372,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     /// Leads from a nonce or root of the recipient to the `nonce_root` of a block.
     NoncePath(NoncePath),
+    /// To the aggregators: the sender has proposed this block, and holds its prepare proof.
+    ProposalConfirmation(Header),
     /// To a proposer: the largest blocks with which the sender catches up, or does not fall behind again.
     CatchUpLimit {
         body_bytes: u32,

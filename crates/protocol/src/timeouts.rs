@@ -143,6 +143,11 @@ impl Timeouts {
         (self.inclusion_us - spare_us).min(self.view_us.max(10_000_000))
     }
 
+    /// The age up to which a prepare vote is recent: 2,000 ms. The rest of `staleness_us` lasts until the next block is final.
+    pub fn get_vote_age_us(&self) -> u64 {
+        self.staleness_us - self.block_interval_us.max(500_000) - self.proposal_us - 50_000
+    }
+
     /// From the proof of one view until that of the next is overdue: 900 ms.
     pub fn get_overdue_us(&self) -> u64 {
         (self.block_interval_us + self.hedge_us).min(self.quorum_us)

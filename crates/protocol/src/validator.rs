@@ -19,7 +19,7 @@ use crate::{
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
-    freshness::Freshness,
+    freshness::{Freshness, MAX_UNHEDGED_INTERVAL_US},
     handover::Handover,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
@@ -456,6 +456,11 @@ impl Validator {
                     if let Statement::Skip { view } = permit.get_statement() {
                         self.transactions.offers.skipped_view = view;
                     }
+                    if let Statement::Prepare { view, .. } = permit.get_statement()
+                        && self.agreement.get_voter().get_recovery().allows_vote(chain.get_view())
+                    {
+                        self.surveys.prepare_votes.record_vote(view, chain.get_view(), context);
+                    }
                     overlay.cast_vote(permit, chain, context);
                     traces.record_vote(&permit.get_statement(), chain, context.now);
                 }
@@ -471,6 +476,9 @@ impl Validator {
     }
 
     fn advance_overlay(&mut self) {
+        if let Some(issued_at_us) = self.surveys.get_quorum_time_us() {
+            self.overlay.aggregation.record_survey(issued_at_us);
+        }
         if let Some(certificate) = self.overlay.poll(&self.chain, &self.context, &mut self.outbox) {
             self.accept_certificate(&certificate, self.config.index);
         }
@@ -511,12 +519,22 @@ impl Validator {
         self.fetcher.poll(status, &self.chain, &mut self.log, &self.context, &mut self.outbox);
     }
 
+    /// At short intervals, the next block makes up for a proposer's omission before a survey could.
+    fn needs_survey(&mut self) -> bool {
+        let (overlay, timeouts, timers) = (&self.overlay, &self.context.timeouts, &mut self.outbox.timers);
+        let unconfirmed_since_us = overlay.aggregation.get_unconfirmed_since_us();
+        timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US
+            && (unconfirmed_since_us.is_some_and(|time_us| timers.poll(time_us + timeouts.hedge_us))
+                || self.freshness.needs_survey(&self.chain, &self.context, timers))
+    }
+
     fn advance_recovery(&mut self) {
         if self.is_quorum_running() && !self.surveys.is_starting() {
             self.overlay.links.poll(&self.context, &mut self.outbox);
         }
         let stalled_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us);
-        let cluster = ClusterStatus { has_recent_progress: !self.outbox.timers.poll(stalled_at_us) };
+        let has_recent_progress = !self.outbox.timers.poll(stalled_at_us);
+        let cluster = ClusterStatus { has_recent_progress, needs_survey: self.needs_survey() };
         let recovery = self.agreement.get_voter().get_recovery();
         if let Some(event) =
             self.surveys.poll(recovery, cluster, &self.chain, &self.context, &mut self.outbox)
@@ -542,6 +560,9 @@ impl Validator {
 
         if !self.surveys.is_starting() {
             self.freshness.poll(&self.chain, &self.context, &mut self.outbox);
+        }
+        if let Some(recent_view) = self.surveys.get_recent_view() {
+            self.freshness.record_recent_view(recent_view);
         }
         self.readiness.update(
             (self.is_voting(), self.is_voter()),

@@ -32,6 +32,14 @@ struct Sample {
     latency_us: u64,
     /// Whether a failed proposer explains why the view was skipped.
     has_proposer_failed: bool,
+    /// Whether the view ended within the expected time. Its block may then lack only the confirmation of a failed proposer.
+    is_prompt: bool,
+}
+
+impl Sample {
+    fn shows_slowness(&self) -> bool {
+        !self.has_proposer_failed && (!self.is_prompt || self.latency_us != u64::MAX)
+    }
 }
 
 #[derive(Default)]
@@ -61,8 +69,7 @@ impl Slowness {
 
     /// The time to finality of the slowest of the latest views, or its age while it is not final.
     pub fn get_latest_latency_us(&self, now_us: u64) -> u64 {
-        let latest =
-            self.samples.iter().take(LATEST_SAMPLE_COUNT).filter(|sample| !sample.has_proposer_failed);
+        let latest = self.samples.iter().take(LATEST_SAMPLE_COUNT).filter(|sample| sample.shows_slowness());
         latest.map(|sample| sample.latency_us.min(now_us.saturating_sub(sample.start_us))).max().unwrap_or(0)
     }
 
@@ -101,6 +108,7 @@ impl Slowness {
             start_us: span_us.start,
             latency_us: u64::MAX,
             has_proposer_failed,
+            is_prompt: span_us.end.saturating_sub(span_us.start) <= 3 * timeouts.delay_us,
         });
         if self.samples.len() < MIN_SAMPLE_COUNT {
             return;

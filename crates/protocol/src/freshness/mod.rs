@@ -7,6 +7,7 @@
 //!
 //! A block whose `nonce_root` covers a nonce of this process was built after that nonce was issued, and so were its
 //! descendants and all votes for them. Gatherers and proposers can only omit a nonce, which causes a refusal.
+//! At long intervals the next block would come too late, so a survey then asks the voters for the age of their votes.
 //! See `journal/bug-k1-stale-ready-after-clock-correction.md`.
 
 mod gatherer;
@@ -23,6 +24,7 @@ use crate::{
     message::{Hop, Message, NoncePath},
     overlay::{context::Context, outbox::Outbox, routes::Route},
     recovery::list_witnesses,
+    time::Timers,
 };
 
 /// The number of rotating peers that get a nonce which must not miss the next block.
@@ -30,7 +32,7 @@ const HEDGE_COUNT: usize = 2;
 /// In a smaller shard, they are any witnesses, and the validator also sends the nonce to the proposers itself.
 const MIN_HEDGED_SHARD_SIZE: usize = 8;
 /// With a longer block interval, a nonce that misses one block may cause refusals.
-const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
+pub const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
 /// With such an interval, another nonce leaves this much earlier, for a proposer that is early or hard to reach.
 const EARLY_NONCE_US: u64 = 600_000;
 /// If the next block is at most this much later, the nonces in the votes of the last view are recent enough.
@@ -43,12 +45,16 @@ pub struct Freshness {
     roots: NonceSet,
     receipts: Receipts,
     view: View,
+    /// The time of the slot for which the last nonce was scheduled.
+    slot_ms: u64,
     /// When that view and the one before it were entered.
     entered_at_us: [u64; 2],
     /// The route of the nonce that the present view needs apart from the votes.
     request: Option<NonceRoute>,
     /// By how much that nonce precedes the last one of the view.
     early_us: u64,
+    /// When the last final block was delivered.
+    final_at_us: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -101,6 +107,24 @@ impl Freshness {
     /// Must see every block that is delivered at the preliminary level.
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
         self.receipts.record_final(block, chain, context);
+        self.final_at_us = context.now.monotonic_us;
+    }
+
+    /// See [`Receipts::record_recent_view`].
+    pub fn record_recent_view(&mut self, (view, time_us): (View, u64)) {
+        self.receipts.record_recent_view(view, time_us);
+    }
+
+    /// Whether the last final block has missed this validator's nonces, and a survey can still show that it is recent.
+    pub fn needs_survey(&self, chain: &Chain, context: &Context, timers: &mut Timers) -> bool {
+        let (timeouts, height) = (&context.timeouts, chain.get_preliminary_height());
+        let max_age_us = timeouts.get_vote_age_us();
+        height > Height::ZERO
+            && self
+                .get_fresh_time_us(height, chain)
+                .is_some_and(|time_us| time_us + max_age_us < self.final_at_us)
+            && timers.poll(self.final_at_us + timeouts.local_us)
+            && !timers.poll(self.final_at_us + max_age_us)
     }
 
     /// See [`Receipts::get_fresh_time_us`].
@@ -115,13 +139,15 @@ impl Freshness {
         let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot + 1);
         let due_at_us =
             context.get_cluster_time().to_monotonic_us(slot_ms).saturating_sub(timeouts.nonce_lead_us);
-        if std::mem::replace(&mut self.view, chain.get_view()) != self.view {
+        // A prepare proof can arrive before its block, which then moves the next slot.
+        let is_new_slot = std::mem::replace(&mut self.slot_ms, slot_ms) != slot_ms;
+        let is_long = timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US;
+        if std::mem::replace(&mut self.view, chain.get_view()) != self.view || (is_new_slot && is_long) {
             let fresh_at_us = self.get_fresh_time_us(chain.get_preliminary_height(), chain);
             // A nonce that is older than that, and than the last two views, has missed the block that has just been prepared.
             let max_age_us = timeouts.nonce_lead_us + 2 * MAX_IDLE_US + timeouts.hedge_us / 2;
             let min_time_us = self.entered_at_us[1].min(now_us.saturating_sub(max_age_us));
             self.entered_at_us = [now_us, self.entered_at_us[0]];
-            let is_long = timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US;
             self.early_us = if is_long { EARLY_NONCE_US } else { 0 };
             self.request = if chain.get_windows().is_far_behind() {
                 None

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::{Block, Hash, Height, ValidatorIndex};
+use tiercert_types::{Block, Hash, Height, ValidatorIndex, View};
 
 use crate::{chain::Chain, overlay::context::Context};
 
@@ -17,8 +17,10 @@ const MAX_CHILD_DEPTH: usize = 16;
 #[derive(Clone, Copy)]
 struct BlockAge {
     height: Height,
+    view: View,
     nonce_root: Hash,
-    /// The issue time of the latest own nonce that this block or an ancestor covers.
+    /// The issue time of the latest own nonce that this block or an ancestor covers. For a final block, it may
+    /// also be a time that a survey shows to precede its prepare proof, and so all its commit votes.
     built_after_us: Option<u64>,
 }
 
@@ -47,13 +49,25 @@ impl Receipts {
         roots.push_front((root, issued_at_us));
     }
 
+    /// Notes that no block of `view` or a later one was prepared before `time_us`.
+    pub fn record_recent_view(&mut self, view: View, time_us: u64) {
+        for block in self.final_blocks.iter_mut().rev().take_while(|block| block.view >= view) {
+            block.built_after_us = block.built_after_us.max(Some(time_us));
+        }
+    }
+
     /// `block` is a child of the last final block.
     fn find_age(&self, block: &Block, context: &Context) -> Option<BlockAge> {
         let nonce_root = context.config.schedule.decode_metadata(&block.metadata)?.nonce_root;
         let own_us = self.roots.values().flatten().filter(|(root, _)| *root == nonce_root);
         let parent_us = self.final_blocks.back().and_then(|parent| parent.built_after_us);
         let built_after_us = own_us.map(|&(_, time_us)| time_us).max().max(parent_us);
-        Some(BlockAge { height: block.header.get_height(), nonce_root, built_after_us })
+        Some(BlockAge {
+            height: block.header.get_height(),
+            view: block.header.get_view(),
+            nonce_root,
+            built_after_us,
+        })
     }
 
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {

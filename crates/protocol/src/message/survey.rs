@@ -34,10 +34,12 @@ pub enum Fact {
     Clock { wall_us: u64 },
     /// The signer would cast a prepare vote for a valid proposal, or waits only for enough peers to start.
     Voter,
+    /// The signer cast no prepare vote in `view` or a later one earlier than `Timeouts::get_vote_age_us` ago.
+    Recent { view: View },
 }
 
 impl Fact {
-    pub const KIND_COUNT: usize = 3;
+    pub const KIND_COUNT: usize = 4;
 
     /// Facts are ordered by this index.
     pub fn get_kind_index(&self) -> usize {
@@ -45,6 +47,7 @@ impl Fact {
             Self::State { .. } => 0,
             Self::Clock { .. } => 1,
             Self::Voter => 2,
+            Self::Recent { .. } => 3,
         }
     }
 
@@ -151,7 +154,7 @@ pub enum SurveyStep {
 impl SurveyStep {
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
         let are_sets = |groups: &[AnswerGroup]| {
-            groups.len() <= 2 * MAX_GROUPS_PER_KIND + 1
+            groups.len() <= 2 * MAX_GROUPS_PER_KIND + 2
                 && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
         };
         match self {

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_consensus::{BlockId, Verified};
-use tiercert_types::{Certificate, Signature, Statement, ValidatorIndex};
+use tiercert_types::{Certificate, Header, Signature, Statement, ValidatorIndex};
 
 use super::{
     combiner::Combiner,
+    confirmation::{Requirement, find_requirement},
     context::Context,
     goal::Goal,
     outbox::Outbox,
@@ -24,6 +25,10 @@ struct Tally {
     quorum: QuorumTally,
     /// Those that contributed while the block was unknown.
     early_senders: BTreeSet<ValidatorIndex>,
+    /// The block was proposed before this time.
+    opened_at_us: u64,
+    /// Whether a round trip through t validators has followed the proposal.
+    is_confirmed: bool,
 }
 
 /// Whether a combiner takes votes on `statement`. Those for a block that has just become final still show activity.
@@ -48,11 +53,13 @@ impl Aggregation {
         sender: ValidatorIndex,
         statement: Statement,
         chain: &Chain,
+        context: &Context,
     ) -> Option<&mut Tally> {
         if !is_combined(&statement, chain) {
             return None;
         }
-        if !chain.is_known(&statement) {
+        let is_known = chain.is_known(&statement);
+        if !is_known {
             let joined = self.tallies.iter().filter(|(other, tally)| {
                 **other != statement
                     && Goal::for_votes(other) == Goal::for_votes(&statement)
@@ -61,9 +68,31 @@ impl Aggregation {
             if joined.count() >= MAX_UNKNOWN_BLOCK_COUNT {
                 return None;
             }
-            self.tallies.entry(statement).or_default().early_senders.insert(sender);
         }
-        Some(self.tallies.entry(statement).or_default())
+        let opened_at_us = context.now.monotonic_us;
+        let tally =
+            self.tallies.entry(statement).or_insert_with(|| Tally { opened_at_us, ..Tally::default() });
+        tally.early_senders.extend((!is_known).then_some(sender));
+        Some(tally)
+    }
+
+    pub fn handle_confirmation(&mut self, header: &Header, chain: &Chain, context: &Context) {
+        let statement = Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() };
+        if let Some(tally) = self.open_tally(header.get_proposer(), statement, chain, context) {
+            tally.is_confirmed = true;
+        }
+    }
+
+    /// Notes that t validators have answered this validator's nonce of `issued_at_us`.
+    pub fn record_survey(&mut self, issued_at_us: u64) {
+        for tally in self.tallies.values_mut().filter(|tally| tally.opened_at_us <= issued_at_us) {
+            tally.is_confirmed = true;
+        }
+    }
+
+    /// Since when the oldest commit votes have existed that are a quorum, and lack only a confirmation.
+    pub fn get_unconfirmed_since_us(&self) -> Option<u64> {
+        self.tallies.values().filter(|tally| tally.quorum.is_blocked()).map(|tally| tally.opened_at_us).min()
     }
 
     pub fn handle_vote(
@@ -74,7 +103,7 @@ impl Aggregation {
         chain: &Chain,
         context: &Context,
     ) {
-        let Some(tally) = self.open_tally(voter, statement, chain) else { return };
+        let Some(tally) = self.open_tally(voter, statement, chain, context) else { return };
         if is_direct {
             tally.quorum.insert(
                 (None, voter),
@@ -97,7 +126,7 @@ impl Aggregation {
         let first_signer = votes.aggregate.signers.iter_validators().next();
         let origin = first_signer.map(|signer| context.config.topology.get_region(signer));
         if !chain.is_certified(&votes.statement)
-            && let Some(tally) = self.open_tally(sender, votes.statement, chain)
+            && let Some(tally) = self.open_tally(sender, votes.statement, chain, context)
         {
             tally.quorum.insert((origin, sender), votes.aggregate, context);
         }
@@ -117,6 +146,10 @@ impl Aggregation {
         self.tallies.retain(|statement, _| is_combined(statement, chain));
         for (&statement, tally) in &mut self.tallies {
             let is_certified = chain.is_certified(&statement);
+            tally.quorum.set_requirement(match tally.is_confirmed {
+                true => Requirement::None,
+                false => find_requirement(&statement, chain),
+            });
             if !is_certified
                 && let Some(certificate) =
                     tally.quorum.try_certify(statement, &self.verifier, context, outbox)

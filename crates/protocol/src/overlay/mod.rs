@@ -11,6 +11,7 @@ mod activity;
 mod aggregation;
 pub mod backoff;
 mod combiner;
+mod confirmation;
 mod connections;
 pub mod context;
 mod delays;
@@ -41,6 +42,7 @@ use tiercert_types::{
 use self::{
     activity::Activity,
     aggregation::Aggregation,
+    confirmation::Confirmations,
     connections::Connections,
     context::Context,
     goal::{Goal, GoalKind},
@@ -65,7 +67,8 @@ pub struct Overlay {
     config: Arc<Config>,
     verifier: Verifier,
     own_votes: OwnVotes,
-    aggregation: Aggregation,
+    confirmations: Confirmations,
+    pub aggregation: Aggregation,
     activity: Activity,
     connections: Connections,
     pub links: Links,
@@ -78,6 +81,7 @@ impl Overlay {
             config,
             own_votes: OwnVotes::new(signer),
             aggregation: Aggregation::new(verifier.clone()),
+            confirmations: Confirmations::default(),
             activity: Activity::new(verifier.clone()),
             verifier,
             connections: Connections::default(),
@@ -128,6 +132,11 @@ impl Overlay {
             self.activity.record_votes(sender, &votes, chain, context);
         }
         self.aggregation.handle_votes(sender, votes, chain, context);
+    }
+
+    /// `header` came from its proposer.
+    pub fn handle_confirmation(&mut self, header: &Header, chain: &Chain, context: &Context) {
+        self.aggregation.handle_confirmation(header, chain, context);
     }
 
     pub fn handle_activity(
@@ -188,6 +197,12 @@ impl Overlay {
             recipients.extend(members);
         }
         if let Some(view) = statement.get_view().filter(|_| roles.is_aggregator(config.index)) {
+            // The certificate of a block waits for its proposer's confirmation.
+            if let Statement::Prepare { block_hash, .. } = statement
+                && let Some(block) = chain.get_block(block_hash)
+            {
+                recipients.insert(0, block.header.get_proposer());
+            }
             recipients.insert(0, chain.get_proposer(view + 1));
         }
         recipients.retain(|&recipient| recipient != sender);
@@ -266,6 +281,7 @@ impl Overlay {
         outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
         self.results.poll(context, outbox);
+        self.confirmations.poll(chain, context, outbox);
         self.own_votes.poll(chain, context, outbox);
         if outbox.has_output() {
             return None;

@@ -9,7 +9,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use tiercert_consensus::Verified;
 use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, ValidatorIndex, View};
 
-use super::{context::Context, outbox::Outbox, routes::Route, transmission::Transmission};
+use super::{
+    confirmation::Requirement, context::Context, outbox::Outbox, routes::Route, transmission::Transmission,
+};
 use crate::{config::Config, keys::Verifier, message::Message};
 
 /// A region's sum is sent at once whenever it has grown by this percentage, since the first shards of the last region
@@ -55,6 +57,9 @@ struct RegionSum {
 pub struct QuorumTally {
     parts: BTreeMap<PartKey, Aggregate>,
     is_changed: bool,
+    requirement: Requirement,
+    /// Whether the parts are a quorum that does not meet `requirement`.
+    is_blocked: bool,
     /// By the region of the signers.
     sums: BTreeMap<usize, RegionSum>,
 }
@@ -113,6 +118,24 @@ impl QuorumTally {
         }
     }
 
+    pub fn set_requirement(&mut self, requirement: Requirement) {
+        if std::mem::replace(&mut self.requirement, requirement) != requirement {
+            self.is_changed |= std::mem::take(&mut self.is_blocked);
+        }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    fn meets_requirement(&self, signers: &Bitmap) -> bool {
+        match self.requirement {
+            Requirement::None => true,
+            Requirement::Signer(signer) => signers.contains(signer),
+            Requirement::Confirmation => false,
+        }
+    }
+
     pub fn try_certify(
         &mut self,
         statement: Statement,
@@ -123,10 +146,14 @@ impl QuorumTally {
         let quorum = context.config.get_quorum(&statement);
         let keys =
             std::mem::take(&mut self.is_changed).then(|| self.select_parts(None, quorum, context))??;
+        self.is_blocked = !keys.iter().any(|key| self.meets_requirement(&self.parts[key].signers));
+        if self.is_blocked {
+            return None;
+        }
         let (certificate, invalid_parts) =
             verifier.certify(statement, &keys.iter().map(|key| &self.parts[key]).collect::<Vec<_>>());
         self.remove_invalid(&keys, invalid_parts, outbox);
-        certificate
+        certificate.filter(|certificate| self.meets_requirement(&certificate.aggregate.signers))
     }
 
     /// Adds up the parts of `origin` again, if they have more signers than its sum.

@@ -26,8 +26,12 @@ impl AnswerTally {
         let mut remaining = vec![members; Fact::KIND_COUNT];
         for AnswerGroup { fact, aggregate } in groups {
             let remaining = &mut remaining[fact.get_kind_index()];
-            let is_too_low = matches!(fact, Fact::State { highest_view, .. } if highest_view < self.min_view);
-            if !is_too_low && !aggregate.signers.is_empty() && aggregate.signers.is_subset(remaining) {
+            let matches_view = match fact {
+                Fact::State { highest_view, .. } => highest_view >= self.min_view,
+                Fact::Recent { view } => view == self.min_view,
+                Fact::Clock { .. } | Fact::Voter => true,
+            };
+            if matches_view && !aggregate.signers.is_empty() && aggregate.signers.is_subset(remaining) {
                 remaining.subtract(&aggregate.signers);
                 self.parts.entry(fact).or_default().push((sender, aggregate));
             }

@@ -11,6 +11,7 @@ mod gathering;
 mod groups;
 mod halt_warning;
 mod pings;
+mod prepare_votes;
 mod requester;
 mod requests;
 mod restart;
@@ -21,7 +22,7 @@ mod witnesses;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Recovery, RecoveryEvent};
-use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex};
+use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex, View};
 
 pub use self::{
     clock::ClusterClock,
@@ -30,7 +31,7 @@ pub use self::{
 };
 use self::{
     clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning, pings::Pings,
-    requester::Requester, tree::Level,
+    prepare_votes::PrepareVotes, requester::Requester, tree::Level,
 };
 use crate::{
     budget::{Account, Budget, get_message_cost_us},
@@ -56,6 +57,7 @@ pub struct Surveys {
     requester: Requester,
     pings: Pings,
     halt_warning: HaltWarning,
+    pub prepare_votes: PrepareVotes,
     /// The sender of the latest result and the price of its checks, which is charged before the next step. A correct
     /// gatherer passes on any groups unverified, so it pays only for those that were checked.
     unpaid_checks: Option<(ValidatorIndex, u64)>,
@@ -72,6 +74,7 @@ impl Surveys {
             requester: Requester::new(config, rng.random()),
             pings: Pings::new(config, NonceKey(rng.random())),
             halt_warning: HaltWarning::default(),
+            prepare_votes: PrepareVotes::default(),
             unpaid_checks: None,
         }
     }
@@ -84,6 +87,16 @@ impl Surveys {
     /// Whether the latest result names t running validators. That is not verified.
     pub fn lists_quorum(&self) -> bool {
         self.requester.lists_quorum
+    }
+
+    /// The issue time of the latest own nonce that t validators have answered.
+    pub fn get_quorum_time_us(&self) -> Option<u64> {
+        self.requester.voters.quorum_at_us
+    }
+
+    /// See [`Requester::recent_view`].
+    pub fn get_recent_view(&self) -> Option<(View, u64)> {
+        self.requester.recent_view
     }
 
     /// See [`Requester::is_starting`].
@@ -165,7 +178,7 @@ impl Surveys {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let Self { signer, verifier, key, gatherer, requester, pings, .. } = self;
+        let Self { signer, verifier, key, gatherer, requester, pings, prepare_votes, .. } = self;
         let (config, now) = (&context.config, context.now);
         let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
         match step {
@@ -199,6 +212,9 @@ impl Surveys {
                     let is_behind =
                         condition == Condition::Recovering && environment.get_highest_view() < min_view;
                     facts.extend((is_voter && !is_behind).then_some(Fact::Voter));
+                    let is_recent =
+                        condition != Condition::Recovering && prepare_votes.is_recent(min_view, context);
+                    facts.extend(is_recent.then_some(Fact::Recent { view: min_view }));
                     let (root, signers) =
                         (path.compute_root(), Bitmap::from_indices(config.validator_count, [config.index]));
                     let groups = facts.into_iter().map(|fact| {

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, Recovery, RecoveryEvent};
-use tiercert_types::{Bitmap, Hash, Height};
+use tiercert_types::{Bitmap, Hash, Height, View};
 
 use super::{
     answers::{StateGroup, get_credible_count},
@@ -27,6 +27,8 @@ const RUNNING_BLOCK_COUNT: u64 = 4;
 pub struct ClusterStatus {
     /// Whether the proof of a new view arrived within the quorum timeout.
     pub has_recent_progress: bool,
+    /// Whether a survey must make up for what a proposer has omitted.
+    pub needs_survey: bool,
 }
 
 pub struct Requester {
@@ -38,6 +40,8 @@ pub struct Requester {
     restart_started_at_us: u64,
     pub voters: Voters,
     pub lists_quorum: bool,
+    /// No block of this view or a later one was prepared before this monotonic time.
+    pub recent_view: Option<(View, u64)>,
     urgency: Urgency,
     requests: Requests,
     /// See [`Requester::is_starting`].
@@ -56,6 +60,7 @@ impl Requester {
             restart_started_at_us: 0,
             voters: Voters::new(config.validator_count),
             lists_quorum: false,
+            recent_view: None,
             urgency: Urgency::Required,
             requests: Requests::default(),
             is_starting: true,
@@ -98,7 +103,16 @@ impl Requester {
         groups.sort_by_key(|group| group.fact);
         let (states, others) =
             groups.split_at(groups.partition_point(|group| matches!(group.fact, Fact::State { .. })));
-        let (clocks, voters) = others.split_at(others.partition_point(|group| group.fact != Fact::Voter));
+        let (clocks, others) = others.split_at(others.partition_point(|group| group.fact < Fact::Voter));
+        let (voters, recent) = others.split_at(others.partition_point(|group| group.fact == Fact::Voter));
+        // The t voters of any prepare proof include a correct signer.
+        if let [AnswerGroup { fact: Fact::Recent { view }, aggregate }] = recent
+            && aggregate.signers.count() >= config.threshold
+            && let Some(time_us) = issued_at_us.checked_sub(environment.context.timeouts.get_vote_age_us())
+            && are_valid(recent)
+        {
+            self.recent_view = Some((*view, time_us));
+        }
         if let [group] = voters
             && are_valid(voters)
         {
@@ -130,7 +144,7 @@ impl Requester {
                     condition,
                     peers: join_peers(std::slice::from_ref(group), config),
                 }),
-                Fact::Clock { .. } | Fact::Voter => None,
+                Fact::Clock { .. } | Fact::Voter | Fact::Recent { .. } => None,
             };
             restart.insert_result(states.iter().filter_map(to_state_group).collect());
         }
@@ -184,7 +198,7 @@ impl Requester {
             (self.restart_started_at_us, self.requests) = (now.monotonic_us, Requests::default());
         }
         self.voters.poll(context, &mut outbox.timers);
-        let urgency = if needs_answers || !self.clock.has_bound() {
+        let urgency = if needs_answers || cluster.needs_survey || !self.clock.has_bound() {
             Urgency::Required
         } else if self.voters.is_overdue(context) {
             Urgency::Overdue

@@ -140,6 +140,7 @@ impl Validator {
             Message::ResendRequest { statement, is_share: true } => {
                 threshold.handle_resend_request(sender, statement, outbox)
             }
+            Message::ProposalConfirmation(header) => overlay.handle_confirmation(&header, chain, context),
             Message::Votes(votes) => overlay.handle_votes(sender, votes, chain, context),
             Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),

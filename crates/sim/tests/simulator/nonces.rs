@@ -173,10 +173,48 @@ fn cut_between_two_regions_causes_no_refusal_at_a_long_interval() -> TestResult 
 
 /// Process 3 gets no nonce, and so proposes the blocks of one that omits them.
 #[test]
-#[should_panic(expected = "Some(FinalityStalled)")]
 fn proposer_that_omits_nonces_causes_no_refusal_at_a_long_interval() {
     let mut simulation = Simulation::new(Config { block_interval_ms: 5000, ..build_config(4, &[3]) });
     wait_until_ready(&mut simulation, &[0, 1, 2], 20 * SECOND).unwrap();
     drop_traffic(&mut simulation, &[0, 1, 2], &[3], &[Traffic::Other]);
     assert_always_ready(&mut simulation, &[0, 1, 2], 60 * SECOND).unwrap();
+}
+
+/// Their turns are consecutive.
+#[test]
+fn f_proposers_that_omit_nonces_cause_no_refusal_at_any_long_interval() -> TestResult {
+    for block_interval_ms in [1200, 2000, 20_000] {
+        let faulty = to_processes(get_initial_roles(13).proposers.into_iter().take(4));
+        let mut simulation = Simulation::new(Config { block_interval_ms, ..build_config(13, &faulty) });
+        let (correct, interval_us) = (list_others(&simulation, &faulty), block_interval_ms * MILLISECOND);
+        wait_until_ready(&mut simulation, &correct, 2 * interval_us + 5 * SECOND)?;
+        simulation.run_for(6 * interval_us)?;
+        drop_traffic(&mut simulation, &correct, &faulty, &[Traffic::Other]);
+        assert_always_ready(&mut simulation, &correct, 30 * interval_us)?;
+    }
+    Ok(())
+}
+
+/// No block covers a nonce. The last block reaches process 0 late, while the others answer surveys and cannot vote.
+/// The checker reports a validator that is ready for too long after the last quorum.
+#[test]
+fn survey_makes_no_old_block_recent() -> TestResult {
+    let all = [0, 1, 2, 3];
+    for delay_ms in [500, 1500, 2500, 4000] {
+        let mut simulation = Simulation::new(Config { block_interval_ms: 5000, ..Config::new(4) });
+        simulation.run_for(17 * SECOND)?;
+        drop_traffic(&mut simulation, &all, &all, &[Traffic::Other]);
+        assert_always_ready(&mut simulation, &all, 17 * SECOND)?;
+        simulation.partition(&[0], false, SECOND + delay_ms * MILLISECOND);
+        simulation.run_for(SECOND + delay_ms * MILLISECOND)?;
+        drop_traffic(
+            &mut simulation,
+            &all,
+            &all,
+            &[Traffic::Proposals, Traffic::PrepareVotes, Traffic::SkipVotes],
+        );
+        simulation.run_for(20 * SECOND)?;
+        assert!(all.iter().all(|&process| simulation.get_state(process) != Some(State::Ready)));
+    }
+    Ok(())
 }

@@ -127,9 +127,8 @@ fn validator_with_a_damaged_tip_is_not_ready_until_the_repair() -> TestResult {
     Ok(())
 }
 
-/// An open bug. Three of five validators reach each other. The next proposer can only send, and another validator can only receive.
+/// Three of five validators reach each other. The next proposer can only send, and another validator can only receive.
 #[test]
-#[should_panic(expected = "a block of the outage is final")]
 fn block_that_is_proposed_over_one_way_links_does_not_become_final() {
     let config = Config { regions: (0..5).collect(), delays_ms: vec![vec![10; 5]; 5], ..Config::new(5) };
     let mut simulation = start_cluster(config).unwrap();
@@ -142,4 +141,61 @@ fn block_that_is_proposed_over_one_way_links_does_not_become_final() {
     simulation.run_for(10 * SECOND).unwrap();
     let is_halted = all.iter().all(|&process| simulation.get_height(process, Level::Preliminary) <= height);
     assert!(is_halted, "a block of the outage is final: {}", simulation.describe_processes());
+}
+
+/// Messages pass only from the next proposer to t-1 validators, and from all of those to the others. In the second
+/// run the proposer is handing over, and in the third the receivers request surveys.
+#[test]
+fn one_way_links_finalize_no_block_of_the_outage_whoever_proposes() -> TestResult {
+    for (block_interval_ms, hands_over) in [(500, false), (500, true), (2000, false)] {
+        for turn in 0..7 {
+            let delays_ms = vec![vec![10; 7]; 7];
+            let mut simulation = start_cluster(Config {
+                block_interval_ms,
+                regions: (0..7).collect(),
+                delays_ms,
+                ..Config::new(7)
+            })?;
+            simulation.run_for((turn * block_interval_ms + 300) * MILLISECOND)?;
+            let sender = to_processes(get_diagnostics(&simulation, 0).roles.proposers)[0];
+            let others = list_others(&simulation, &[sender]);
+            if hands_over {
+                simulation.start_handover(sender);
+            }
+            drop_traffic(&mut simulation, &others, &[sender], &Traffic::ALL);
+            drop_traffic(&mut simulation, &others[4..], &others[..4], &Traffic::ALL);
+            let block_count = simulation.get_chain().len();
+            simulation.run_for(20 * SECOND)?;
+            assert_eq!(
+                simulation.get_chain().len(),
+                block_count,
+                "interval {block_interval_ms}, turn {turn}"
+            );
+            simulation.network.drop_rules.clear();
+            simulation.wait_for_new_block(&others, Level::Saved, 30 * SECOND)?;
+        }
+    }
+    Ok(())
+}
+
+/// The f faulty validators have consecutive turns, and send neither commit votes nor confirmations.
+#[test]
+fn proposers_that_withhold_their_confirmations_delay_finality_by_at_most_one_survey() -> TestResult {
+    for (block_interval_ms, max_latency_ms) in [(500, 2600), (10_000, 2000)] {
+        let faulty = to_processes(get_initial_roles(13).proposers.into_iter().take(4));
+        let mut simulation = Simulation::new(Config { block_interval_ms, ..build_config(13, &faulty) });
+        let (correct, interval_us) = (list_others(&simulation, &faulty), block_interval_ms * MILLISECOND);
+        wait_until_ready(&mut simulation, &correct, 2 * interval_us + 5 * SECOND)?;
+        simulation.run_for(5 * interval_us)?;
+        let all = list_others(&simulation, &[]);
+        drop_traffic(
+            &mut simulation,
+            &faulty,
+            &all,
+            &[Traffic::CommitVotes, Traffic::PreliminaryCertificates],
+        );
+        let rounds = measure_rounds(&mut simulation, &correct, 40 * interval_us)?;
+        assert!(rounds.max_latency_ms <= max_latency_ms, "interval {block_interval_ms}: {rounds:?}");
+    }
+    Ok(())
 }

@@ -15,13 +15,14 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "e49c6962a0c8a8fd05f78c87a8c73c890ee851386336dab27de23eced8883e93")];
+const DIGESTS: [(u32, &str); 1] = [(4, "927947f891b3cae9dd677feb4b77cafeed8a7794a793faebf073bf0a4eecc9e5")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3 }, path.clone());
     let states = [Condition::Running, Condition::Stalled, Condition::Recovering]
         .map(|condition| Fact::State { highest_view: View(4), condition });
-    let facts = states.into_iter().chain([Fact::Clock { wall_us: 5 }, Fact::Voter]);
+    let facts =
+        states.into_iter().chain([Fact::Clock { wall_us: 5 }, Fact::Voter, Fact::Recent { view: View(7) }]);
     let groups = Vec::from_iter(facts.map(|fact| AnswerGroup { fact, aggregate: aggregate.clone() }));
     let mut steps = vec![
         SurveyStep::Nonce { id, nonce: path.nonce },
@@ -125,6 +126,7 @@ fn build_samples() -> Vec<Message> {
         Message::CatchUpLimit { body_bytes: 33 },
         Message::SpaceClaim,
         Message::Handover,
+        Message::ProposalConfirmation(block.header.clone()),
         Message::NoncePath(path.clone()),
     ];
     for route in [ShareRoute::Regular, ShareRoute::Relayed] {
