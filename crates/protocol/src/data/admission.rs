@@ -39,12 +39,14 @@ pub enum Room {
 }
 
 impl Backlog {
-    /// Invariant, for any number of clients: after an admission the backlog is a single transaction, or is within the
-    /// larger of `total_bytes` and `drained_bytes` of `window`, or its reserve is within its limit.
+    /// Invariant, for any number of clients: an admission leaves the backlog within `window.drained_bytes`, or within
+    /// `window.total_bytes` and one transaction, or else leaves the reserve within its limit.
     pub fn find_room(&self, size: usize, window: &Window) -> Option<Room> {
         let client_count = self.client_count + usize::from(self.client_bytes == 0);
         let is_below_equal_part = self.client_bytes * client_count < window.total_bytes;
-        let max_bytes = window.total_bytes.max(if is_below_equal_part { window.drained_bytes } else { 0 });
+        // Small transactions never leave room for a large one within the window.
+        let extended_bytes = window.drained_bytes.max(window.total_bytes + size - 1);
+        let max_bytes = if is_below_equal_part { extended_bytes } else { window.total_bytes };
         if self.total_bytes == 0 || self.total_bytes + size <= max_bytes {
             return Some(Room::Regular);
         }
@@ -175,6 +177,15 @@ mod tests {
             backlog.client_bytes = 0;
         }
         assert_eq!((backlog.total_bytes, backlog.reserve_bytes), (210_000, 10_000));
+    }
+
+    #[test]
+    fn one_transaction_of_an_idle_client_may_cross_the_window() {
+        let rooms = [79_999, 80_000].map(|total_bytes| {
+            let backlog = Backlog { total_bytes, client_bytes: 0, client_count: 80, reserve_bytes: 0 };
+            backlog.find_room(65_000, &Window { drained_bytes: 0, ..WINDOW })
+        });
+        assert_eq!(rooms, [Some(Room::Regular), None]);
     }
 
     #[test]

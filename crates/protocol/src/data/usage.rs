@@ -89,11 +89,11 @@ impl Usage {
     }
 
     /// The bytes of this validator's clients that blocks take within `duration_us`, at the rate of the latest ones.
-    /// Blocks hold whole transactions, so one of `size` bytes is within the error of that measurement.
+    /// Blocks hold whole transactions, so one of `size` bytes in each is within the error of that measurement.
     pub fn predict_local_bytes(&self, duration_us: u64, size: usize) -> usize {
         let (Some(latest), Some(oldest)) = (self.blocks.front(), self.blocks.back()) else { return 0 };
         let elapsed_us = (latest.slot - oldest.slot) * self.timeouts.block_interval_us + self.get_period_us();
-        (self.sum_local_bytes().saturating_sub(size) as u64 * duration_us / elapsed_us) as usize
+        (self.sum_local_bytes().saturating_sub(BLOCK_COUNT * size) as u64 * duration_us / elapsed_us) as usize
     }
 
     /// The part of such a block about which the latest ones say nothing.
@@ -120,6 +120,19 @@ impl Usage {
 mod tests {
     use super::*;
     use crate::config::Config;
+
+    #[test]
+    fn blocks_with_one_transaction_each_show_no_rate_for_that_size() {
+        let mut usage = Usage::new(Timeouts::new(&Config::for_test(4)));
+        for slot in 1..=6 {
+            usage.record_block(
+                BlockUsage { slot, body_bytes: 1000, local_bytes: 1000, offered_bytes: 0 },
+                1000,
+                0,
+            );
+        }
+        assert_eq!([1000, 100].map(|size| usage.predict_local_bytes(6_000_000, size)), [0, 10_800]);
+    }
 
     #[test]
     fn block_after_missed_slots_counts_in_full_only_if_it_is_full() {
