@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 /// The task and the future of a request.
 const REQUEST_BYTES: usize = 4096;
 /// An entry of a `HeaderMap`, without its text.
-pub(crate) const HEADER_ENTRY_BYTES: usize = 128;
+const HEADER_ENTRY_BYTES: usize = 128;
 /// The copies of a header's text: its own, and those of the router and its extractors.
 const HEADER_COPY_COUNT: usize = 3;
 

@@ -26,6 +26,7 @@ use crate::{
     command::Command,
     connection::{Connection, handle_request},
     forwarded::find_forwarded_address,
+    frame_filter::MAX_HEADER_LIST_BYTES,
     http2::StreamExecutor,
     ledger::Ledger,
     routes::{LocalClient, build_router},
@@ -102,6 +103,7 @@ impl Server {
         builder
             .http2()
             .max_concurrent_streams(MAX_HTTP2_STREAMS)
+            .max_header_list_size(MAX_HEADER_LIST_BYTES as u32)
             .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
             // That limit counts over the life of a connection, which a proxy shares. The socket charges each reset.
             .max_local_error_reset_streams(None)

@@ -18,15 +18,14 @@ use tokio::{
     time::Instant,
 };
 
-use crate::memory::{Account, Charge, HEADER_ENTRY_BYTES};
+use crate::{
+    frame_filter::{
+        DATA_FRAME, FRAME_HEADER_BYTES, FrameFilter, FrameHeader, HEADERS_FRAME, HTTP2_PREFACE,
+        PRIORITY_FRAME,
+    },
+    memory::{Account, Charge},
+};
 
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const FRAME_HEADER_BYTES: usize = 9;
-const DATA_FRAME: u8 = 0;
-const HEADERS_FRAME: u8 = 1;
-const PRIORITY_FRAME: u8 = 2;
-const CONTINUATION_FRAME: u8 = 9;
-const END_HEADERS_FLAG: u8 = 4;
 /// The entries of one stream in the tables of streams, received frames and queued frames, which grow by doubling.
 const STREAM_BYTES: usize = 2560;
 /// The entries of a queued frame, or of the reset that it causes.
@@ -35,61 +34,39 @@ const FRAME_BYTES: usize = 1024;
 const LARGE_FRAME_BYTES: usize = 8 << 10;
 /// Longer than the 5 s for which the library keeps a stream that it has reset.
 const RESET_RETENTION: Duration = Duration::from_secs(6);
-/// The most that the library keeps of an incomplete header block, encoded and decoded.
-const MAX_HEADER_BLOCK_BYTES: usize = 256 << 10;
 
 /// Finds the frame headers in one direction of a connection.
 #[derive(Default)]
 struct FrameCounter {
-    preface_length: usize,
-    is_http1: bool,
     header: [u8; FRAME_HEADER_BYTES],
     header_length: usize,
     remaining_payload_bytes: usize,
     frame_count: usize,
     stream_count: usize,
-    /// The encoded size of the latest header block.
-    header_block_bytes: usize,
-    /// If the latest frame is part of that block, whether it is the last part.
-    is_last_fragment: Option<bool>,
 }
 
 impl FrameCounter {
     /// Returns the number of small DATA and of PRIORITY frames whose header ends in `bytes`.
     fn count_frames(&mut self, mut bytes: &[u8]) -> usize {
         let mut small_frame_count = 0;
-        while !self.is_http1 {
+        loop {
             let skipped_bytes = self.remaining_payload_bytes.min(bytes.len());
             self.remaining_payload_bytes -= skipped_bytes;
             let Some((&byte, rest)) = bytes[skipped_bytes..].split_first() else { break };
             bytes = rest;
-            if let Some(&expected) = HTTP2_PREFACE.get(self.preface_length) {
-                (self.is_http1, self.preface_length) = (byte != expected, self.preface_length + 1);
-                continue;
-            }
             self.header[self.header_length] = byte;
             self.header_length = (self.header_length + 1) % FRAME_HEADER_BYTES;
             if self.header_length == 0 {
-                let [high, middle, low, kind, flags, ..] = self.header;
-                let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+                let FrameHeader { length, kind, .. } = FrameHeader::from_bytes(self.header);
                 (self.remaining_payload_bytes, self.frame_count) = (length, self.frame_count + 1);
-                let is_fragment = matches!(kind, HEADERS_FRAME | CONTINUATION_FRAME);
-                self.is_last_fragment = is_fragment.then_some(flags & END_HEADERS_FLAG != 0);
                 match kind {
-                    HEADERS_FRAME => {
-                        (self.stream_count, self.header_block_bytes) = (self.stream_count + 1, length)
-                    }
-                    CONTINUATION_FRAME => self.header_block_bytes += length,
+                    HEADERS_FRAME => self.stream_count += 1,
                     DATA_FRAME | PRIORITY_FRAME if length < LARGE_FRAME_BYTES => small_frame_count += 1,
                     _ => {}
                 }
             }
         }
         small_frame_count
-    }
-
-    fn get_incomplete_block_bytes(&self) -> Option<usize> {
-        (!self.is_last_fragment? || self.remaining_payload_bytes > 0).then_some(self.header_block_bytes)
     }
 }
 
@@ -136,6 +113,7 @@ impl EndedRequests {
 pub(crate) struct MeteredSocket {
     socket: TcpStream,
     account: Arc<Account>,
+    filter: FrameFilter,
     frames: FrameCounter,
     /// Its `frame_count` is that since the last read.
     written_frames: FrameCounter,
@@ -148,21 +126,22 @@ pub(crate) struct MeteredSocket {
     unwritten_reset_count: usize,
     /// The largest size that the tables have had.
     tables: Charge,
-    header_block: Option<Charge>,
+    filter_buffers: Option<Charge>,
 }
 
 impl MeteredSocket {
     pub fn new(socket: TcpStream, account: Arc<Account>, ended: Arc<EndedRequests>) -> Self {
         Self {
             socket,
-            frames: FrameCounter::default(),
-            written_frames: FrameCounter { preface_length: HTTP2_PREFACE.len(), ..FrameCounter::default() },
+            filter: FrameFilter::default(),
+            frames: FrameCounter { remaining_payload_bytes: HTTP2_PREFACE.len(), ..FrameCounter::default() },
+            written_frames: FrameCounter::default(),
             ended,
             queued_frame_count: 0,
             resets: (Instant::now(), 0),
             unwritten_reset_count: 0,
             tables: account.charge_bytes(0),
-            header_block: None,
+            filter_buffers: None,
             account,
         }
     }
@@ -189,7 +168,6 @@ impl MeteredSocket {
     }
 
     fn count_written_frames(&mut self, slices: &[io::IoSlice], mut byte_count: usize) {
-        self.written_frames.is_http1 = self.frames.is_http1;
         for slice in slices {
             let length = slice.len().min(byte_count);
             self.written_frames.count_frames(&slice[..length]);
@@ -209,17 +187,19 @@ impl AsyncRead for MeteredSocket {
             return Poll::Pending;
         }
         let offset = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let Self { filter, filter_buffers, socket, account, .. } = &mut *self;
+        let result = filter.poll_read(socket, context, buffer);
+        *filter_buffers = None;
+        if filter.is_http1 {
+            return result;
+        }
+        *filter_buffers = Some(account.charge_bytes(filter.get_buffered_bytes()));
+        ready!(result)?;
         self.release_streams();
         self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..]);
         let table_bytes = self.frames.stream_count * STREAM_BYTES + self.queued_frame_count * FRAME_BYTES;
         self.tables.raise_to(table_bytes);
-        // One byte of HPACK can name a whole header field. A complete block is charged with its request.
-        let header_bytes = self.frames.get_incomplete_block_bytes().map(|bytes| bytes * HEADER_ENTRY_BYTES);
-        self.header_block = None;
-        self.header_block =
-            header_bytes.map(|bytes| self.account.charge_bytes(bytes.min(MAX_HEADER_BLOCK_BYTES)));
-        self.ended.0.lock().must_yield = !self.frames.is_http1;
+        self.ended.0.lock().must_yield = true;
         Poll::Ready(Ok(()))
     }
 }
@@ -235,7 +215,9 @@ impl AsyncWrite for MeteredSocket {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        if let Poll::Ready(Ok(byte_count)) = result {
+        if let Poll::Ready(Ok(byte_count)) = result
+            && !self.filter.is_http1
+        {
             self.count_written_frames(slices, byte_count);
         }
         let blocked_at = &mut self.ended.0.lock().blocked_at;
@@ -262,7 +244,7 @@ mod tests {
 
     #[test]
     fn frame_counts_do_not_depend_on_the_read_size() {
-        let mut bytes = HTTP2_PREFACE.to_vec();
+        let mut bytes = Vec::new();
         for (kind, length) in [(4, 0), (8, 4), (1, 3), (0, 0), (0, 40), (1, 5), (9, 7)] {
             bytes.extend([0, 0, length, kind, 0, 0, 0, 0, 1]);
             bytes.extend(vec![1; length.into()]);
@@ -271,8 +253,7 @@ mod tests {
             let mut frames = FrameCounter::default();
             let data_frame_count: usize =
                 bytes.chunks(read_size).map(|chunk| frames.count_frames(chunk)).sum();
-            assert_eq!((data_frame_count, frames.stream_count, frames.header_block_bytes), (2, 2, 12));
+            assert_eq!((data_frame_count, frames.stream_count), (2, 2));
         }
-        assert_eq!(FrameCounter::default().count_frames(&[b"POST", &bytes[4..]].concat()), 0);
     }
 }

@@ -71,10 +71,14 @@ async fn http2_clients_hold_bounded_memory_and_small_connections_continue() {
     let post = |field_count| build_headers("POST", "/v1/transactions", field_count, 0);
     let mut oversized_post = post(0);
     oversized_post.2.extend(b"\x0f\x0d\x0899999999");
+    let mut compressed_post = post(0);
+    compressed_post.2.extend([&b"\x40\x01x\x7e"[..], &[b'x'; 126], &[0xbe; 90]].concat());
     let cases = [
         ("streams without a body", 16_000, vec![post(0)]),
         ("streams that the client resets", 2000, vec![post(0), (RST_STREAM, 0, vec![0, 0, 0, 8])]),
         ("many header fields", 100, vec![post(250)]),
+        ("fields of the dynamic table", 1000, vec![compressed_post]),
+        ("oversized headers", 1000, vec![post(300)]),
         ("an oversized content-length", 3000, vec![oversized_post]),
         ("unread blocks", 100, vec![build_headers("GET", "/v1/blocks/1", 0, END_STREAM)]),
         ("invalid URLs", 16_000, vec![build_headers("GET", "/?<", 0, END_STREAM)]),

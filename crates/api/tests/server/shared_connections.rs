@@ -7,7 +7,7 @@ use futures::future::join_all;
 use http_body_util::BodyExt;
 use tiercert_api::Limits;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::timeout,
 };
@@ -15,8 +15,8 @@ use tokio::{
 use crate::{
     client::{EventStream, TEST_TIMEOUT, build_get, connect_http2, send_raw},
     frames::{
-        DATA, END_STREAM, Frame, GOAWAY, HEADERS, RST_STREAM, SETTINGS, WINDOW_UPDATE, build_headers,
-        encode_connection, encode_frame,
+        CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, GOAWAY, HEADERS, RST_STREAM, SETTINGS,
+        WINDOW_UPDATE, build_headers, encode_connection, encode_frame,
     },
     validator::{Validator, build_transactions},
 };
@@ -26,9 +26,14 @@ const STREAM_PATH: &str = "/v1/finality/stream";
 
 /// Sends `frames` on each of `stream_count` streams at once, and reads until each has a frame of `expected_kind`.
 async fn exchange_frames(validator: &Validator, stream_count: u32, frames: &[Frame], expected_kind: u8) {
-    let (reader, mut writer) = TcpStream::connect(validator.address).await.unwrap().into_split();
+    let mut socket = send_raw(validator, "").await;
+    exchange_bytes(&mut socket, &encode_connection(stream_count, frames), stream_count, expected_kind).await;
+}
+
+async fn exchange_bytes(socket: &mut TcpStream, bytes: &[u8], stream_count: u32, expected_kind: u8) {
+    let (mut reader, mut writer) = socket.split();
     let read_replies = async {
-        let (mut reader, mut header, mut reply_count) = (BufReader::new(reader), [0; 9], 0);
+        let (mut header, mut reply_count) = ([0; 9], 0);
         while reply_count < stream_count {
             reader.read_exact(&mut header).await?;
             let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
@@ -38,8 +43,7 @@ async fn exchange_frames(validator: &Validator, stream_count: u32, frames: &[Fra
         }
         Ok(())
     };
-    let bytes = encode_connection(stream_count, frames);
-    let exchange = async { tokio::try_join!(writer.write_all(&bytes), read_replies) };
+    let exchange = async { tokio::try_join!(writer.write_all(bytes), read_replies) };
     timeout(TEST_TIMEOUT, exchange).await.unwrap().unwrap();
 }
 
@@ -136,11 +140,101 @@ async fn a_connection_whose_socket_is_always_full_is_not_charged_for_its_past() 
     assert_eq!(validator.get_metric(EVICTIONS).await, Some(0.0));
 }
 
-/// The HTTP/2 library takes an invalid field for an error of the connection's header compression.
 #[tokio::test]
-#[should_panic(expected = "the server closed the connection")]
 async fn an_invalid_byte_in_a_header_resets_only_its_stream() {
     let mut request = build_headers("GET", "/v1/status", 0, END_STREAM);
     request.2.extend(b"\x00\x01x\x01\x01");
     exchange_frames(&Validator::start(), 2, &[request], RST_STREAM).await;
+}
+
+#[tokio::test]
+async fn every_kind_of_invalid_field_resets_only_its_stream() {
+    let validator = Validator::start();
+    let fields: [&[u8]; 7] = [
+        b"\x04\x02/\xff",
+        b"\x01\x01\xff",
+        b"\x02\x03G T",
+        b"\x00\x01X\x00",
+        b"\x00\x00\x00",
+        b"\x00\x02:x\x00",
+        b"\x40\x01x\x01\x7f\xbe",
+    ];
+    for field in fields {
+        let mut request = build_headers("POST", "/v1/transactions", 0, 0);
+        request.2.extend(field);
+        exchange_frames(&validator, 200, &[request, (DATA, END_STREAM, vec![b'{'])], RST_STREAM).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_header_before_a_continuation_frame_resets_only_its_stream() {
+    let fields = [&build_headers("GET", "/v1/status", 0, 0).2[..], b"\x00\x07upgrade\x09websocket"].concat();
+    let frames = [(HEADERS, END_STREAM, fields), (CONTINUATION, END_HEADERS, vec![0x90])];
+    exchange_frames(&Validator::start(), 200, &frames, RST_STREAM).await;
+}
+
+/// HAProxy 2.6 sends that instead of a request with an `Upgrade` header.
+#[tokio::test]
+async fn the_reset_of_an_unopened_stream_is_ignored() {
+    let reset = encode_frame(&(RST_STREAM, 0, vec![0, 0, 0, 2]), 1);
+    let request = encode_frame(&build_headers("GET", "/v1/status", 0, END_STREAM), 3);
+    let (validator, bytes) = (Validator::start(), &[encode_connection(0, &[]), reset, request].concat());
+    exchange_bytes(&mut send_raw(&validator, "").await, bytes, 1, HEADERS).await;
+}
+
+#[tokio::test]
+async fn an_oversized_header_gets_431_and_its_connection_serves_the_next_request() {
+    let validator = Validator::start();
+    let mut sender = connect_http2(validator.address, 65_535).await;
+    for (value_bytes, expected_status) in [(17_000, 431), (70_000, 431), (16_000, 200)] {
+        let value = Vec::from_iter((b'!'..=u8::MAX).filter(|&byte| byte != 0x7f).cycle().take(value_bytes));
+        let mut request = build_get("/v1/status");
+        request.headers_mut().insert("cookie", value.try_into().unwrap());
+        assert_eq!(sender.send_request(request).await.unwrap().status(), expected_status);
+    }
+}
+
+#[tokio::test]
+async fn trailers_of_a_reset_stream_leave_the_connection_open() {
+    let validator = Validator::start();
+    let mut socket = send_raw(&validator, "").await;
+    let requests = encode_connection(200, &[build_headers("POST", "/?<", 0, 0)]);
+    exchange_bytes(&mut socket, &requests, 200, RST_STREAM).await;
+    // The library remembers a stream for 5 s after its reset.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let trailers = (HEADERS, END_HEADERS | END_STREAM, vec![0x90]);
+    let mut bytes = Vec::from_iter((0..200).flat_map(|index| encode_frame(&trailers, 2 * index + 1)));
+    bytes.extend(encode_frame(&build_headers("GET", "/v1/status", 0, END_STREAM), 401));
+    exchange_bytes(&mut socket, &bytes, 1, HEADERS).await;
+}
+
+async fn exchange_body_frames(frame_bytes: usize) {
+    let mut frames = vec![build_headers("POST", "/v1/transactions", 0, 0)];
+    // Large frames enlarge the library's read buffer.
+    frames.extend(vec![(DATA, 0, vec![b' '; 16_384]); 3]);
+    frames.extend(vec![(DATA, 0, vec![b' '; frame_bytes]); 20_000]);
+    frames.push((DATA, END_STREAM, vec![]));
+    exchange_frames(&Validator::start(), 2, &frames, HEADERS).await;
+}
+
+#[tokio::test]
+async fn a_body_with_empty_frames_is_answered() {
+    exchange_body_frames(0).await;
+}
+
+#[tokio::test]
+async fn a_body_in_single_bytes_is_answered() {
+    exchange_body_frames(1).await;
+}
+
+#[tokio::test]
+async fn any_number_of_cancelled_uploads_leaves_the_connection_open() {
+    let frames = [
+        build_headers("POST", "/v1/transactions", 0, 0),
+        (DATA, 0, vec![b'{']),
+        (RST_STREAM, 0, vec![0, 0, 0, 8]),
+    ];
+    let request = encode_frame(&build_headers("GET", "/v1/status", 0, END_STREAM), 40_001);
+    let (validator, bytes) = (Validator::start(), &[encode_connection(20_000, &frames), request].concat());
+    exchange_bytes(&mut send_raw(&validator, "").await, bytes, 1, HEADERS).await;
 }
