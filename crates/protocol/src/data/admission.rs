@@ -14,9 +14,11 @@ use crate::{
 /// Under overload, an accepted transaction waits for about this many blocks, or for [`BACKLOG_US`] if that is longer.
 const BACKLOG_BLOCK_COUNT: u64 = 8;
 const BACKLOG_US: u64 = 4_000_000;
-/// The least lifetime for a wait of [`BACKLOG_US`]. The ratio is nearly 4, since the predicted limit may be twice the true
-/// one, and only half of a full block goes to the transactions that expire first.
+/// A longer wait needs this lifetime for each [`BACKLOG_US`]. The ratio is nearly 4, since the predicted limit may be twice
+/// the true one, and only half of a full block goes to the transactions that expire first.
 const BACKLOG_LIFETIME_US: u64 = 15_000_000;
+/// Until blocks have measured a burst, their predicted rate counts for this fraction of the lifetime.
+const PREDICTED_LIFETIME_DIVISOR: u64 = 10;
 /// The reserve for light clients is this fraction of the window.
 const RESERVE_DIVISOR: usize = 8;
 
@@ -105,7 +107,8 @@ pub struct Window {
     pub total_bytes: usize,
     /// The part that needs no claim to unused space.
     pub unclaimed_bytes: usize,
-    /// What the blocks take from this validator in half of the lifetime, at their measured rate.
+    /// What the blocks take from this validator in half of the lifetime, at their measured rate, or in a tenth of it
+    /// at the predicted one.
     pub drained_bytes: usize,
 }
 
@@ -119,9 +122,10 @@ pub fn compute_window(
     (context, claimant_count): (&Context, usize),
 ) -> Window {
     let (config, period_us) = (&context.config, usage.get_period_us());
-    // Without any backlog a transaction is pending for up to `inclusion_us`, so a shorter horizon would cost throughput.
+    // Without any backlog a transaction is pending for up to `inclusion_us`, so a shorter horizon costs throughput.
     let max_horizon_us = (lifetime_us * BACKLOG_US / BACKLOG_LIFETIME_US)
-        .max(context.timeouts.inclusion_us.min(lifetime_us * 2 / 3));
+        .max(context.timeouts.inclusion_us.min(lifetime_us * 2 / 5))
+        .max(BACKLOG_US.min(lifetime_us * 2 / 3));
     let horizon_us = max_horizon_us.min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
     // At long intervals, a limit above the measured one counts only for the first blocks.
     let predicted_us = context.timeouts.inclusion_us.max(BACKLOG_US).min(horizon_us);
@@ -138,10 +142,13 @@ pub fn compute_window(
     // Claims do not leave a shard, so all shards may accept a burst at once, and again until a block shows it.
     let block_count = (lifetime_us / 2 / period_us).max(1) as usize;
     let max_claimed_bytes = max_bytes * block_count / config.topology.shards.len();
+    let total_bytes = scale_to_horizon(own_bytes).max(scale_to_horizon(claimed_bytes).min(max_claimed_bytes));
+    let predicted_bytes =
+        total_bytes as u64 * (lifetime_us / PREDICTED_LIFETIME_DIVISOR) / horizon_us.max(period_us);
     Window {
-        total_bytes: scale_to_horizon(own_bytes).max(scale_to_horizon(claimed_bytes).min(max_claimed_bytes)),
+        total_bytes,
         unclaimed_bytes: scale_to_horizon(own_bytes),
-        drained_bytes: usage.predict_local_bytes(lifetime_us / 2, size),
+        drained_bytes: usage.predict_local_bytes(lifetime_us / 2, size).max(predicted_bytes as usize),
     }
 }
 

@@ -238,26 +238,27 @@ fn light_client_is_served_beside_many_heavy_ones() {
     });
 }
 
-fn check_successive_bursts(mbit_s: u64) {
+fn check_successive_bursts(mbit_s: u64, lifetime_ms: u64) {
     run_trials(get_seed_count() / 2, |trial| {
-        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(4), Some(mbit_s))? };
+        let mut run = Run { max_latency_ms: lifetime_ms, ..Run::start(trial, Config::new(4), Some(mbit_s))? };
+        let sender = Sender { lifetime_ms, ..Sender::new([0], 0, SMALL_BYTES) };
         for client in 0..250 {
-            (0..1 + 1000 / (client + 1))
-                .for_each(|_| run.submit(client, &Sender::new([0], 0, SMALL_BYTES), 4000));
+            (0..1 + 1000 / (client + 1)).for_each(|_| run.submit(client, &sender, 4000));
             run.simulation.run_for(10 * MILLISECOND)?;
         }
+        run.simulation.run_for((lifetime_ms - LIFETIME_MS) * MILLISECOND)?;
         run.finish().map(drop)
     });
 }
 
 #[test]
 fn bursts_of_successive_clients_do_not_expire() {
-    check_successive_bursts(40);
+    check_successive_bursts(40, LIFETIME_MS);
 }
 
 #[test]
 fn bursts_of_successive_clients_do_not_expire_on_slow_links() {
-    check_successive_bursts(20);
+    check_successive_bursts(20, LIFETIME_MS);
 }
 
 #[test]
@@ -284,7 +285,34 @@ fn large_transaction_of_an_idle_client_is_served_beside_many_small_ones() {
 #[test]
 #[should_panic(expected = "misses in")]
 fn first_burst_does_not_expire_at_5_mbit_s() {
-    check_successive_bursts(5);
+    check_successive_bursts(5, LIFETIME_MS);
+}
+
+#[test]
+fn bursts_with_the_default_lifetime_do_not_expire_at_10_mbit_s() {
+    check_successive_bursts(10, 60_000);
+}
+
+/// Each of `counts` is the burst of one client at an idle validator, in transactions of 4,000 bytes.
+fn check_accepted_bursts(counts: &[usize], lifetime_ms: u64) {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run::start(trial, Config::new(4), Some(1000))?;
+        let sender = Sender { lifetime_ms, ..Sender::new([0], 0, SMALL_BYTES) };
+        for (client, &count) in counts.iter().enumerate() {
+            (0..count).for_each(|_| run.submit(client, &sender, 4000));
+        }
+        run.finish_without_refusal(4000)
+    });
+}
+
+#[test]
+fn idle_validator_accepts_its_whole_window_with_a_lifetime_of_6_s() {
+    check_accepted_bursts(&[800], 6000);
+}
+
+#[test]
+fn second_client_is_served_after_a_burst_has_filled_the_window() {
+    check_accepted_bursts(&[820, 400], 60_000);
 }
 
 /// Overloads the first `entry_count` validators at 20 Mbit/s, and returns the outcome.
@@ -310,7 +338,15 @@ fn overload_with_blocks_every_5_s_lets_no_accepted_transaction_expire() {
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn overload_lets_no_transaction_with_a_lifetime_of_three_blocks_expire() {
     run_trials(get_seed_count() / 2, |trial| run_long_interval_overload(trial, 1, LIFETIME_MS).map(drop));
+}
+
+#[test]
+fn overload_with_blocks_every_5_s_leaves_validators_ready() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let unready_count = run_long_interval_overload(trial, 4, 60_000)?.unready_count;
+        trial.record_figure("refusals by validators that are not ready", unready_count, 0);
+        Ok(())
+    });
 }
