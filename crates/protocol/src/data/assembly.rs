@@ -421,13 +421,20 @@ impl Assembly {
         }
     }
 
-    /// Requests as many stripes as are still needed, once they are overdue.
-    pub fn pull_missing(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// Requests as many stripes as are still needed, once they are overdue. After wrong parity, the repairers of the
+    /// region may all lack the body. A validator that `is_next_proposer` would lose its view if it waited for them.
+    pub fn pull_missing(
+        &mut self,
+        is_next_proposer: impl FnOnce() -> bool,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if !self.is_complete() {
             let stripes = (self.usable & self.get_held(), self.usable - self.get_held());
             let tree = Tree::new(&self.proposal, context);
             self.relay_held(&tree, outbox);
-            self.pulls.poll(stripes, !self.cell_announcers.is_empty(), &tree, outbox);
+            let is_immediate = self.has_wrong_parity() && is_next_proposer();
+            self.pulls.poll(stripes, !self.cell_announcers.is_empty(), is_immediate, &tree, outbox);
         }
     }
 }

@@ -228,7 +228,9 @@ impl Proposals {
             assembly.poll_sending(context, outbox);
             assembly.announce_body(context, outbox);
             if !is_fetched && (key.0 >= chain.get_view() || assembly.is_missed_by(chain)) {
-                assembly.pull_missing(context, outbox);
+                let is_next_proposer =
+                    || chain.get_proposer(chain.get_view().max(key.0 + 1)) == context.config.index;
+                assembly.pull_missing(is_next_proposer, context, outbox);
             }
         }
     }

@@ -139,10 +139,12 @@ impl Pulls {
     ///
     /// Those on which others wait go first: the region's repairers, and a relay that lacks a stripe for its cell.
     /// The cell's repairers follow one by one, until one has announced that the body `is_in_cell`. Likewise across regions.
+    /// If `is_immediate`, it waits for none of them.
     pub fn poll(
         &mut self,
         (held, missing): (StripeSet, StripeSet),
         is_in_cell: bool,
+        is_immediate: bool,
         tree: &Tree,
         outbox: &mut Outbox,
     ) {
@@ -164,14 +166,17 @@ impl Pulls {
             self.get_spread_us().max(self.arrivals_us.iter().skip(1).next_back().copied().unwrap_or(step_us));
         // What a repairer pushes reaches a cell's relay one hop later.
         let urgent_us = self.started_at_us + settled_us + step_us * if rank.is_some() { 1 } else { 2 };
-        self.is_overdue = (is_urgent && outbox.timers.poll(urgent_us))
+        self.is_overdue = is_immediate
+            || (is_urgent && outbox.timers.poll(urgent_us))
             || outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
         if !self.is_overdue {
             return;
         }
         let local = self.request_stripes(true, (held, missing), tree, outbox);
         let remote_at_us = self.get_overdue_us(6 * (rank.unwrap_or(0) + 1), tree);
-        if tree.proposal.layout.count_needed(held | local) == 0 || !outbox.timers.poll(remote_at_us) {
+        if tree.proposal.layout.count_needed(held | local) == 0
+            || !(is_immediate || outbox.timers.poll(remote_at_us))
+        {
             return;
         }
         let remote = self.request_stripes(false, (held | local, missing - local), tree, outbox);

@@ -66,6 +66,26 @@ fn run_load(simulation: &mut Simulation, block_bytes: usize, slot_count: u64) ->
     )
 }
 
+/// Only validators 2 and 4 are in region 2, so both get nothing but wrong parity, and the data is a round trip away.
+#[test]
+fn wrong_parity_for_a_whole_region_costs_no_view_of_its_proposer() {
+    run_trials(8, |trial| {
+        let mut config = Config {
+            seed: trial.rng.random(),
+            regions: vec![1, 0, 2, 0, 2, 0, 0, 1, 0, 0],
+            delays_ms: vec![vec![0, 130, 149], vec![31, 0, 126], vec![147, 139, 0]],
+            ..build_config(10, &[0, 1, 6])
+        };
+        (config.parameters.shard_size, config.parameters.redundancy) = (3, 3);
+        let mut simulation = start_cluster(config)?;
+        simulation.set_tactics(Tactics { proposals: ProposalTactic::SelectiveParity, ..Tactics::default() });
+        simulation.require_correct_views(30 * SECOND)?;
+        let blamed = get_diagnostics(&simulation, 4).statistics.blamed;
+        trial.record_figure("runs without wrong parity", u64::from(blamed.is_empty()), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn selective_parity_costs_no_view_of_a_correct_proposer() {
     run_trials(5, |trial| {
