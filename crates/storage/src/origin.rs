@@ -1,6 +1,6 @@
 //! Tells a segment from its copies. A copy may be old, so its validator must not resume voting from it.
 
-use std::{ffi::c_long, fs::File, os::unix::fs::MetadataExt, time::SystemTime};
+use std::{ffi::c_long, fs::File, io, os::unix::fs::MetadataExt, time::SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
@@ -21,6 +21,7 @@ pub enum Origin {
     Copy,
     /// The segment continues a log that its operator has marked as restored.
     Restored,
+    BtrfsFile(BtrfsIdentity),
 }
 
 impl Origin {
@@ -29,7 +30,10 @@ impl Origin {
         if state.is_copy {
             return Ok(if is_restored { Self::Restored } else { Self::Copy });
         }
-        FileIdentity::read(file).map(Self::File)
+        match BtrfsIdentity::read(file)? {
+            Some(identity) => Ok(Self::BtrfsFile(identity)),
+            None => FileIdentity::read(file).map(Self::File),
+        }
     }
 
     /// Whether the segment in `file`, which has this origin and yields `state`, may be a copy.
@@ -47,6 +51,7 @@ impl Origin {
                 }
                 identity.differs_from(actual)
             }
+            Self::BtrfsFile(identity) => BtrfsIdentity::read(file)? != Some(identity),
             Self::Copy | Self::Restored => true,
         })
     }
@@ -80,6 +85,46 @@ impl FileIdentity {
     }
 }
 
+/// Replaces [`FileIdentity`] on Btrfs, where older kernels overwrite birth times in the log replay after a power cut.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct BtrfsIdentity {
+    /// Unlike `f_fsid`, it is stored on the disk, so it depends on neither the kernel nor the device number.
+    subvolume_uuid: [u8; 16],
+    inode: u64,
+    /// The number of the transaction that created the file, which repeats on other file systems.
+    generation: u32,
+}
+
+impl BtrfsIdentity {
+    fn new(file: FileIdentity, subvolume_uuid: Option<[u8; 16]>) -> Option<Self> {
+        // Old versions of `mkfs.btrfs` give the top-level subvolume no UUID.
+        let subvolume_uuid = subvolume_uuid.filter(|uuid| *uuid != [0; 16])?;
+        Some(Self { subvolume_uuid, inode: file.inode, generation: file.generation? })
+    }
+
+    fn read(file: &NamedFile) -> Result<Option<Self>> {
+        let subvolume_uuid = read_subvolume_uuid(&file.file).add_context("inspect", &file.path)?;
+        Ok(Self::new(FileIdentity::read(file)?, subvolume_uuid))
+    }
+}
+
+/// Returns `None` unless `file` is in a Btrfs subvolume whose UUID the kernel reports.
+#[allow(unsafe_code)]
+fn read_subvolume_uuid(file: &File) -> io::Result<Option<[u8; 16]>> {
+    /// `btrfs_ioctl_get_subvol_info_args` of `linux/btrfs.h`.
+    type SubvolumeInfo = [u8; 504];
+    const UUID_OFFSET: usize = 296;
+    const BTRFS_IOC_GET_SUBVOL_INFO: Opcode = opcode::read::<SubvolumeInfo>(0x94, 60);
+    const BTRFS_SUPER_MAGIC: u32 = 0x9123_683e;
+    if rustix::fs::fstatfs(file)?.f_type as u32 != BTRFS_SUPER_MAGIC {
+        return Ok(None);
+    }
+    let mut info: SubvolumeInfo = [0; size_of::<SubvolumeInfo>()];
+    // SAFETY: the opcode declares the size of `info`, for which any bytes are valid.
+    let result = unsafe { ioctl(file, Updater::<BTRFS_IOC_GET_SUBVOL_INFO, _>::new(&mut info)) };
+    Ok(info[UUID_OFFSET..].first_chunk().copied().filter(|_| result.is_ok()))
+}
+
 /// Returns the inode's generation number, if the file system reports one.
 #[allow(unsafe_code)]
 fn read_generation(file: &File) -> Option<u32> {
@@ -101,5 +146,17 @@ mod tests {
         let results =
             [Some(7), Some(8), None].map(|generation| original.differs_from(build_identity(generation)));
         assert_eq!(results, [false, true, false]);
+    }
+
+    #[test]
+    fn generation_and_subvolume_decide_on_btrfs_and_the_birth_time_does_not() {
+        let build_identity = |(time_ns, generation, uuid_byte)| {
+            let file = FileIdentity { inode: 12, birth_time_ns: Some(time_ns), generation: Some(generation) };
+            BtrfsIdentity::new(file, Some([uuid_byte; 16]))
+        };
+        let results = [(0, 7, 1), (6, 7, 1), (5, 8, 1), (5, 7, 2)]
+            .map(|values| build_identity(values) == build_identity((5, 7, 1)));
+        assert_eq!(results, [true, true, false, false]);
+        assert!(build_identity((5, 7, 0)).is_none());
     }
 }
