@@ -39,6 +39,10 @@ fn get_entry_offset(height: Height) -> u64 {
     (height.0 - 1) * ENTRY_BYTES
 }
 
+fn decode_extent(entry: &[u8]) -> Extent {
+    borsh::from_slice(entry).expect("any 16 bytes are an extent")
+}
+
 fn write_extent(file: &NamedFile, height: Height, extent: Extent) -> Result<()> {
     file.write_at(get_entry_offset(height), &borsh::to_vec(&extent).expect("a Vec accepts any write"))
 }
@@ -80,14 +84,23 @@ fn index_sealed_segments(
     Ok(())
 }
 
-/// Copies `source`, except for its corrupt pages. Their heights then read as damaged.
-fn copy_readable_pages(source: &NamedFile, target: &NamedFile) -> Result<()> {
-    let length = source.get_length()?;
-    for offset in (0..length).step_by(PAGE_BYTES) {
-        if let Some(page) =
-            tolerate_corruption(source.read_at(offset, PAGE_BYTES.min((length - offset) as usize)))?
-        {
-            target.write_at(offset, &page)?;
+/// Calls `visit_page` with the offset and the bytes of each page of `source` that is neither a hole nor corrupt.
+fn visit_readable_pages(
+    source: &NamedFile,
+    mut visit_page: impl FnMut(u64, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let (length, mut offset) = (source.get_length()?, 0);
+    while offset < length
+        && let Some(data) = source.find_data(offset..length)
+    {
+        offset = data.start - data.start % PAGE_BYTES as u64;
+        while offset < data.end {
+            if let Some(page) =
+                tolerate_corruption(source.read_at(offset, PAGE_BYTES.min((length - offset) as usize)))?
+            {
+                visit_page(offset, &page)?;
+            }
+            offset += PAGE_BYTES as u64;
         }
     }
     Ok(())
@@ -133,7 +146,7 @@ impl HeightIndex {
         let file = self.file.lock().clone();
         let bytes = file.read_at(get_entry_offset(height), ENTRY_BYTES as usize);
         self.has_read_error.fetch_or(bytes.as_ref().is_err_and(Error::is_corruption), Ordering::Relaxed);
-        Ok(borsh::from_slice(&bytes?).expect("any 16 bytes are an extent"))
+        Ok(decode_extent(&bytes?))
     }
 
     /// Makes the file durable, whichever program wrote it.
@@ -153,6 +166,20 @@ impl HeightIndex {
         Ok(heights)
     }
 
+    /// Returns the heights whose entries point into `segments`. It reads the whole file, except for corrupt pages.
+    pub fn find_heights(&self, segments: &RangeSet<u32>) -> Result<RangeSet<u64>> {
+        let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());
+        visit_readable_pages(&file, |offset, page| {
+            for (height, entry) in (offset / ENTRY_BYTES + 1..).zip(page.chunks_exact(ENTRY_BYTES as usize)) {
+                if segments.contains(&decode_extent(entry).segment) {
+                    heights.insert(height..height + 1);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(heights)
+    }
+
     /// Writes `extents` durably. Only one thread may call it.
     pub fn store_extents(&self, directory: &Directory, extents: &BTreeMap<Height, Extent>) -> Result<()> {
         let write_extents = |file: &NamedFile| {
@@ -169,7 +196,8 @@ impl HeightIndex {
             old_file.path.display()
         );
         let new_file = replace_index_file(directory, old_file.get_length()?, |file| {
-            copy_readable_pages(&old_file, file)?;
+            // The heights of the other pages then read as damaged.
+            visit_readable_pages(&old_file, |offset, page| file.write_at(offset, page))?;
             write_extents(file)
         })?;
         *self.file.lock() = Arc::new(new_file);

@@ -8,7 +8,7 @@ use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, Vali
 use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
-    directory::{ACTIVE_NAME, Directory, NEXT_NAME, get_sealed_name},
+    directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
     error::{Error, Result, tolerate_corruption},
     file::NamedFile,
     first_log::activate_first_log,
@@ -84,6 +84,10 @@ fn find_active_segment(directory: &Directory, identity: Identity) -> Result<Opti
     directory.clear_next_segment()?;
     // A sealed segment with the same number or a higher one shows that the active one is an old copy.
     let is_newest = find_newest_segment(directory, identity, header.number)?.is_none();
+    if !is_newest {
+        // Its backup may also have replaced sealed segments. The rebuild of the emptied index shows what they lack.
+        NamedFile::create(directory.path.join(INDEX_NAME))?;
+    }
     Ok(is_newest.then_some((file, header)))
 }
 

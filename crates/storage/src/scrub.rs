@@ -8,11 +8,11 @@ use tiercert_types::Height;
 
 use crate::{
     directory::{get_sealed_name, list_sealed_segments},
-    error::Result,
+    error::{Result, tolerate_corruption},
     file::NamedFile,
     reader::{MIN_SCRUB_BYTES, Reader},
     scan::has_intact_headers,
-    sealed::find_missing_heights,
+    sealed::{MissingSegments, find_missing_segments, find_pending_heights},
 };
 
 /// The time from one [`Scrubber::run_step`] to the next.
@@ -36,8 +36,8 @@ struct Progress {
     next_height: Height,
     damaged: Vec<Range<u64>>,
     suspects: Vec<Range<u64>>,
-    /// The heights of missing segments. They stay missing after their repair, and are suspects only once.
-    missing: Vec<Range<u64>>,
+    /// They stay missing after their repair, and their heights are suspects only once.
+    missing: MissingSegments,
 }
 
 struct Pass {
@@ -54,7 +54,7 @@ pub struct Scrubber {
     next_pass_step: u64,
     /// The heights that are read before the pass, at the highest rate.
     suspects: RangeSet<u64>,
-    missing: Vec<Range<u64>>,
+    missing: MissingSegments,
     stored_progress: Progress,
 }
 
@@ -112,10 +112,24 @@ impl Scrubber {
         let stored_progress = read_progress(&reader.0.directory).unwrap_or_default();
         restore_damage(&reader, collect_ranges(&stored_progress.damaged));
         let active = reader.0.catalog.lock().synced.map(|(header, _)| header);
-        let missing =
-            active.map_or(Ok(Vec::new()), |header| find_missing_heights(&reader.0.directory, &header))?;
-        let mut suspects = collect_ranges(&missing);
-        collect_ranges(&stored_progress.missing).into_iter().for_each(|range| suspects.remove(range));
+        let missing = active.map_or(Ok(MissingSegments::default()), |header| {
+            find_missing_segments(&reader.0.directory, &header)
+        })?;
+        let mut suspects = collect_ranges(&missing.heights);
+        collect_ranges(&stored_progress.missing.heights).into_iter().for_each(|range| suspects.remove(range));
+        let new_gaps = Vec::from_iter(
+            missing.numbers.iter().filter(|gap| !stored_progress.missing.numbers.contains(gap)),
+        );
+        if let Some(header) = active.filter(|_| !new_gaps.is_empty()) {
+            for gap in new_gaps {
+                // A body stays in its segment when the block becomes final in a later one.
+                let heights =
+                    tolerate_corruption(find_pending_heights(&reader.0.directory, gap.end, &header))?;
+                suspects.extend(collect_ranges(heights.as_slice()));
+            }
+            // Only the index shows which repaired blocks a segment held.
+            suspects.extend(reader.0.index.find_heights(&missing.numbers.iter().cloned().collect())?);
+        }
         suspects.extend(collect_ranges(&stored_progress.suspects));
         let mut scrubber =
             Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, missing, stored_progress };

@@ -2,11 +2,14 @@
 
 use std::{ops::Range, path::Path};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{
-    directory::{Directory, get_sealed_name, list_sealed_segments},
+    directory::{ACTIVE_NAME, Directory, get_sealed_name, list_sealed_segments},
     error::{Result, tolerate_corruption},
     file::NamedFile,
-    format::{Identity, SegmentHeader},
+    format::{Entry, Identity, SegmentHeader},
+    scan::scan_segment,
 };
 
 /// A start checks and syncs this many of the newest segments one by one, which bounds its duration.
@@ -60,9 +63,15 @@ pub fn sync_sealed_segments(directory: &Directory, identity: Identity) -> Result
     Ok(())
 }
 
-/// Returns the heights that were stored in missing segments before the one of `active`, whether or not they have been
-/// repaired since. Among the newest segments, one without a usable header counts as missing.
-pub fn find_missing_heights(directory: &Path, active: &SegmentHeader) -> Result<Vec<Range<u64>>> {
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct MissingSegments {
+    pub numbers: Vec<Range<u32>>,
+    /// The heights that were first stored in them, whether or not they have been repaired since.
+    pub heights: Vec<Range<u64>>,
+}
+
+/// Returns the missing segments before that of `active`. Among the newest, one without a usable header counts as missing.
+pub fn find_missing_segments(directory: &Path, active: &SegmentHeader) -> Result<MissingSegments> {
     let get_tip_height = |number: u32| match number {
         0 => Some(0),
         _ if number == active.number => Some(active.tip_height.0),
@@ -75,6 +84,21 @@ pub fn find_missing_heights(directory: &Path, active: &SegmentHeader) -> Result<
     });
     numbers.push(active.number);
     let gaps = numbers.windows(2).filter(|pair| pair[0] + 1 < pair[1]);
+    let numbers = gaps.clone().map(|pair| pair[0] + 1..pair[1]).collect();
     let ranges = gaps.filter_map(|pair| Some(get_tip_height(pair[0])? + 1..get_tip_height(pair[1])? + 1));
-    Ok(ranges.filter(|range| !range.is_empty()).collect())
+    Ok(MissingSegments { numbers, heights: ranges.filter(|range| !range.is_empty()).collect() })
+}
+
+/// Returns a range with the height of each block that was stored, and not yet final, when segment `number` began.
+pub fn find_pending_heights(directory: &Path, number: u32, active: &SegmentHeader) -> Result<Range<u64>> {
+    let name = if number == active.number { ACTIVE_NAME.to_owned() } else { get_sealed_name(number) };
+    let Some((file, header)) = find_segment(directory, &name, active.identity)? else { return Ok(0..0) };
+    let views = scan_segment(&file, &header)?.entries.into_iter().filter_map(|(entry, _)| match entry {
+        Entry::BlockReference { view } => Some(view.0),
+        _ => None,
+    });
+    // Each height takes at least one view.
+    let height_count = views.max().unwrap_or(0).saturating_sub(header.tip_view.0);
+    let first_height = header.tip_height.0 + 1;
+    Ok(first_height..first_height.saturating_add(height_count))
 }

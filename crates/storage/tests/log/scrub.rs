@@ -101,6 +101,45 @@ fn missing_or_empty_segment_is_known_at_the_start() {
     assert_eq!(run_steps(&log, 0), [1, 2, 7, 8].map(Height));
 }
 
+#[test]
+fn missing_segment_with_only_repaired_blocks_is_known_at_the_start() {
+    let log = TestLog::create_with_heights(usize::MAX, 5);
+    let (mut writer, ..) = log.open();
+    (0..2).for_each(|_| writer.start_segment().unwrap());
+    writer.append(&[1, 3].map(|height| Record::Final(CHAIN.build_final(height)))).unwrap();
+    writer.start_segment().unwrap();
+    drop(writer);
+    assert_eq!(run_steps(&log, 1), []);
+    log.remove_file(&get_sealed_name(3));
+    assert_eq!(run_steps(&log, 0), [1, 3].map(Height));
+}
+
+#[test]
+fn missing_body_of_a_block_that_became_final_in_a_later_segment_is_known_at_the_start() {
+    for change_count in [1, 3] {
+        let log = TestLog::create_with_heights(usize::MAX, 2);
+        let (mut writer, ..) = log.open();
+        writer.append(&[Record::Block(CHAIN.build_final(4).block)]).unwrap();
+        (0..change_count).for_each(|_| writer.start_segment().unwrap());
+        writer.append(&[3, 4, 5].map(|height| Record::Final(CHAIN.build_final(height)))).unwrap();
+        drop(writer);
+        log.remove_file(&get_sealed_name(1));
+        assert_eq!(run_steps(&log, 0), [1, 2, 3, 4].map(Height));
+    }
+}
+
+#[test]
+fn gap_behind_a_backup_without_an_index_is_known_at_the_start() {
+    let backup = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 3);
+    let log = TestLog::create_with_heights(2 * SMALL_SEGMENT_FRAMES, 11);
+    for name in [ACTIVE, &get_sealed_name(1)] {
+        log.write_file(name, &backup.read_file(name));
+    }
+    let known_heights = run_steps(&log, 0);
+    assert!(!known_heights.is_empty());
+    assert_eq!(known_heights, find_damaged_heights(&log.open().1));
+}
+
 /// The first segment of the backup ends at a lower height. A command opens the log before the validator does.
 #[test]
 fn gap_behind_a_segment_that_a_backup_has_replaced_is_known_at_the_start() {
