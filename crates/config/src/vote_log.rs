@@ -3,7 +3,7 @@
 use std::{os::unix::fs::MetadataExt, path::Path};
 
 use tiercert_storage::Writer;
-use tiercert_types::{DurableState, Height, ValidatorIndex};
+use tiercert_types::{DurableState, Height, ValidatorIndex, View};
 
 use crate::{Error, NodeConfig, Result};
 
@@ -36,7 +36,8 @@ pub fn mark_log_current(
              --undo-mark-restored only if this validator has never run after that backup was taken",
         );
     }
-    if state == (DurableState { is_copy: true, ..DurableState::default() }) && !has_never_started {
+    // A catch-up adds blocks and certificates to such a log, but neither a floor nor a vote.
+    if state.is_copy && state.floor == View::ZERO && state.votes.is_empty() && !has_never_started {
         return reject_log(
             "the vote log holds no vote, like a backup from before the first start. Pass --never-started only if this \
              validator has never run on any other data directory",

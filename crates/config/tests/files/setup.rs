@@ -5,7 +5,7 @@ use tiercert_config::{
     InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current, mark_log_restored,
     read_genesis,
 };
-use tiercert_types::{DurableState, ValidatorIndex};
+use tiercert_types::{Bitmap, ByteArray, DurableState, Record, SavedCertificate, ValidatorIndex};
 
 use crate::{Ceremony, assert_refused, edit_json, edit_text};
 
@@ -18,10 +18,15 @@ pub fn initialize_one() -> (Ceremony, PathBuf) {
 }
 
 fn read_log_state(config_path: &std::path::Path) -> DurableState {
+    open_log(config_path).2
+}
+
+fn open_log(
+    config_path: &std::path::Path,
+) -> (tiercert_storage::Writer, tiercert_storage::Reader, DurableState) {
     let setup = load_validator(config_path).unwrap();
     tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, ValidatorIndex(setup.config.index))
         .unwrap()
-        .2
 }
 
 fn is_log_lost(config_path: &std::path::Path) -> bool {
@@ -95,6 +100,16 @@ fn a_copied_first_log_is_marked_current_only_for_a_validator_that_never_started(
     assert!(read_log_state(&config_path).is_copy);
     mark_log_current(&config_path, true, false).unwrap();
     assert_eq!(read_log_state(&config_path), DurableState::default());
+}
+
+#[test]
+fn a_copied_first_log_that_has_caught_up_still_needs_never_started() {
+    let (ceremony, config_path) = initialize_one();
+    let [path, copy_path] = ["1/data/first.log", "copy"].map(|name| ceremony.get_path(name));
+    fs::copy(&path, &copy_path).and_then(|_| fs::rename(copy_path, path)).unwrap();
+    let saved = SavedCertificate { height: 9, signers: Bitmap::full(4), signature: ByteArray([1; 48]) };
+    open_log(&config_path).0.append(&[Record::Saved(saved)]).unwrap();
+    assert_refused(mark_log_current(&config_path, false, false), "--never-started");
 }
 
 #[test]
