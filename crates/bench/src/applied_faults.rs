@@ -1,6 +1,6 @@
 //! When each fault was in force. Every host applies it by itself, and a paused harness does so late.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     history::{Event, History},
@@ -17,13 +17,15 @@ pub(crate) struct AppliedFaults {
     pub parts: Vec<(usize, PlannedFault)>,
     /// Each partition, over the time in which any host had it in force.
     pub partial_partitions: Vec<PlannedFault>,
+    /// The partitions for whose `role` the hosts found different targets, so that some links may have stayed open.
+    pub inconsistent_partitions: BTreeSet<usize>,
 }
 
 /// What one host recorded of one fault.
 struct HostRecord {
     start_us: Option<i64>,
     end_us: Option<i64>,
-    local_targets: Vec<u32>,
+    targets: Vec<u32>,
 }
 
 impl AppliedFaults {
@@ -40,12 +42,22 @@ impl AppliedFaults {
         let ends = records.values().filter_map(|record| record.end_us);
         let (start_us, end_us) = (starts.clone().max().flatten(), ends.clone().min());
         let mut merged = PlannedFault { start_us, end_us, ..plan.faults[index].clone() };
-        merged.targets.extend(records.values().flat_map(|record| &record.local_targets));
+        for (&host, record) in records {
+            merged
+                .targets
+                .extend(record.targets.iter().filter(|&&target| plan.get_placement(target).host == host));
+        }
         merged.targets.sort_unstable();
         merged.targets.dedup();
         if merged.spec.kind.is_partition() {
             let (start_us, end_us) = (starts.min().flatten(), ends.max());
-            self.partial_partitions.push(PlannedFault { start_us, end_us, ..merged.clone() });
+            let applying = records.iter().filter(|(host, _)| !plan.list_host_validators(**host).is_empty());
+            let target_sets =
+                BTreeSet::from_iter(applying.map(|(_, record)| &record.targets).chain([&merged.targets]));
+            self.inconsistent_partitions.extend((target_sets.len() > 1).then_some(index));
+            for targets in target_sets.into_iter().cloned() {
+                self.partial_partitions.push(PlannedFault { start_us, end_us, targets, ..merged.clone() });
+            }
             self.parts.push((index, merged.clone()));
         } else if !merged.targets.is_empty() {
             let mut parts = BTreeMap::<usize, PlannedFault>::new();
@@ -76,11 +88,12 @@ fn collect_records(plan: &Plan, histories: &[History]) -> BTreeMap<usize, BTreeM
             match *event {
                 Event::FaultStarted { fault, time_us, ref targets } if fault < plan.faults.len() => {
                     let start_us = plan.faults[fault].start_us;
-                    let planned = HostRecord { start_us, end_us: None, local_targets: Vec::new() };
+                    let planned = HostRecord { start_us, end_us: None, targets: Vec::new() };
                     let record = records.entry(fault).or_default().entry(header.host).or_insert(planned);
                     record.start_us = record.start_us.max(time_us);
-                    let is_local = |target: &&u32| plan.get_placement(**target).host == header.host;
-                    record.local_targets.extend(targets.iter().filter(is_local));
+                    record.targets.extend(targets);
+                    record.targets.sort_unstable();
+                    record.targets.dedup();
                 }
                 Event::FaultEnded { fault, time_us } => {
                     if let Some(record) =

@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use tiercert_storage::{Error, Reader};
 use tiercert_types::{Hash, Height, ValidatorIndex};
@@ -20,26 +20,35 @@ const MAX_RECORDED_REPEATS: usize = 20;
 /// The number of heights between two sweeps of expired transaction ids.
 const SWEEP_INTERVAL: u64 = 256;
 
-/// Audits the data that a run with its histories in `directory` left on this machine, reading every byte, and
-/// adds the findings to `directory` as another history. Returns the number of audited disks.
+/// Audits the data that the runs with histories in and below `directory` left on this machine, reading every byte. It
+/// adds the findings beside each host's history, as another one. Returns the number of audited disks.
 pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
     let paths = find_histories(directory)?;
-    let path = paths.first().ok_or_else(|| InputError(format!("{} has no history", directory.display())))?;
-    let header = read_header(path)
-        .map_err(|error| InputError(format!("cannot read {}: {error:#}", path.display())))?;
-    if !header.data_directories.values().any(|path| path.exists()) {
-        return Err(
-            InputError("the run's data is not on this machine: run it with --keep-data".into()).into()
-        );
+    ensure!(!paths.is_empty(), InputError(format!("{} has no history", directory.display())));
+    let mut hosts = Vec::<(&Path, Header)>::new();
+    for path in &paths {
+        let header = read_header(path)
+            .map_err(|error| InputError(format!("cannot read {}: {error:#}", path.display())))?;
+        let is_new = hosts.iter().all(|(_, other)| other.data_directories != header.data_directories);
+        if is_new && header.data_directories.values().any(|path| path.exists()) {
+            hosts.push((path.parent().unwrap_or(directory), header));
+        }
     }
+    ensure!(
+        !hosts.is_empty(),
+        InputError("the run's data is not on this machine: run it with --keep-data".into())
+    );
     // A run holds the lock of the directory with its history, which may be below `directory`.
-    let directories = BTreeSet::from([directory, path.parent().unwrap_or(directory)]);
+    let directories = BTreeSet::from_iter(hosts.iter().map(|(parent, _)| *parent).chain([directory]));
     let _locks = directories.into_iter().map(OutputDirectory::lock).collect::<anyhow::Result<Vec<_>>>()?;
-    let (recorder, writer) = Recorder::start(directory, &header)?;
-    let result = audit_disks(&header, &recorder, true);
-    drop(recorder);
-    writer.join().expect("the writer does not panic")?;
-    result.map(|_| header.data_directories.len())
+    for (parent, header) in &hosts {
+        let (recorder, writer) = Recorder::start(parent, header)?;
+        let result = audit_disks(header, &recorder, true);
+        drop(recorder);
+        writer.join().expect("the writer does not panic")?;
+        result?;
+    }
+    Ok(hosts.iter().map(|(_, header)| header.data_directories.len()).sum())
 }
 
 /// Records each disk's intact prefix, and the blocks and repeated transactions of the longest one. Only with

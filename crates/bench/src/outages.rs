@@ -146,7 +146,9 @@ fn iter_exits(recording: &Recording, history: &History) -> impl Iterator<Item = 
 
 fn list_certain_disruptions(recording: &Recording) -> Vec<Disruption> {
     // The targets of a `stop` take part until they have exited.
-    let faults = recording.get_fault_parts().iter().filter(|(_, fault)| fault.spec.kind != FaultKind::Stop);
+    let faults = recording.get_fault_parts().iter().filter(|(index, fault)| {
+        fault.spec.kind != FaultKind::Stop && !recording.is_inconsistent_partition(*index)
+    });
     // A later harness process may have restarted the validators of an unfinished history.
     let finished = recording.histories.iter().filter(|history| history.is_finished());
     let exits = finished.flat_map(|history| iter_exits(recording, history));

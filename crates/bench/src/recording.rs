@@ -170,6 +170,11 @@ impl Recording {
         &self.faults.partial_partitions
     }
 
+    /// Whether `fault` is in [`AppliedFaults::inconsistent_partitions`].
+    pub(crate) fn is_inconsistent_partition(&self, fault: usize) -> bool {
+        self.faults.inconsistent_partitions.contains(&fault)
+    }
+
     /// Iterates over the times in which the harness of any host did not run.
     pub(crate) fn iter_pauses(&self) -> impl Iterator<Item = Range<i64>> {
         self.histories.iter().flat_map(History::iter_pauses)

@@ -3,6 +3,8 @@
 use std::{
     collections::BTreeMap,
     fs::{self, OpenOptions},
+    iter,
+    os::unix::process::ExitStatusExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::atomic::{AtomicBool, Ordering},
@@ -105,18 +107,31 @@ impl Cluster {
     }
 
     /// Sends SIGKILL to all of `indices` at once, then reaps them, which releases their ports and files.
-    pub fn kill(&mut self, indices: &[u32]) {
-        self.children.extend(indices.iter().filter_map(|index| self.terminating.remove_entry(index)));
-        self.send_signal(indices, Signal::KILL);
-        for mut child in indices.iter().filter_map(|index| self.children.remove(index)) {
-            // An error means that the child is already reaped.
-            let _ = child.wait();
+    ///
+    /// Returns the processes that had already ended, other than in order after [`Self::terminate`].
+    pub fn kill(&mut self, indices: &[u32]) -> Vec<Exit> {
+        let mut exits = Vec::new();
+        let mut killed = BTreeMap::new();
+        for (children, may_exit) in [(&mut self.children, false), (&mut self.terminating, true)] {
+            let mut targets = indices.iter().filter_map(|index| children.remove_entry(index)).collect();
+            let ended = iter::from_fn(|| reap_exited_child(&mut targets, &self.layout));
+            exits.extend(ended.filter(|exit| !(may_exit && exit.status.success())));
+            killed.append(&mut targets);
         }
+        // An error means that the child is already reaped.
+        killed.values_mut().for_each(|child| drop(child.kill()));
+        killed.retain(|_, child| {
+            child
+                .wait()
+                .is_ok_and(|status| !status.success() && status.signal() != Some(Signal::KILL.as_raw()))
+        });
+        exits.extend(iter::from_fn(|| reap_exited_child(&mut killed, &self.layout)));
+        exits
     }
 
     /// As [`Self::kill`] for every process.
-    pub fn kill_all(&mut self) {
-        self.kill(&Vec::from_iter(self.layout.validators.keys().copied()));
+    pub fn kill_all(&mut self) -> Vec<Exit> {
+        self.kill(&Vec::from_iter(self.layout.validators.keys().copied()))
     }
 
     /// Sends SIGTERM, and does not wait. [`Self::poll_termination`] reports the exits. Before a restart, call

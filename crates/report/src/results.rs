@@ -478,6 +478,8 @@ pub struct Failure {
     pub name: String,
     pub validators: usize,
     pub mode: CombineMode,
+    /// It tells the repeats of a scenario apart.
+    pub seed: Option<u64>,
     pub message: String,
     /// The broken promises in its histories. They are not part of `failure.json`, since a killed harness judges nothing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -14,7 +14,7 @@ use crate::{
     confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Group, Point, compute_median},
-    results::Summary,
+    results::{NetworkKind, Summary},
 };
 
 pub const REQUIRED_MODES: [CombineMode; 2] = [CombineMode::Batch, CombineMode::Individual];
@@ -97,6 +97,13 @@ fn has_early_clocks(run: &Summary) -> bool {
         || run.round_rows.iter().any(|round| round.latency_ms.full.is_some_and(|latency_ms| latency_ms < 0.0))
 }
 
+/// Whether the scenario left its delays to a real network that does not have them.
+fn lacks_stated_delays(run: &Summary) -> bool {
+    let is_real = run.network.as_ref().is_some_and(|network| network.kind == NetworkKind::Real);
+    let is_below_floor = run.latency_ms.full.p50.is_some_and(|p50_ms| p50_ms < run.floor_ms);
+    is_real && run.floor_ms > 0.0 && (run.hosts.len() == 1 || is_below_floor)
+}
+
 /// Returns what keeps the latency of `point` from counting as evidence.
 fn list_disqualifications(point: &Point) -> Vec<String> {
     let share_cost_ms = compute_median(point.runs.iter().map(|run| run.serial_share_cost_ms));
@@ -116,6 +123,10 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
         (
             point.runs.iter().any(|run| has_early_clocks(run)),
             "wrong clocks may have shortened the latencies".into(),
+        ),
+        (
+            point.runs.iter().any(|run| lacks_stated_delays(run)),
+            "the real network lacked the delays that the scenario states".into(),
         ),
         (
             share_cost_ms < MIN_SHARE_COST_FRACTION * stated_cost_ms,

@@ -45,7 +45,10 @@ pub(super) fn evaluate_expectations(
     let faults = recording.get_faults().iter().map(|(_, fault)| fault).zip(&summary.faults);
     let catch_ups =
         faults.filter(|(fault, _)| fault.has_catch_up).map(|(fault, outcome)| (fault, outcome.catch_up_s));
-    let (rounds, transactions, disturbance) = (&summary.rounds, &summary.transactions, summary.disturbance);
+    let (rounds, transactions) = (&summary.rounds, &summary.transactions);
+    let disturbance = summary
+        .disturbance
+        .filter(|_| summary.faults.iter().all(|fault| fault.target_count > 0 || fault.start_s.is_none()));
     let p99_ratio = disturbance.and_then(|own| Some(own.full_p99_after_ms? / own.full_p99_before_ms?));
     let overload_count = transactions.refusal_reasons.get(OVERLOAD_REASON).unwrap_or(&0);
     let failure_count = transactions.scheduled - transactions.completed - overload_count;

@@ -59,6 +59,8 @@ pub(super) fn summarize_outages(recording: &Recording, streams: &Streams) -> Vec
         }
         let recovery_us =
             streams.find_finality_time_us(Level::Full, |time_us| !outage.precedes_slot(time_us));
+        // Fast clocks may have finalized that slot before the outage.
+        let recovery_us = recovery_us.filter(|&time_us| time_us > outage.start_us);
         Outage {
             start_s: convert_to_seconds(outage.start_us),
             end_s: outage.end_us.map(convert_to_seconds),

@@ -69,13 +69,15 @@ impl<'a> Streams<'a> {
     pub fn list_rounds(&self) -> Vec<Round> {
         let (scenario, first_slot) = (&self.recording.plan.scenario, self.recording.get_header().first_slot);
         let is_in_time = |latency_ms: &f64| *latency_ms <= scenario.deadline_ms as f64;
+        let has_fast_clocks =
+            self.recording.get_faults().iter().any(|(_, fault)| fault.spec.offset_ms > Some(0));
         let describe_round = |slot| {
             let slot_time_us = self.recording.get_slot_time_us(slot);
             let is_earlier = |other_us| other_us < slot_time_us;
             let latencies = PerLevel::from_fn(|level| {
-                Some(convert_to_ms(
-                    self.find_finality_time_us(level, is_earlier)?.saturating_sub(slot_time_us),
-                ))
+                let latency_us = self.find_finality_time_us(level, is_earlier)?.saturating_sub(slot_time_us);
+                // A block that fast clocks finalized before the round began does not show that the chain ran in it.
+                (latency_us >= 0 || !has_fast_clocks).then(|| convert_to_ms(latency_us))
             });
             let block =
                 Level::ALL.into_iter().flat_map(|level| self.iter_first(level, is_earlier)).flatten().min();

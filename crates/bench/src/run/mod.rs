@@ -131,7 +131,14 @@ pub fn run_scenario(
 
 pub(crate) fn describe_failure(scenario: &Scenario, message: &str) -> Failure {
     let (validators, mode) = (scenario.validators, scenario.combine.mode);
-    Failure { name: scenario.name.clone(), validators, mode, message: message.into(), violations: Vec::new() }
+    Failure {
+        name: scenario.name.clone(),
+        validators,
+        mode,
+        seed: Some(scenario.seed),
+        message: message.into(),
+        violations: Vec::new(),
+    }
 }
 
 /// A cluster whose files are written. The fields are dropped in order: the processes before their files and ports.
@@ -243,7 +250,9 @@ impl PreparedRun {
             measure_run(session, &context, &mut self.validators, self.join_time_us, || writer.is_finished())?;
             // The last barrier reports a lost host, after the remaining ones have delivered their histories.
             session.wait_for_hosts().map(drop).or_else(|_| session.check_abort())?;
-            self.validators.cluster.kill_all();
+            for exit in self.validators.cluster.kill_all() {
+                timeline::record_unexpected_exit(&context, &exit);
+            }
             self.validators.cluster.write_manifest()?;
             audit_disks(&header, &context.recorder, false)
                 .inspect(|_| context.recorder.record(Event::Finished))

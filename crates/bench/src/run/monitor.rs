@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tiercert_client::{Client, Options};
-use tiercert_types::Level;
+use tiercert_types::{Genesis, Level, Parameters};
 use tokio::{
     runtime::Runtime,
     task::{JoinHandle, JoinSet},
@@ -17,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A validator is at the tip if the slot of its latest full block is at most this old, plus one interval.
 const MAX_TIP_AGE_US: i64 = 1_500_000;
+/// The most links between regions that a block crosses until it is full.
+const MAX_HOP_COUNT: u64 = 4;
 
 pub(super) struct Monitor {
     context: Arc<Context>,
@@ -56,9 +58,14 @@ impl Monitor {
     }
 }
 
+fn compute_max_tip_age_us(genesis: &Genesis) -> i64 {
+    let extra_delay_ms = genesis.parameters.max_delay_ms.saturating_sub(Parameters::default().max_delay_ms);
+    MAX_TIP_AGE_US + (genesis.block_interval_ms + MAX_HOP_COUNT * extra_delay_ms) as i64 * 1000
+}
+
 /// A validator serves `latest` only while it is ready.
 async fn wait_until_at_tip(context: Arc<Context>, client: Client, end_us: i64) -> i64 {
-    let max_age_us = MAX_TIP_AGE_US + context.genesis.block_interval_ms as i64 * 1000;
+    let max_age_us = compute_max_tip_age_us(&context.genesis);
     loop {
         if let Ok(latest) = client.get_latest_finality(Level::Full).await {
             let time_us = context.get_time_us();

@@ -172,9 +172,11 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn record_exits(&mut self) {
-        while let Some(exit) = self.validators.cluster.poll_exit() {
+        while let Some(exit) =
+            self.validators.unrecorded_exits.pop().or_else(|| self.validators.cluster.poll_exit())
+        {
             self.update_probes();
-            self.record_unexpected_exit(&exit);
+            record_unexpected_exit(&self.context, &exit);
         }
         self.record_shutdowns();
     }
@@ -198,21 +200,9 @@ impl<'a> Timeline<'a> {
                     .context
                     .recorder
                     .record(Event::Shutdown { validator: exit.index, time_us: self.context.get_time_us() }),
-                false => self.record_unexpected_exit(&exit),
+                false => record_unexpected_exit(&self.context, &exit),
             }
         }
-    }
-
-    fn record_unexpected_exit(&self, exit: &Exit) {
-        tracing::warn!("{exit}");
-        let log = String::from_utf8_lossy(&fs::read(&exit.log).unwrap_or_default()).into_owned();
-        let lines: Vec<&str> = log.lines().collect();
-        self.context.recorder.record(Event::Exit(Box::new(UnexpectedExit {
-            validator: exit.index,
-            time_s: convert_to_seconds(self.context.get_time_us()),
-            status: exit.status.to_string(),
-            log_tail: lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"),
-        })));
     }
 
     /// Records the new traces that are complete or too old to become so, or with `is_last` all new ones.
@@ -269,6 +259,7 @@ impl<'a> Timeline<'a> {
         killed.retain(|validator| kind.sends_sigkill() && targets.contains(validator));
         self.validators.active_faults.insert(fault, targets.clone());
         self.validators.apply_faults()?;
+        self.record_exits();
         self.update_probes();
         let time_us = context.get_time_us();
         tracing::info!("{:.1} s: {kind} starts on {} validators", convert_to_seconds(time_us), targets.len());
@@ -403,6 +394,18 @@ impl<'a> Timeline<'a> {
         holders.sort_unstable();
         holders
     }
+}
+
+pub(super) fn record_unexpected_exit(context: &Context, exit: &Exit) {
+    tracing::warn!("{exit}");
+    let log = String::from_utf8_lossy(&fs::read(&exit.log).unwrap_or_default()).into_owned();
+    let lines: Vec<&str> = log.lines().collect();
+    context.recorder.record(Event::Exit(Box::new(UnexpectedExit {
+        validator: exit.index,
+        time_s: convert_to_seconds(context.get_time_us()),
+        status: exit.status.to_string(),
+        log_tail: lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"),
+    })));
 }
 
 /// Returns, for each observer, the validator that it follows when the window starts.

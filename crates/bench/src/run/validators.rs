@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use tiercert_devnet::{Cluster, LocalValidator, fetch_diagnostics, put_faults, reset_maxima};
+use tiercert_devnet::{Cluster, Exit, LocalValidator, fetch_diagnostics, put_faults, reset_maxima};
 use tiercert_types::development::{Diagnostics, Faults};
 
 use super::{
@@ -45,6 +45,8 @@ pub(super) struct Validators {
     applied_faults: BTreeMap<u32, Faults>,
     /// Whether a running process has not confirmed its faults.
     pub has_unconfirmed_faults: bool,
+    /// The processes that had ended by themselves when a fault was to kill them.
+    pub unrecorded_exits: Vec<Exit>,
 }
 
 impl Validators {
@@ -61,6 +63,7 @@ impl Validators {
             paused: BTreeSet::new(),
             applied_faults: BTreeMap::new(),
             has_unconfirmed_faults: false,
+            unrecorded_exits: Vec::new(),
         }
     }
 
@@ -107,7 +110,7 @@ impl Validators {
         // A validator may still be shutting down when another fault kills it, or when it is due to restart.
         let abrupt = self.select_local(|validator| !is_graceful(&validator));
         self.cluster.terminate(&to_terminate);
-        self.cluster.kill(&[&abrupt[..], &to_spawn].concat());
+        self.unrecorded_exits.extend(self.cluster.kill(&[&abrupt[..], &to_spawn].concat()));
         self.killed.extend(to_kill);
         let configured_faults = map_concurrently(&to_spawn, Duration::ZERO, |&validator| {
             let (path, faults) =

@@ -235,3 +235,21 @@ fn step_of_the_clocks_is_no_halt_after_the_fault_unless_the_blocks_stop() {
         }
     }
 }
+
+#[test]
+fn partition_demands_a_refusal_only_if_the_hosts_agree_on_its_targets() {
+    for (first_host_target, is_violation) in [(3, false), (2, true)] {
+        let mut run = Run::new();
+        run.override_scenario(&["load.transactions_per_second=0"]);
+        run.inject_fault("{ kind = 'partition', target.role = 'leader', at_s = 1 }", &[2], 1_000_000, None);
+        run.add_probe(4_500_000, Answer::Served);
+        let mut histories = run.split_history();
+        for event in &mut histories[0].events {
+            if let Event::FaultStarted { targets, .. } = event {
+                *targets = vec![first_host_target];
+            }
+        }
+        let violations = summarize_histories(histories).violations;
+        assert_eq!(violations.iter().any(|entry| entry.promise == "P5"), is_violation, "{violations:?}");
+    }
+}

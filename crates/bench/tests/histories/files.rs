@@ -145,7 +145,8 @@ fn failed_run_has_the_violations_of_its_history() {
     run.add_exit(6);
     let summary = run.summarize();
     let (name, validators, mode) = (summary.name, summary.validators, summary.mode);
-    let failure = Failure { name, validators, mode, message: "interrupted".into(), violations: Vec::new() };
+    let failure =
+        Failure { name, validators, mode, seed: None, message: "interrupted".into(), violations: Vec::new() };
     failure.write(directory.path()).unwrap();
     write_history(&directory.path().join("history-0-0.jsonl.gz"), &run.history);
     fs::write(directory.path().join("history-1-0.jsonl.gz"), "").unwrap();

@@ -271,3 +271,28 @@ fn limit_that_is_not_finite_is_refused_and_every_calibrated_width_is_accepted() 
     parse_scenario(&format!("combine.share_width={MAX_SHARE_WIDTH}")).unwrap();
     parse_scenario(&format!("combine.share_width={}", MAX_SHARE_WIDTH + 1)).unwrap_err();
 }
+
+#[test]
+fn block_that_fast_clocks_finalized_earlier_completes_no_round() {
+    let mut run = Run::with_slots(&[0, 60]);
+    run.override_scenario(&["expect={ max_timeouts = 0, max_round_ms = 3000 }"]);
+    let fault = "{ kind = 'clock_skew', target.count = 0, offset_ms = 30000 }";
+    run.inject_fault(fault, &[0, 1, 2, 3], 0, Some(450_000));
+    for event in &mut run.history.events {
+        if let Event::Observation(observation) = event {
+            observation.time_us = observation.time_us.min(400_000);
+        }
+    }
+    let limits = evaluate_limits(&run);
+    assert_eq!((limits["max_timeouts"], limits["max_round_ms"]), ((Some(60.0), false), (None, false)));
+}
+
+#[test]
+fn fault_without_a_target_meets_no_limit_on_its_effect() {
+    for targets in [vec![], vec![3]] {
+        let (mut run, expected) = (create_disturbed_run(&Vec::from_iter(0..40), &[]), !targets.is_empty());
+        run.add_event(Event::FaultStarted { fault: 0, time_us: Some(5_000_000), targets });
+        let limits = evaluate_limits(&run);
+        assert_eq!([limits["max_time_to_normal_s"].1, limits["max_p99_ratio"].1], [expected; 2]);
+    }
+}

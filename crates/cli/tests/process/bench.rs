@@ -464,3 +464,58 @@ fn history_of_a_run_without_a_summary_is_a_failed_run() {
     fs::copy(history_path, bench.workspace.get_path("history-0-0.jsonl.gz")).unwrap();
     assert!(read_failures()[0].message.contains("no summary covers"));
 }
+
+#[test]
+fn audit_reads_the_disks_of_every_run_in_its_directory() {
+    let bench = Bench::new("");
+    for name in ["a", "b"] {
+        bench
+            .workspace
+            .run(&format!("bench run scenario.toml --out out/{name} --set duration_s=1 --keep-data"));
+    }
+    let header = History::read(&bench.workspace.get_path("out/b/history-0-0.jsonl.gz")).unwrap().header;
+    for directory in header.data_directories.values().map(|path| bench.workspace.get_path("").join(path)) {
+        fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+    }
+    bench.workspace.run("bench audit out");
+    bench.workspace.run("bench check out/a");
+    bench.workspace.spawn("bench check out/b").assert_exit(1, "a promise is broken");
+}
+
+#[test]
+fn crash_is_reported_although_a_fault_then_kills_its_validator() {
+    let bench = Bench::new(r#"{ kind = "kill", target.validator = 2, at_s = 15 }"#);
+    let mut process = bench.start("--set duration_s=16");
+    bench.wait_until_measuring("history-0-0.jsonl.gz");
+    let manifest_path = bench.find_cluster_directory().unwrap().join("cluster.json");
+    let manifest: Manifest = tiercert_config::read_json(&manifest_path).unwrap();
+    // The harness applies the overdue fault before it next polls for exits.
+    process.send_signal(Signal::STOP);
+    send_signal(manifest.validators[2].pid.unwrap(), Signal::KILL);
+    thread::sleep(Duration::from_secs(15));
+    process.send_signal(Signal::CONT);
+    process.assert_exit(1, "validator 2 exited");
+}
+
+#[test]
+fn catch_up_is_observed_on_links_with_a_long_delay() {
+    let bench = Bench::new(r#"{ kind = "pause", target.validator = 3, at_s = 0, duration_s = 1 }"#);
+    let regions = "regions=[{name='a'},{name='b'}] --set network.links=[{between=['a','b'],delay_ms=900}]";
+    assert!(bench.run(&format!("--set {regions}")).faults[0].catch_up_s.is_some());
+}
+
+#[test]
+fn failed_repeats_count_separately_in_a_report() {
+    let bench = Bench::new("");
+    for seed in [1, 2] {
+        let arguments = format!(
+            "--out out/{seed} --set seed={seed} --set faults=[{{kind='slow',target.fraction=1.0,delay_ms=10000}}] --startup-timeout-s 1"
+        );
+        bench
+            .workspace
+            .spawn(&format!("bench run scenario.toml {arguments}"))
+            .assert_exit(1, "did not start");
+    }
+    let run_set = RunSet::read(&[bench.workspace.get_path("out")]).unwrap();
+    assert_eq!(run_set.failures.len(), 2);
+}

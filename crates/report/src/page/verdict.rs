@@ -129,7 +129,7 @@ pub fn render_problems(points: &[&Point], failures: &[Failure]) -> Markup {
             violations.chain(exits).chain(hosts).chain(blamed).map(|problem| format!("{label}: {problem}")),
         );
     }
-    for Failure { name, validators, mode, message, violations } in failures {
+    for Failure { name, validators, mode, message, violations, .. } in failures {
         let label = describe_run(name, *validators, *mode);
         let violations =
             violations.iter().map(|entry| format!("{label}: {} is broken: {}", entry.promise, entry.message));

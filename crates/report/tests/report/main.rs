@@ -181,6 +181,7 @@ fn a_crash_or_a_failed_run_prevents_a_yes() {
 
     let mut report = build_pair(500.0, |_| {});
     let failure = Failure {
+        seed: None,
         name: "synthetic".into(),
         validators: 1000,
         mode: Batch,
@@ -508,5 +509,26 @@ fn the_shipped_report_is_what_the_shipped_runs_yield() {
             expected == actual,
             "docs/results/{name} differs from the output of `bench report docs/results/runs`"
         );
+    }
+}
+
+#[test]
+fn real_network_counts_only_if_it_can_have_had_the_stated_delays() {
+    for (latency_ms, host_count, expected_answer, text) in [
+        (500.0, 2, Answer::Yes, "500 ms"),
+        (500.0, 1, Answer::Inconclusive, "lacked the delays"),
+        (60.0, 2, Answer::Inconclusive, "lacked the delays"),
+    ] {
+        let runs = [Batch, Individual].map(|mode| {
+            let mut run = distribute_run(create_steady_run(mode, latency_ms), host_count);
+            set_emulated_network(&mut run, 1500, false);
+            run.network = run.network.map(|network| NetworkSummary {
+                kind: NetworkKind::Real,
+                emulator: None,
+                ..network
+            });
+            run
+        });
+        Report::build(&runs).assert_verdict(expected_answer, text);
     }
 }
