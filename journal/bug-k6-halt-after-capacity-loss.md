@@ -8,7 +8,7 @@
 542, 557, 274, 264, 152 and 116 KB on links that carry 50 KB in a view. Each queued behind the earlier ones, with its repairs and the offers for the next.
 
 **Fix.** While a stalled view is above the root, blocks and offers have a sixteenth of the limit. If such a block is late too, the earlier samples are dropped.
-Faulty proposers can stall their own blocks, so this applies in at most 6 of 128 views.
+Faulty proposers can stall their own blocks, so this applies in at most 6 of 48 views. With 6 of 128, a second loss after a minute caused rounds of up to 13.5 s, against 5.6 s, in 4 seeds.
 
 | Slowest simulated round | Median | Worst | Seeds |
 |---|---|---|---|
@@ -23,9 +23,9 @@ On real processes no round timed out, and the slowest took 3.3 s, in one run.
 **What failed.** Counting every skipped view as a stall raised the transaction p99 from 1.2 to 2.0 s when a quarter of the validators is killed at the peak load.
 Counting only views with a stripe missed the proposers whose own link was too full to get one.
 
-**Tests.** `slow_links::overloaded_links_that_lose_nine_tenths_of_their_rate_time_out_no_round`.
+**Tests.** `slow_links::overloaded_links_that_lose_nine_tenths_of_their_rate_time_out_no_round` and `slow_links::second_loss_of_capacity_after_a_minute_times_out_no_round`.
 
-**Cost.** About two small blocks after a stall that had another cause, once in 128 views.
+**Cost.** About two small blocks after a stall that had another cause, once in 48 views. A loss within 48 views of an earlier stall is handled by the mean alone.
 
 ## Open: the blocks that are under way
 
@@ -54,5 +54,3 @@ None was kept. Each validator sees other views as late, so some kept a high limi
 The pacer's rate is no substitute: after 10 s of congestion it was near the policer's at only 3 of 13 validators. The last row is what a lower `max_block_bytes` does.
 
 Expected to fail: `slow_links::overloaded_links_that_lose_nine_tenths_of_their_rate_keep_rounds_within_1500_ms` and `slow_links::overload_behind_policers_keeps_rounds_within_1500_ms`.
-
-A loss within 128 views of an earlier stall is handled by the mean alone. A load of twice what the disks write causes simulated rounds of 4.6 s.

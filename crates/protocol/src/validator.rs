@@ -147,6 +147,7 @@ impl Validator {
             }
             Input::Synced(sync_id) => {
                 self.log.handle_synced(sync_id);
+                self.transactions.capacity.disk_rate.record_synced(sync_id, now.monotonic_us);
                 if let Some(started_at_us) = self.sync_started_at_us.take() {
                     self.context.timeouts.observe_sync(now.monotonic_us - started_at_us);
                 }
@@ -254,9 +255,10 @@ impl Validator {
     }
 
     pub fn take_output(&mut self) -> Option<Output> {
+        let (disk_rate, now_us) = (&mut self.transactions.capacity.disk_rate, self.context.now.monotonic_us);
         self.chain
             .take_output()
-            .or_else(|| self.log.take_output())
+            .or_else(|| self.log.take_output().inspect(|output| disk_rate.record_output(output, now_us)))
             .or_else(|| self.threshold.take_job().map(Output::Job))
             .or_else(|| self.outbox.take_output())
     }

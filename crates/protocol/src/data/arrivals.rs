@@ -22,7 +22,7 @@ const MAX_DELAY_INCREASE_US: u64 = 500;
 /// Faulty proposers can stall their own blocks. So stalls count for `STALL_VIEW_COUNT` views from the first one, and
 /// then no more until `STALL_PERIOD_VIEWS` have passed.
 const STALL_VIEW_COUNT: u64 = 6;
-const STALL_PERIOD_VIEWS: u64 = 128;
+const STALL_PERIOD_VIEWS: u64 = 48;
 
 /// The latest values of one measurement.
 #[derive(Default)]

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::disk_rate::DiskRate;
 use crate::{config::Config, timeouts::Timeouts};
 
 /// The least limit. A block below half of it is no sample, since its headers outweigh its body.
@@ -20,8 +21,13 @@ const STALL_DIVISOR: usize = 16;
 /// The transfer to a quorum takes at most this multiple of the dispersion at one validator. The rest of a duration is
 /// delay, whatever its cause: a late proposer, a wrong clock, or a slow disk or processor.
 const MAX_DISPERSION_FACTOR: u64 = 8;
+/// The link limit of a fast link, in multiples of the initial limit. On a slower one, blocks have too few stripes for a
+/// precise steady dispersion.
+const FAST_LINK_FACTOR: u64 = 12;
 /// The part of a slot that the transfer of a full block may take.
 const TRANSFER_PERCENT: u64 = 60;
+/// The part of a view that the sync of a full block may take.
+const SYNC_PERCENT: u64 = 40;
 /// A measured transfer includes sealing, hashing and storing the body, at about this rate. The links are then idle.
 const PROCESSED_BYTES_PER_US: u64 = 100;
 /// What this many of the latest blocks prove counts in full, and then halves with each block.
@@ -89,6 +95,13 @@ fn get_target_us(timeouts: &Timeouts, vote_round_us: u64) -> u64 {
     (block_interval_us * 19 / 20).min(body_us * 4 / 5).max(delay_us * 5 / 2).max(slow_us)
 }
 
+/// The least of `values` that has the fraction `numerator / denominator` of them before it.
+fn find_quantile(values: impl Iterator<Item = u64>, (numerator, denominator): (usize, usize)) -> Option<u64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() * numerator / denominator).copied()
+}
+
 pub struct Capacity {
     timeouts: Timeouts,
     /// The size of a full block while the rate is unknown.
@@ -105,6 +118,7 @@ pub struct Capacity {
     /// What this validator's own uplink has carried, if that is slower than the others', and for how many more
     /// blocks that applies.
     own_limit: (u64, usize),
+    pub disk_rate: DiskRate,
 }
 
 impl Capacity {
@@ -120,12 +134,20 @@ impl Capacity {
             estimate_bytes: 0,
             min_bytes: initial_bytes,
             own_limit: (0, 0),
+            disk_rate: DiskRate::default(),
         }
     }
 
     /// The size of a full block of any validator.
     pub fn get_limit(&self) -> usize {
-        self.estimate_bytes.max(self.min_bytes).min(self.max_block_bytes) as usize
+        self.estimate_bytes.max(self.min_bytes).min(self.get_max_bytes()) as usize
+    }
+
+    /// The largest block that the genesis and this validator's disk allow.
+    fn get_max_bytes(&self) -> u64 {
+        let sync_ms = get_target_us(&self.timeouts, 0) / 1000 * SYNC_PERCENT / 100;
+        let disk_bytes = self.disk_rate.get_bytes_per_ms().map_or(u64::MAX, |rate| rate * sync_ms);
+        disk_bytes.max(self.get_min_region_limit() as u64).min(self.max_block_bytes)
     }
 
     /// The limit after the next block. It is higher while the latest one was far within the capacity.
@@ -138,7 +160,7 @@ impl Capacity {
             .samples
             .front()
             .is_none_or(|sample| 3 * sample.delivery.body_bytes >= self.get_limit() as u64);
-        (self.get_limit() * if is_rising && is_full { 3 } else { 2 } / 2).min(self.max_block_bytes as usize)
+        (self.get_limit() * if is_rising && is_full { 3 } else { 2 } / 2).min(self.get_max_bytes() as usize)
     }
 
     /// The limit that full blocks would reach. Blocks far below the limit understate the rate.
@@ -148,7 +170,7 @@ impl Capacity {
         let is_tested =
             self.samples.iter().take(RECENT_COUNT).any(|sample| sample.delivery.body_bytes >= tested_bytes);
         (if is_tested { limit } else { 2 * limit.max(2 * self.get_assumed_bytes()) })
-            .min(self.max_block_bytes) as usize
+            .min(self.get_max_bytes()) as usize
     }
 
     /// Likewise for a burst at many validators, where an overestimate costs more. It exceeds the limit only if the
@@ -160,11 +182,13 @@ impl Capacity {
         if bounded_count == RECENT_COUNT { self.get_limit() } else { self.predict_limit() }
     }
 
-    /// The initial limit, or down to half of it if many blocks have all shown less.
+    /// The initial limit, or down to half of it if most of many blocks have shown less. On a slow link, single small
+    /// blocks overstate the rate severalfold.
     fn get_assumed_bytes(&self) -> u64 {
-        let best_bytes = self.samples.iter().map(|sample| sample.capacity_bytes).max();
-        let best_bytes = best_bytes.filter(|_| self.samples.len() >= SAMPLE_COUNT / 2);
-        best_bytes.unwrap_or(u64::MAX).clamp(self.initial_bytes / 2, self.initial_bytes)
+        let capacities = self.samples.iter().map(|sample| sample.capacity_bytes);
+        let median_bytes =
+            find_quantile(capacities, (1, 2)).filter(|_| self.samples.len() >= SAMPLE_COUNT / 2);
+        median_bytes.unwrap_or(u64::MAX).clamp(self.initial_bytes / 2, self.initial_bytes)
     }
 
     /// The size of a full block while a stalled one is not final.
@@ -180,9 +204,21 @@ impl Capacity {
     /// The largest blocks with which this validator's link keeps up. Two thirds of the latest blocks must show it, so that
     /// faulty proposers cannot.
     pub fn get_link_limit(&self) -> Option<usize> {
-        let mut limits = Vec::from(self.link_limits.clone());
-        limits.sort_unstable();
-        limits.get(limits.len() * 2 / 3).map(|&limit| limit as usize)
+        find_quantile(self.link_limits.iter().copied(), (2, 3)).map(|limit| limit as usize)
+    }
+
+    /// The capacity that the steady dispersion of two thirds of the latest blocks shows. Late relays add the same gap to a
+    /// block of any size, which its duration and its plain dispersion take for a transfer.
+    ///
+    /// It applies only to a `delivery` that was nearly in time, since stripes that a policer passes are not dispersed either.
+    fn infer_link_bytes(&self, delivery: &Delivery, target_us: u64) -> u64 {
+        let is_applicable = self.link_limits.len() >= RECENT_COUNT
+            && !delivery.is_skipped
+            && 5 * delivery.duration_us <= 8 * target_us;
+        let link_bytes = find_quantile(self.link_limits.iter().copied(), (1, 3))
+            .filter(|&bytes| is_applicable && bytes >= FAST_LINK_FACTOR * self.initial_bytes);
+        // The links of the quorum may be slower than this validator's.
+        (link_bytes.unwrap_or(0) / 2).min(4 * delivery.body_bytes)
     }
 
     /// No region lowers the limit further, which bounds the effect of false reports.
@@ -219,8 +255,9 @@ impl Capacity {
         });
         let max_inferred_bytes =
             if is_confirmed { u64::MAX } else { 2 * body_bytes.max(self.get_limit() as u64) };
-        let capacity_bytes =
-            delivery.compute_capacity_bytes(vote_round_us, (target_us, max_transfer_us), max_inferred_bytes);
+        let capacity_bytes = delivery
+            .compute_capacity_bytes(vote_round_us, (target_us, max_transfer_us), max_inferred_bytes)
+            .max(self.infer_link_bytes(&delivery, target_us));
         if capacity_bytes >= 2 * body_bytes {
             self.min_bytes = raised_bytes;
         } else if delivery.duration_us > target_us {
@@ -288,15 +325,9 @@ mod tests {
 
     const VOTE_ROUND_US: u64 = 100_000;
 
-    fn deliver_block(
-        capacity: &mut Capacity,
-        body_bytes: usize,
-        bytes_per_us: u64,
-        lateness_us: u64,
-    ) -> usize {
-        let (body_bytes, delay_us) = (body_bytes as u64, 100_000);
-        let transfer_us = body_bytes / bytes_per_us;
-        let delivery = Delivery {
+    fn build_delivery(body_bytes: u64, transfer_us: u64, lateness_us: u64) -> Delivery {
+        let delay_us = 100_000;
+        Delivery {
             body_bytes,
             duration_us: delay_us + transfer_us + VOTE_ROUND_US + lateness_us,
             dispersion_us: Some(transfer_us / 2),
@@ -306,8 +337,20 @@ mod tests {
             is_own: false,
             is_skipped: false,
             follows_stall: false,
-        };
-        capacity.record_delivery(delivery, VOTE_ROUND_US);
+        }
+    }
+
+    fn deliver_block(
+        capacity: &mut Capacity,
+        body_bytes: usize,
+        bytes_per_us: u64,
+        lateness_us: u64,
+    ) -> usize {
+        let body_bytes = body_bytes as u64;
+        capacity.record_delivery(
+            build_delivery(body_bytes, body_bytes / bytes_per_us, lateness_us),
+            VOTE_ROUND_US,
+        );
         capacity.get_limit()
     }
 
@@ -342,6 +385,29 @@ mod tests {
         let mut capacity = Capacity::new(&Config::for_test(4));
         let limit = deliver_full_blocks(&mut capacity, 14, 1, 0);
         assert!(deliver_block(&mut capacity, limit, 1000, 500_000) < limit * 5 / 4);
+    }
+
+    #[test]
+    fn one_quick_block_does_not_restore_the_initial_limit_on_a_slow_link() {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        for _ in 0..SAMPLE_COUNT {
+            capacity.record_delivery(build_delivery(20_000, 120_000, 0), VOTE_ROUND_US);
+        }
+        capacity.record_delivery(build_delivery(20_000, 40_000, 0), VOTE_ROUND_US);
+        capacity.record_delivery(build_delivery(20_000, 120_000, 0), VOTE_ROUND_US);
+        assert!(capacity.get_limit() < 60_000, "{}", capacity.get_limit());
+    }
+
+    #[test]
+    fn gaps_of_late_relays_do_not_hold_down_the_limit() {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        for _ in 0..30 {
+            let body_bytes = capacity.get_limit() as u64;
+            let steady_dispersion_us = Some(body_bytes / 50);
+            let delivery = Delivery { steady_dispersion_us, ..build_delivery(body_bytes, 300_000, 0) };
+            capacity.record_delivery(delivery, VOTE_ROUND_US);
+        }
+        assert!(capacity.get_limit() > 1_300_000, "{}", capacity.get_limit());
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod arrivals;
 mod assembly;
 mod batching;
 mod capacity;
+mod disk_rate;
 mod forwarding;
 mod offers;
 mod pool;

@@ -28,6 +28,7 @@ pub struct Host {
     pub cpu_slowdown: f64,
     /// Multiplies the duration of all syncs.
     pub disk_slowdown: f64,
+    pub disk_bytes_per_us: u64,
     /// No time slice starts before this time.
     pub cpu_stalled_until_us: u64,
     /// No sync starts before this time.
@@ -52,6 +53,7 @@ impl Host {
         Self {
             cpu_slowdown: 1.0,
             disk_slowdown: 1.0,
+            disk_bytes_per_us: DISK_BYTES_PER_US,
             cpu_stalled_until_us: 0,
             disk_stalled_until_us: 0,
             link_bytes_per_second: None,
@@ -73,7 +75,8 @@ impl Host {
 
     /// Returns the time at which a sync of `byte_count` bytes ends.
     pub(super) fn reserve_disk(&mut self, now_us: u64, byte_count: u64) -> u64 {
-        let service_us = scale_duration(SYNC_SERVICE_US + byte_count / DISK_BYTES_PER_US, self.disk_slowdown);
+        let service_us =
+            scale_duration(SYNC_SERVICE_US + byte_count / self.disk_bytes_per_us, self.disk_slowdown);
         self.disk_idle_at_us = self.disk_idle_at_us.max(self.disk_stalled_until_us).max(now_us) + service_us;
         self.disk_idle_at_us + scale_duration(SYNC_LATENCY_US, self.disk_slowdown)
     }

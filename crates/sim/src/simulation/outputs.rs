@@ -73,7 +73,9 @@ impl Simulation {
                 let record = self.checker.copy_record(record);
                 self.checker.check_answers(*index, &record);
                 self.checker.check_record(*index, &record, instance.max_wall_us);
-                if let Record::Block(block) | Record::Final(FinalBlock { block, .. }) = &record {
+                if let Record::Block(block) | Record::Final(FinalBlock { block, .. }) = &record
+                    && !disk.state.blocks.contains_key(&block.hash)
+                {
                     instance.unsynced_bytes += block.body.len() as u64;
                 }
                 disk.append(record);

@@ -194,8 +194,7 @@ fn faulty_validators_cause_no_refusal_of_an_ordinary_load() {
 }
 
 /// f validators delay all that they send, by a little less than gets their views skipped.
-#[test]
-fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
+fn check_slow_proposers(warm_up_s: u64) {
     run_trials(get_seed_count(), |trial| {
         let slow = trial.select(list_all(), 4);
         let mut run = Run::start(trial, Config::new(VALIDATOR_COUNT), Some(1000))?;
@@ -204,7 +203,7 @@ fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
             run.simulation.set_faults(process, Faults { delay_ms: 240, ..Faults::default() })
         });
         let senders = [Sender::new(entries, 1_500_000, MEDIUM_BYTES)];
-        run.apply_load(&senders, 10)?;
+        run.apply_load(&senders, warm_up_s)?;
         run.submissions.clear();
         let bytes_per_second = run.apply_load(&senders, 15)?;
         run.trial.record_figure(
@@ -214,6 +213,18 @@ fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
         );
         run.finish_without_refusal(10_000)
     });
+}
+
+#[test]
+fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
+    check_slow_proposers(10);
+}
+
+/// A known issue: `journal/bug-noisy-samples-set-block-limit.md`.
+#[test]
+#[should_panic(expected = "misses in")]
+fn slow_proposers_cause_no_refusal_at_the_start_of_a_load() {
+    check_slow_proposers(1);
 }
 
 /// Prints the throughput at each load, for the best throughput that any offered load achieves.

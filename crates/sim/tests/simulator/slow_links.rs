@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, SECOND, Violation};
@@ -46,18 +46,20 @@ fn measure_peak_load_on_links_of_100_mbit_s() {
 }
 
 /// The overload of `sender` follows a tenth of it.
+fn run_overload(trial: &mut Trial, config: Config, mbit_s: &[u64], sender: &Sender) -> Result<(), Violation> {
+    let mut run = start_run(trial, config, mbit_s)?;
+    let light =
+        Sender::new(sender.entries.clone(), sender.bytes_per_second / 10, sender.payload_bytes.clone());
+    run.apply_load(&[light], 6)?;
+    run.apply_load(std::slice::from_ref(sender), 20)?;
+    run.check_finality(&sender.entries)?;
+    let unready_count = run.finish()?[0].unready_count;
+    run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
+    Ok(())
+}
+
 fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
-    run_trials(get_seed_count() / 2, |trial| {
-        let mut run = start_run(trial, config.clone(), mbit_s)?;
-        let light =
-            Sender::new(sender.entries.clone(), sender.bytes_per_second / 10, sender.payload_bytes.clone());
-        run.apply_load(&[light], 6)?;
-        run.apply_load(std::slice::from_ref(&sender), 20)?;
-        run.check_finality(&sender.entries)?;
-        let unready_count = run.finish()?[0].unready_count;
-        run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
-        Ok(())
-    });
+    run_trials(get_seed_count() / 2, |trial| run_overload(trial, config.clone(), mbit_s, &sender));
 }
 
 #[test]
@@ -68,6 +70,16 @@ fn slow_region_that_no_quorum_needs_keeps_up() {
 #[test]
 fn first_full_blocks_do_not_stall_links_of_5_mbit_s() {
     check_overload(Config::new(13), &[5; 3], Sender::new(0..13, 250_000, SMALL_BYTES));
+}
+
+/// A known issue: `journal/bug-noisy-samples-set-block-limit.md`. This seed of the test above misses.
+#[test]
+#[should_panic(expected = "misses in 1 seeds")]
+fn first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s() {
+    run_trials(1, |trial| {
+        trial.rng = SeedableRng::seed_from_u64(23);
+        run_overload(trial, Config::new(13), &[5; 3], &Sender::new(0..13, 250_000, SMALL_BYTES))
+    });
 }
 
 fn check_false_reports(byzantine: &[usize], bytes_per_second: u64) {
@@ -163,6 +175,23 @@ fn overloaded_links_that_lose_nine_tenths_of_their_rate_time_out_no_round() {
     check_capacity_loss(get_seed_count(), 10_000);
 }
 
+#[test]
+fn second_loss_of_capacity_after_a_minute_times_out_no_round() {
+    run_trials(get_seed_count(), |trial| {
+        let senders = [Sender::new(0..6, 2_080_000, MEDIUM_BYTES)];
+        let mut run = start_run(trial, Config::new(6), &[40; 3])?;
+        for (mbit_s, duration_s) in [(40.0, 5), (4.0, 15), (40.0, 45), (4.0, 15)] {
+            let network = run.simulation.network.packet_network.as_mut().unwrap();
+            network.links.topology.node_mbit_s.fill(Some(mbit_s));
+            run.apply_load(&senders, duration_s)?;
+        }
+        let rounds =
+            measure_past_rounds(&mut run.simulation, &senders[0].entries, Level::Full, run.start_us)?;
+        run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, 10_000);
+        Ok(())
+    });
+}
+
 /// A known issue: `journal/bug-k6-halt-after-capacity-loss.md`. The limit is that of any other overload.
 #[test]
 #[should_panic(expected = "misses in 2 seeds")]
@@ -180,5 +209,22 @@ fn overload_behind_policers_keeps_rounds_within_1500_ms() {
         run.apply_load(&[Sender::new(0..13, 100_000, MEDIUM_BYTES)], 6)?;
         run.apply_load(&[Sender::new(0..13, 1_000_000, MEDIUM_BYTES)], 15)?;
         run.check_finality(&Vec::from_iter(0..13))
+    });
+}
+
+/// Each disk writes half of the load. The blocks of the first seconds are sized before any large sync has been measured.
+#[test]
+fn overload_of_slow_disks_keeps_rounds_within_1500_ms() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, Config::new(7).with_hosts(7, 4), None)?;
+        run.simulation.hosts.iter_mut().for_each(|host| host.disk_bytes_per_us = 1);
+        let senders = [Sender::new(0..7, 2_000_000, MEDIUM_BYTES)];
+        run.apply_load(&senders, 15)?;
+        let rounds =
+            measure_past_rounds(&mut run.simulation, &senders[0].entries, Level::Full, run.start_us)?;
+        run.trial.record_figure("slowest of the first rounds in ms", rounds.max_latency_ms, 10_000);
+        run.start_us = run.simulation.get_time_us();
+        run.apply_load(&senders, 20)?;
+        run.check_finality(&senders[0].entries)
     });
 }
