@@ -11,6 +11,6 @@ with its own account.
 **Tried in vain.** Exempting a whole equal part from any bound [let too much in](bug-successive-bursts-expire.md). Exempting an eighth of one, with a
 bound of 1.25 windows, still refused a client with several small transactions pending, and [large ones](bug-large-transaction-starved.md).
 
-**Cost.** One byte in each entry of the pool. Until blocks have measured a burst, a second client gets only its part of the reserve.
+**Cost.** One byte in each entry of the pool.
 
 **Test.** `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`, and the unit tests of `crates/protocol/src/data/admission.rs`.

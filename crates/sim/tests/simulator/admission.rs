@@ -350,3 +350,29 @@ fn overload_with_blocks_every_5_s_leaves_validators_ready() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn start_of_an_overload_lets_no_transaction_with_a_lifetime_of_6_s_expire() {
+    run_trials(64, |trial| {
+        let sender = Sender::new(trial.select(0..13, 1), 5_000_000, MEDIUM_BYTES);
+        let mut run = Run::start(trial, Config::new(13), Some(40))?;
+        run.apply_load(&[Sender { lifetime_ms: 6000, ..sender }], 6)?;
+        run.finish().map(drop)
+    });
+}
+
+#[test]
+#[should_panic(expected = "misses in")]
+fn overload_that_moves_to_other_validators_lets_no_transaction_expire() {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run { max_latency_ms: 62_000, ..Run::start(trial, Config::new(4), Some(20))? };
+        let first = Sender { lifetime_ms: 60_000, ..Sender::new([0], 0, SMALL_BYTES) };
+        for index in 0..6000 {
+            run.submit(1 + index % 1000, &first, 16_000);
+            run.simulation.run_for(5 * MILLISECOND)?;
+        }
+        run.apply_load(&[Sender::new(1..4, 2_500_000, 16_000..=16_000)], 60)?;
+        run.finish().map(drop)
+    });
+}
