@@ -33,3 +33,16 @@ Half of the random partitions of the seeds have one-way links.
 
 **Cost.** One message from the proposer to each aggregator, and one back. Where the quorum does not need the proposer's region, the others wait for one
 more round trip to it. A proposer that fails between its proposal and the proof delays its block until the next one is final.
+
+In the simulator, with 1,000 idle validators in regions that are 20, 80 and 150 ms apart, over one run of 17 s. The second column also has the
+[link test](bug-margin-ignores-links.md), which adds the handshakes, and the [sync of saved certificates](bug-saved-proof-pending-after-restart.md).
+
+| | Before | After |
+|---|---|---|
+| Preliminary at the slowest validator, median / worst | 151 / 197 ms | 171 / 282 ms |
+| Full, likewise | 162 / 207 ms | 179 / 291 ms |
+| Messages for each validator and block | 17.69 | 17.84 |
+| Handshakes, likewise | 0.16 | 0.27 |
+| CPU time, likewise | 7.44 ms | 7.79 ms |
+
+A block takes 6 confirmations with 100 validators and with 1,000. The latency was not measured on real processes.
