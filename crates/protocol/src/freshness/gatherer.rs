@@ -78,6 +78,7 @@ impl ShardGatherer {
         self.send_at_us = Some(self.send_at_us.unwrap_or(u64::MAX).min(time_us));
     }
 
+    /// Takes the `nonce` that accompanies a vote of the shard member `sender`.
     /// A tree leaves with each round of prepare or skip votes, and so reaches the next proposer before their proof.
     pub fn handle_vote(
         &mut self,

@@ -13,7 +13,7 @@
 mod gatherer;
 mod receipts;
 
-use tiercert_types::{Block, Hash, Height, Statement, ValidatorIndex, View};
+use tiercert_types::{Block, Hash, Height, ValidatorIndex, View};
 
 use self::{
     gatherer::{NonceSet, ShardGatherer},
@@ -40,7 +40,7 @@ const MAX_IDLE_US: u64 = 250_000;
 
 #[derive(Default)]
 pub struct Freshness {
-    gatherer: ShardGatherer,
+    pub gatherer: ShardGatherer,
     /// The roots of the gatherers, for this validator's next block.
     roots: NonceSet,
     receipts: Receipts,
@@ -64,17 +64,6 @@ enum NonceRoute {
 }
 
 impl Freshness {
-    /// Takes the `nonce` that accompanies a vote of the shard member `sender`.
-    pub fn handle_vote(
-        &mut self,
-        (sender, nonce): (ValidatorIndex, Hash),
-        statement: &Statement,
-        chain: &Chain,
-        context: &Context,
-    ) {
-        self.gatherer.handle_vote((sender, nonce), statement, chain, context);
-    }
-
     pub fn handle_nonce(&mut self, sender: ValidatorIndex, nonce: Hash, hop: Hop, context: &Context) {
         match hop {
             Hop::Shard | Hop::Region => self.gatherer.handle_request(sender, nonce, context),

@@ -128,7 +128,7 @@ impl Validator {
             }
             Message::Vote { statement, signature, attempt, is_direct, nonce } => {
                 if let Some(nonce) = nonce.filter(|_| !is_direct) {
-                    self.freshness.handle_vote((sender, nonce), &statement, chain, context);
+                    self.freshness.gatherer.handle_vote((sender, nonce), &statement, chain, context);
                 }
                 overlay.handle_vote(sender, (statement, signature), (attempt, is_direct), chain, context)
             }

@@ -69,14 +69,7 @@ fn validator_with_a_slow_disk_is_up_and_one_with_a_hung_disk_is_down() -> TestRe
 fn validator_with_a_damaged_recent_block_is_down() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     let transaction = simulation.create_transaction(50, 110_000);
-    assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
-    simulation.run_for(5 * SECOND)?;
-    let block = simulation.get_chain().iter().find(|block| !block.transaction_ids.is_empty()).unwrap();
-    let height = block.header.get_height();
-    simulation.crash(0);
-    simulation.damage_block(0, height);
-    simulation.network.filter = Some(Box::new(move |message| get_final_height(message) != Some(height)));
-    simulation.start(0);
+    restart_with_damaged_transaction(&mut simulation, &transaction)?;
     assert_down(&mut simulation, &[0])?;
     simulation.network.filter = None;
     assert_down(&mut simulation, &[])

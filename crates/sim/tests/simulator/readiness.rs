@@ -26,14 +26,7 @@ fn assert_never_ready(simulation: &mut Simulation, processes: &[ProcessId], dura
 fn validator_with_a_damaged_recent_block_is_not_ready_until_the_repair() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
     let transaction = simulation.create_transaction(50, 60_000);
-    assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
-    simulation.run_for(5 * SECOND)?;
-    let block = simulation.get_chain().iter().find(|block| !block.transaction_ids.is_empty()).unwrap();
-    let height = block.header.get_height();
-    simulation.crash(0);
-    simulation.damage_block(0, height);
-    simulation.network.filter = Some(Box::new(move |message| get_final_height(message) != Some(height)));
-    simulation.start(0);
+    restart_with_damaged_transaction(&mut simulation, &transaction)?;
     assert_never_ready(&mut simulation, &[0], 10)?;
     simulation.submit(0, &transaction);
     assert_eq!(get_diagnostics(&simulation, 0).statistics.pool_transactions, 0);

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{
-    Certificate, Height, Level, State, Statement, ValidatorIndex,
+    Certificate, Height, Level, State, Statement, Transaction, ValidatorIndex,
     development::{Diagnostics, RoleAssignment},
 };
 
@@ -57,6 +57,22 @@ pub fn drop_traffic(
 pub fn restart_processes(simulation: &mut Simulation, processes: &[ProcessId]) {
     processes.iter().for_each(|&process| simulation.crash(process));
     processes.iter().for_each(|&process| simulation.start(process));
+}
+
+/// Finalizes `transaction`, and restarts process 0 with its block damaged. The network's filter withholds the repair.
+pub fn restart_with_damaged_transaction(
+    simulation: &mut Simulation,
+    transaction: &Transaction,
+) -> TestResult {
+    assert_eq!(simulation.submit(0, transaction), Some(Ok(())));
+    simulation.run_for(5 * SECOND)?;
+    let block = simulation.get_chain().iter().find(|block| !block.transaction_ids.is_empty()).unwrap();
+    let height = block.header.get_height();
+    simulation.crash(0);
+    simulation.damage_block(0, height);
+    simulation.network.filter = Some(Box::new(move |message| get_final_height(message) != Some(height)));
+    simulation.start(0);
+    Ok(())
 }
 
 pub fn to_index(process: ProcessId) -> ValidatorIndex {
