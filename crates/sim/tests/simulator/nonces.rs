@@ -4,7 +4,7 @@ use tiercert_protocol::{Message, NoncePath, Scope, SurveyStep};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
 use tiercert_types::{Hash, Level, State, View};
 
-use crate::support::*;
+use crate::{load::*, support::*, trials::run_trials};
 
 fn assert_always_ready(simulation: &mut Simulation, processes: &[ProcessId], duration_us: u64) -> TestResult {
     for _ in 0..duration_us / (20 * MILLISECOND) {
@@ -217,4 +217,27 @@ fn survey_makes_no_old_block_recent() -> TestResult {
         assert!(all.iter().all(|&process| simulation.get_state(process) != Some(State::Ready)));
     }
     Ok(())
+}
+
+/// Submits half the link rate to the first `entry_count` of four validators, which must stay ready.
+fn check_readiness_under_overload(block_interval_ms: u64, entry_count: usize) {
+    run_trials(get_seed_count(), |trial| {
+        let config = Config { block_interval_ms, ..Config::new(4) };
+        let sender = Sender { lifetime_ms: 60_000, ..Sender::new(0..entry_count, 1_250_000, 4000..=4000) };
+        let mut run = Run { max_latency_ms: sender.lifetime_ms, ..Run::start(trial, config, Some(20))? };
+        run.apply_load(&[sender], 30)?;
+        run.simulation.run_for(45 * SECOND)?;
+        let unready_count = run.finish()?[0].unready_count;
+        run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
+        Ok(())
+    });
+}
+
+/// An open bug: see `journal/bug-long-interval-overload-refuses.md`.
+#[test]
+#[should_panic(expected = "misses in")]
+fn overload_leaves_validators_ready_at_long_intervals() {
+    for (block_interval_ms, entry_count) in [(5000, 1), (5000, 4), (2000, 4), (2000, 1)] {
+        check_readiness_under_overload(block_interval_ms, entry_count);
+    }
 }
