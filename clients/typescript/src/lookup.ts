@@ -21,18 +21,28 @@ function isResolvingLocally(): boolean {
 let runningCount = 0;
 const queuedStarts = new Set<() => void>();
 
-function isInHostsFile(hostname: string): boolean {
+/** Returns the text of `path` in lowercase and without comments, or "" if it is unreadable. */
+function readConfiguration(path: string): string {
   const fs = process.getBuiltinModule("node:fs");
   try {
-    return fs
-      .readFileSync("/etc/hosts", "utf8")
-      .replace(/#.*/g, "")
-      .toLowerCase()
-      .split(/\s+/)
-      .includes(hostname);
+    return fs.readFileSync(path, "utf8").replace(/#.*/g, "").toLowerCase();
   } catch {
-    return false;
+    return "";
   }
+}
+
+function isInHostsFile(hostname: string): boolean {
+  return readConfiguration("/etc/hosts").split(/\s+/).includes(hostname);
+}
+
+/** The names that `getaddrinfo` queries for `hostname`, in order. `dns.Resolver` applies no search domains. */
+function listQueryNames(hostname: string): string[] {
+  if (hostname.endsWith(".")) return [hostname];
+  const text = readConfiguration("/etc/resolv.conf");
+  const domains = [...text.matchAll(/^(?:search|domain)[ \t](.*)/gm)].at(-1)?.[1]?.match(/\S+/g) ?? [];
+  const names = domains.map((domain) => (domain === "." ? hostname : `${hostname}.${domain}`));
+  const minDotCount = Number(/^options.*\bndots:(\d+)/m.exec(text)?.[1] ?? 1);
+  return hostname.split(".").length > minDotCount ? [hostname, ...names] : [...names, hostname];
 }
 
 /** Runs `lookUp` once no other lookup runs, or once the server of `hostname` has answered a query that needs no thread. */
@@ -46,13 +56,16 @@ function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>)
       if (--runningCount === 0) queuedStarts.values().next().value?.();
     });
   };
+  const queryNames = ([name, ...remainingNames]: string[]) => {
+    if (name === undefined) return queueMicrotask(start);
+    resolver.resolve4(name, (error) => {
+      if (!error) queueMicrotask(start);
+      else if (error.code === dns.NOTFOUND || error.code === dns.NODATA) queryNames(remainingNames);
+    });
+  };
   queuedStarts.add(start);
   if (runningCount === 0 || isInHostsFile(hostname)) start();
-  else {
-    resolver.resolve4(hostname, (error) => {
-      if (!error || error.code === dns.NOTFOUND || error.code === dns.NODATA) queueMicrotask(start);
-    });
-  }
+  else queryNames(listQueryNames(hostname));
 }
 
 export class SharedLookup {

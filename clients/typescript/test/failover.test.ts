@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import dns from "node:dns";
 import { once } from "node:events";
+import fs from "node:fs";
 import type { RequestListener, ServerResponse } from "node:http";
 import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
 import { type TestContext, test } from "node:test";
@@ -358,6 +359,32 @@ test("two names whose servers are silent do not block a healthy endpoint", TEST_
     assert.equal(endpoint, urls[2]);
   }
 });
+
+test(
+  "a silent name does not block one that resolves through a search domain",
+  TEST_OPTIONS,
+  async (context) => {
+    mockNameServers(context);
+    context.mock.method(fs, "readFileSync", (path: string) =>
+      path === "/etc/resolv.conf" ? "search first.test second.test\noptions ndots:2\n" : "",
+    );
+    // The server is silent for all names outside its own zones.
+    context.mock.method(
+      dns.Resolver.prototype,
+      "resolve4",
+      (name: string, callback: (error?: object) => void) => {
+        if (name.endsWith(".first.test")) setImmediate(callback, { code: dns.NOTFOUND });
+        else if (/^validator.*\.second\.test$/.test(name)) setImmediate(callback);
+      },
+    );
+    const url = await startServer(context, serveProof);
+    for (const healthyName of ["validator", "validator.namespace"]) {
+      const urls = ["silent.test", healthyName].map((hostname) => url.replace("127.0.0.1", hostname));
+      const { endpoint } = await new Client(vectors.genesis, urls).submit(provedTransaction, "full", 10_000);
+      assert.equal(endpoint, urls[1]);
+    }
+  },
+);
 
 test("a lookup that fits in the timeout once does not fail the request", TEST_OPTIONS, async (context) => {
   const { lookup } = dns;
