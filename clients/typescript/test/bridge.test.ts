@@ -148,6 +148,28 @@ test("a payout is complete after short writes", async (context) => {
   assert.equal(readReleases(), formatLine(1) + formatLine(2));
 });
 
+test("a bridge stops once releases.jsonl is replaced, deleted or restored", async (context) => {
+  const replace = 'fs.copyFileSync(path, path + "~"), fs.renameSync(path + "~", path)';
+  for (const fault of [replace, "fs.rmSync(path)", "fs.truncateSync(path)"]) {
+    for (const operation of ["pay(2)", "advance()"]) {
+      const { releasesPath, runBridge } = createStateDirectory(context);
+      const setup = `const path = ${JSON.stringify(releasesPath)}`;
+      await assert.rejects(runBridge(`pay(1), ${fault}, ${operation}`, { setup }), /while the bridge ran/);
+      const restart = runBridge("[pay(1), pay(2)]");
+      if (fault === replace) assert.deepEqual(await restart, [false, true]);
+      else await assert.rejects(restart, /has 0 bytes of payouts/);
+    }
+  }
+});
+
+test("a payout fails if releases.jsonl is deleted during its write", async (context) => {
+  const { releasesPath, runBridge } = createStateDirectory(context);
+  const setup = `fs.fdatasyncSync = (descriptor) =>
+    fs.fstatSync(descriptor).size > 0 && fs.rmSync(${JSON.stringify(releasesPath)})`;
+  await assert.rejects(runBridge("pay(1)", { setup }), /while the bridge ran/);
+  assert.equal(await runBridge("pay(1)"), true);
+});
+
 test("a new state directory and its checkpoint are synced", async (context) => {
   const { directory, runBridge } = createStateDirectory(context);
   fs.rmdirSync(directory);

@@ -74,6 +74,7 @@ function createDirectory(path: string): void {
 
 export class BridgeState {
   readonly #checkpointPath: string;
+  readonly #releasesPath: string;
   readonly #identity: Identity;
   readonly #releases: number;
   readonly #nonces = new NonceSet();
@@ -98,6 +99,7 @@ export class BridgeState {
 
   private constructor(directory: string, identity: Identity, releases: number) {
     this.#checkpointPath = join(directory, "checkpoint.json");
+    this.#releasesPath = join(directory, "releases.jsonl");
     [this.#identity, this.#releases] = [identity, releases];
     const stored = this.#readStoredCheckpoint();
     for (const field of ["chainId", "custodianKey"] as const) {
@@ -106,13 +108,13 @@ export class BridgeState {
         `${directory} belongs to ${field} ${stored[field]}, not ${identity[field]}. If the new value is right, ${REPLAY_ADVICE}`,
       );
     }
-    this.#recoverReleases(directory, stored.releasesBytes);
+    this.#recoverReleases(stored.releasesBytes);
     syncDirectory(directory);
   }
 
   /** Each line is synced before the next one is written, so only the last one can be incomplete on the disk. */
-  #recoverReleases(directory: string, syncedBytes: number | undefined): void {
-    const [path, { size }] = [join(directory, "releases.jsonl"), fs.fstatSync(this.#releases)];
+  #recoverReleases(syncedBytes: number | undefined): void {
+    const [path, { size }] = [this.#releasesPath, fs.fstatSync(this.#releases)];
     let [lastLine, lineNumber]: [Buffer, number] = [Buffer.alloc(0), 1];
     for (const line of readLines(this.#releases)) {
       const nonce = parseNonce(line);
@@ -151,15 +153,29 @@ export class BridgeState {
     fs.fdatasyncSync(this.#releases);
   }
 
+  /** Throws unless the path still names the open file with all its payouts. An editor may save by rename. */
+  #checkReleasesFile(): void {
+    const current = fs.statSync(this.#releasesPath, { bigint: true, throwIfNoEntry: false });
+    const { dev, ino, size } = fs.fstatSync(this.#releases, { bigint: true });
+    if (current?.dev === dev && current.ino === ino && size >= this.#releasesBytes) return;
+    // The next start must also refuse a file that lacks only the payouts since the last checkpoint.
+    this.#storeCheckpoint(this.#readStoredCheckpoint());
+    throw new Error(
+      `${this.#releasesPath} was replaced, deleted or truncated while the bridge ran. Restart the bridge once that file has all ${this.#releasesBytes} bytes of payouts`,
+    );
+  }
+
   /** Returns false if the transfer's nonce has been released before. After an error, the process must exit. */
   releaseTransfer(transfer: Transfer, height: number): boolean {
     if (this.#nonces.has(transfer.nonce)) return false;
+    this.#checkReleasesFile();
     // The lock does not exclude release 0.3.0, or a host whose mount keeps its locks to itself.
     if (fs.fstatSync(this.#releases).size !== this.#releasesBytes)
       throw new Error("releases.jsonl has changed; is another bridge using it?");
     const line = Buffer.from(`${JSON.stringify({ ...transfer, height })}\n`);
     try {
       this.#writeAndSync(line, this.#releasesBytes);
+      this.#checkReleasesFile();
     } catch (error) {
       fs.ftruncateSync(this.#releases, this.#releasesBytes);
       throw error;
@@ -188,7 +204,12 @@ export class BridgeState {
   }
 
   writeCheckpoint(checkpoint: Checkpoint): void {
-    const stored: StoredCheckpoint = { ...checkpoint, ...this.#identity, releasesBytes: this.#releasesBytes };
+    this.#storeCheckpoint({ ...checkpoint, ...this.#identity });
+    this.#checkReleasesFile();
+  }
+
+  #storeCheckpoint(checkpoint: StoredCheckpoint): void {
+    const stored: StoredCheckpoint = { ...checkpoint, releasesBytes: this.#releasesBytes };
     fs.writeFileSync(`${this.#checkpointPath}.tmp`, JSON.stringify(stored), { flush: true });
     fs.renameSync(`${this.#checkpointPath}.tmp`, this.#checkpointPath);
   }
