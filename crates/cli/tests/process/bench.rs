@@ -508,13 +508,10 @@ fn catch_up_is_observed_on_links_with_a_long_delay() {
 fn failed_repeats_count_separately_in_a_report() {
     let bench = Bench::new("");
     for seed in [1, 2] {
-        let arguments = format!(
-            "--out out/{seed} --set seed={seed} --set faults=[{{kind='slow',target.fraction=1.0,delay_ms=10000}}] --startup-timeout-s 1"
-        );
-        bench
-            .workspace
-            .spawn(&format!("bench run scenario.toml {arguments}"))
-            .assert_exit(1, "did not start");
+        let arguments = format!("--out out/{seed} --set seed={seed} --set duration_s=60");
+        let process = bench.workspace.spawn(&format!("bench run scenario.toml {arguments}"));
+        // Dropping the process kills it, so both failures have the same message.
+        wait_for("the launch", || process.read_stderr().contains("starting 4 validators").then_some(()));
     }
     let run_set = RunSet::read(&[bench.workspace.get_path("out")]).unwrap();
     assert_eq!(run_set.failures.len(), 2);
