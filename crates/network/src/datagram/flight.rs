@@ -18,6 +18,10 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(4);
 const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
 /// A reordered packet that misses one acknowledgement is in the next, up to this much later.
 const REORDERING_MARGIN: Duration = Duration::from_millis(30);
+/// The most that observed reordering adds to that margin, and for how long.
+const MAX_REORDERING: Duration = Duration::from_millis(500);
+const REORDERING_LIFETIME: Duration = Duration::from_secs(10);
+const MAX_REMEMBERED_LOSS_COUNT: usize = 64;
 /// A round trip this much above the least one shows a long queue.
 const MAX_EXTRA_DELAY: Duration = Duration::from_millis(100);
 /// The least round trip is measured anew after this time, because the route may have changed.
@@ -56,6 +60,10 @@ pub struct Flight {
     timed_out_at: Option<Instant>,
     /// Nothing times out before this, because a peer that reads a backlog acknowledges it in several parts.
     min_timeout_at: Option<Instant>,
+    /// The numbers of the latest packets that counted as lost, each with the time at which its acknowledgement was expected.
+    losses: VecDeque<(u64, Instant)>,
+    /// The longest that the acknowledgement of such a packet was late, and when one last arrived.
+    reordering: Option<(Duration, Instant)>,
 }
 
 impl Flight {
@@ -80,6 +88,13 @@ impl Flight {
         (self.packets, self.timed_out_at) = (VecDeque::new(), None);
     }
 
+    /// Forgets the fragments of the batch with `sequence`, so that they have no outcome.
+    pub fn remove_fragments(&mut self, sequence: u64) {
+        self.packets.retain(
+            |packet| !matches!(packet.content, SentContent::Fragment { sequence: other, .. } if other == sequence),
+        );
+    }
+
     /// Returns the id of the latest race of which it acknowledges a probe.
     pub fn handle_acknowledgement(
         &mut self,
@@ -87,6 +102,7 @@ impl Flight {
         arrival: Instant,
         now: Instant,
     ) -> Option<u64> {
+        self.measure_reordering(acknowledgement, arrival);
         let (newest_number, mut outcome, mut race) =
             (acknowledgement.newest_number, Outcome::Delivered, None);
         let covered_count = self.packets.partition_point(|packet| packet.number <= newest_number);
@@ -114,6 +130,19 @@ impl Flight {
         race
     }
 
+    /// Extends the margin for reordering if `acknowledgement` has a packet that counted as lost.
+    fn measure_reordering(&mut self, acknowledgement: &Acknowledgement, arrival: Instant) {
+        self.reordering.take_if(|&mut (_, time)| arrival > time + REORDERING_LIFETIME);
+        self.losses.retain(|&(number, expected_at)| {
+            let (is_acknowledged, lateness) = (acknowledgement.contains(number), arrival - expected_at);
+            if is_acknowledged {
+                let longest = self.reordering.map_or(lateness, |(previous, _)| previous.max(lateness));
+                self.reordering = Some((longest.min(MAX_REORDERING), arrival));
+            }
+            !is_acknowledged && lateness < MAX_REORDERING
+        });
+    }
+
     /// Updates the estimates as in RFC 6298, and returns the least round trip.
     fn record_sample(&mut self, round_trip: Duration, response_time: Duration, now: Instant) -> Duration {
         if self.min_round_trip.is_none() {
@@ -138,11 +167,16 @@ impl Flight {
         self.timed_out_at.is_some_and(|time| now >= time + self.get_timeout())
     }
 
-    /// Returns when the oldest packet counts as lost, if a later one is acknowledged.
-    fn get_loss_time(&self) -> Option<Instant> {
+    /// Returns when the acknowledgement of the oldest packet was expected, if a later one is acknowledged.
+    fn get_expected_time(&self) -> Option<Instant> {
         let (oldest, (number, response_time)) = (self.packets.front()?, self.newest_acknowledged?);
-        (oldest.number <= number)
-            .then(|| oldest.sent_at + response_time + self.round_trip / 8 + REORDERING_MARGIN)
+        (oldest.number <= number).then(|| oldest.sent_at + response_time)
+    }
+
+    /// Returns when that packet counts as lost.
+    fn get_loss_time(&self) -> Option<Instant> {
+        let reordering = self.reordering.map_or(Duration::ZERO, |(duration, _)| duration);
+        Some(self.get_expected_time()? + self.round_trip / 8 + REORDERING_MARGIN + reordering)
     }
 
     /// Returns the send time of the fragment that times out next.
@@ -164,7 +198,14 @@ impl Flight {
     /// Removes the oldest packet if it is acknowledged, or counts as lost at `expiry`.
     pub fn take_resolved(&mut self, expiry: Option<Instant>) -> Option<SentPacket> {
         let is_lost = expiry.is_some_and(|expiry| self.get_loss_time().is_some_and(|time| time <= expiry));
+        let expected_at = self.get_expected_time();
         let packet = self.packets.pop_front_if(|packet| is_lost || packet.outcome.is_acknowledged())?;
+        if let Some(expected_at) = expected_at.filter(|_| !packet.outcome.is_acknowledged()) {
+            if self.losses.len() == MAX_REMEMBERED_LOSS_COUNT {
+                self.losses.pop_front();
+            }
+            self.losses.push_back((packet.number, expected_at));
+        }
         if self.packets.is_empty() {
             self.packets.shrink_to(8);
         }

@@ -82,6 +82,8 @@ pub enum Output {
     /// A probe that must go over the path's TCP connection, to the peer's `handle_stream_probe`. The peer's reply
     /// goes to `handle_stream_reply`.
     StreamProbe { path_id: PathId, race_id: u64 },
+    /// Stored blocks wait on a throttled path. If TCP has nothing queued for `peer`, call `offload_stored_blocks`.
+    StoredBacklog { path_id: PathId, peer: ValidatorIndex },
     /// The path has settled on TCP, though this side has sent packets.
     PathFailed { peer: ValidatorIndex },
 }
@@ -112,6 +114,8 @@ struct Path {
     /// By sequence number.
     batches: BTreeMap<u64, OutgoingBatch>,
     batch_bytes: usize,
+    /// The part of `batch_bytes` in stored blocks, which have a limit of their own.
+    stored_bytes: usize,
     slow_receiver: SlowReceiver,
     stored_pacer: StoredPacer,
     flight: Flight,
@@ -275,6 +279,7 @@ impl DatagramTransport {
             is_failure_reported: false,
             batches: BTreeMap::new(),
             batch_bytes: 0,
+            stored_bytes: 0,
             slow_receiver: SlowReceiver::new(now),
             stored_pacer: StoredPacer::new(now),
             flight: Flight::default(),

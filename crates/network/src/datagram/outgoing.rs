@@ -57,6 +57,8 @@ pub struct OutgoingBatch {
     /// The id, then the body.
     pub bytes: Vec<u8>,
     message_count: usize,
+    /// Whether TCP has a copy.
+    pub is_offloaded: bool,
     /// `None` until the first fragment leaves.
     pub transmission: Option<Transmission>,
 }
@@ -70,6 +72,7 @@ pub struct Transmission {
     acknowledged: Vec<u64>,
     pub in_flight_count: usize,
     pub is_repeated: bool,
+    pub started_at: Instant,
 }
 
 impl OutgoingBatch {
@@ -77,7 +80,7 @@ impl OutgoingBatch {
         let mut bytes = Vec::with_capacity(ID_BYTES + LENGTH_BYTES + message.len());
         id.encode(&mut bytes);
         batch::append_message(&mut bytes, message);
-        Self { id, priority, queue_key, bytes, message_count: 1, transmission: None }
+        Self { id, priority, queue_key, bytes, message_count: 1, is_offloaded: false, transmission: None }
     }
 
     pub fn get_cost_bytes(&self) -> usize {
@@ -98,7 +101,7 @@ impl OutgoingBatch {
     }
 
     /// Returns up to `max_count` unsent fragments of the next train, which then count as in flight.
-    pub fn take_train(&mut self, max_count: usize, codecs: &mut Codecs) -> Vec<Fragment> {
+    pub fn take_train(&mut self, max_count: usize, codecs: &mut Codecs, now: Instant) -> Vec<Fragment> {
         let body = &self.bytes[ID_BYTES..];
         let transmission = self.transmission.get_or_insert_with(|| {
             let layout = Layout::choose(body.len());
@@ -109,6 +112,7 @@ impl OutgoingBatch {
                 acknowledged: vec![0; layout.group_count],
                 in_flight_count: 0,
                 is_repeated: false,
+                started_at: now,
             }
         });
         let Transmission { layout, unsent, encoded_group, in_flight_count, .. } = transmission;
@@ -131,6 +135,13 @@ impl OutgoingBatch {
         train
     }
 
+    /// The part of `bytes` that corresponds to the unsent fragments.
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.transmission.as_ref().map_or(self.bytes.len(), |Transmission { unsent, layout, .. }| {
+            self.bytes.len() * unsent.len() / layout.get_fragment_count()
+        })
+    }
+
     pub fn has_unsent_fragments(&self) -> bool {
         self.transmission.as_ref().is_none_or(|transmission| !transmission.unsent.is_empty())
     }
@@ -144,6 +155,11 @@ impl Transmission {
 
     fn is_group_delivered(&self, bits: u64) -> bool {
         bits.count_ones() as usize >= self.layout.data_count
+    }
+
+    /// Whether the receiver has acknowledged a fragment, and so has memory for all.
+    pub fn is_admitted(&self) -> bool {
+        self.acknowledged.iter().any(|&bits| bits != 0)
     }
 
     pub fn is_delivered(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Received data until its delivery: the fragments of incomplete batches, and the messages of complete ones.
 //!
-//! The sender frees what is acknowledged, so at a limit the new fragment is refused, and its batch comes over TCP.
+//! The sender frees what is acknowledged, so a batch is admitted or refused as a whole: its first fragment reserves the
+//! memory for all. Concurrent batches could otherwise fill the limit with none complete. A refused batch comes over TCP.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,31 +17,54 @@ use super::{
     coding::{Codecs, Fragment, Layout},
 };
 
-/// The memory of a stored fragment: its whole packet, and its share of the maps.
-const FRAGMENT_COST_BYTES: usize = 2048;
-/// At a limit, an incomplete batch of this age is dropped. A running sender has long left it to TCP.
-const MAX_BATCH_AGE: Duration = Duration::from_secs(30);
+/// The memory of a stored fragment: its whole packet, and its share of the map of shards.
+const FRAGMENT_COST_BYTES: usize = 1312;
+/// The memory of a batch besides its fragments: its map entry, and the first node of its map of shards.
+const BATCH_COST_BYTES: usize = 736;
+/// At a limit, an incomplete batch without a new fragment for this time is dropped. A running sender has left it to TCP.
+const MAX_BATCH_IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// The memory that a batch is charged from its first fragment to its delivery.
+#[derive(Clone, Copy)]
+struct Reservation {
+    byte_count: usize,
+    /// The part of `byte_count` that comes from the peer's own share of the last quarter: all or nothing.
+    private_bytes: usize,
+}
+
+/// The sum of reservations.
+#[derive(Default)]
+struct Usage {
+    byte_count: usize,
+    private_bytes: usize,
+}
+
+impl Usage {
+    fn add_reservation(&mut self, reservation: Reservation) {
+        self.byte_count += reservation.byte_count;
+        self.private_bytes += reservation.private_bytes;
+    }
+
+    fn remove_reservation(&mut self, reservation: Reservation) {
+        self.byte_count -= reservation.byte_count;
+        self.private_bytes -= reservation.private_bytes;
+    }
+}
 
 struct PartialBatch {
     layout: Layout,
-    started_at: Instant,
+    reservation: Reservation,
+    updated_at: Instant,
     /// By fragment index. A group holds at most `data_count` of them.
     shards: BTreeMap<usize, Bytes>,
-}
-
-impl PartialBatch {
-    fn get_cost_bytes(&self) -> usize {
-        self.shards.len() * FRAGMENT_COST_BYTES
-    }
 }
 
 #[derive(Default)]
 struct PeerState {
     delivered: DeliveredBatches,
     batches: BTreeMap<BatchId, PartialBatch>,
-    /// Each with its cost in bytes.
-    complete_batches: VecDeque<(Messages, usize)>,
-    byte_count: usize,
+    complete_batches: VecDeque<(Messages, Reservation)>,
+    usage: Usage,
 }
 
 #[derive(Default)]
@@ -48,7 +72,7 @@ pub struct Reassembly {
     peers: HashMap<ValidatorIndex, PeerState>,
     /// The peers with a complete batch, in the order of their turns.
     ready_peers: VecDeque<ValidatorIndex>,
-    byte_count: usize,
+    usage: Usage,
     max_bytes: usize,
     next_expiry: Option<Instant>,
 }
@@ -59,20 +83,42 @@ impl Reassembly {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.usage.byte_count
     }
 
-    /// One peer gets at most a quarter of `max_bytes`. The last quarter is divided equally among the paths.
-    pub fn admit_fragment(&mut self, peer: ValidatorIndex, path_count: usize, now: Instant) -> bool {
-        let (quarter_bytes, total_bytes) = (self.max_bytes / 4, self.byte_count + FRAGMENT_COST_BYTES);
-        let max_peer_bytes =
-            if total_bytes <= 3 * quarter_bytes { quarter_bytes } else { quarter_bytes / path_count };
-        let peer_bytes = self.peers.get(&peer).map_or(0, |state| state.byte_count) + FRAGMENT_COST_BYTES;
-        let has_space = peer_bytes <= max_peer_bytes && total_bytes <= self.max_bytes;
-        if !has_space && self.next_expiry <= Some(now) {
-            self.next_expiry = Some(now + MAX_BATCH_AGE / 4);
+    /// Returns whether the batch of `fragment` is delivered or has a reservation, which this makes if the limits allow.
+    ///
+    /// One peer gets at most a quarter of `max_bytes`. The last quarter is divided equally among the paths, so that the
+    /// small batches of a peer also pass while its large ones help to fill the rest.
+    pub fn admit_fragment(
+        &mut self,
+        peer: ValidatorIndex,
+        &Fragment { id, layout, .. }: &Fragment,
+        path_count: usize,
+        now: Instant,
+    ) -> bool {
+        let state = self.peers.entry(peer).or_default();
+        if state.batches.contains_key(&id) || state.delivered.contains(id) {
+            return true;
+        }
+        let quarter_bytes = self.max_bytes / 4;
+        let byte_count = BATCH_COST_BYTES + layout.group_count * layout.data_count * FRAGMENT_COST_BYTES;
+        let is_shared = self.usage.byte_count - self.usage.private_bytes + byte_count <= 3 * quarter_bytes;
+        let has_space = (is_shared || state.usage.private_bytes + byte_count <= quarter_bytes / path_count)
+            && state.usage.byte_count + byte_count <= quarter_bytes
+            && self.usage.byte_count + byte_count <= self.max_bytes;
+        if has_space {
+            let reservation =
+                Reservation { byte_count, private_bytes: if is_shared { 0 } else { byte_count } };
+            state.usage.add_reservation(reservation);
+            self.usage.add_reservation(reservation);
+            state
+                .batches
+                .insert(id, PartialBatch { layout, reservation, updated_at: now, shards: BTreeMap::new() });
+        } else if self.next_expiry <= Some(now) {
+            self.next_expiry = Some(now + MAX_BATCH_IDLE_TIME / 4);
             for peer in Vec::from_iter(self.peers.keys().copied()) {
-                self.remove_batches(peer, |batch| now >= batch.started_at + MAX_BATCH_AGE);
+                self.remove_batches(peer, |batch| now >= batch.updated_at + MAX_BATCH_IDLE_TIME);
             }
         }
         has_space
@@ -88,14 +134,7 @@ impl Reassembly {
     ) {
         let Fragment { id, layout, index, shard } = fragment;
         let state = self.peers.entry(peer).or_default();
-        if state.delivered.contains(id) {
-            return;
-        }
-        let batch = state.batches.entry(id).or_insert(PartialBatch {
-            layout,
-            started_at: now,
-            shards: BTreeMap::new(),
-        });
+        let Some(batch) = state.batches.get_mut(&id) else { return };
         let start = index - index % layout.get_group_length();
         if batch.layout != layout
             || batch.shards.range(start..start + layout.get_group_length()).count() == layout.data_count
@@ -103,14 +142,13 @@ impl Reassembly {
         {
             return;
         }
-        state.byte_count += FRAGMENT_COST_BYTES;
-        self.byte_count += FRAGMENT_COST_BYTES;
+        batch.updated_at = now;
         if batch.shards.len() == layout.group_count * layout.data_count {
             if state.complete_batches.is_empty() {
                 self.ready_peers.push_back(peer);
             }
             let messages = Messages::new(codecs.decode_body(layout, &batch.shards));
-            state.complete_batches.push_back((messages, batch.get_cost_bytes()));
+            state.complete_batches.push_back((messages, batch.reservation));
             state.batches.remove(&id);
             state.delivered.insert(id);
         }
@@ -125,11 +163,11 @@ impl Reassembly {
         let peer = self.ready_peers.pop_front()?;
         let state = self.peers.entry(peer).or_default();
         let message = state.complete_batches.front_mut().and_then(|(messages, _)| messages.next());
-        if let Some((_, cost_bytes)) =
+        if let Some((_, reservation)) =
             state.complete_batches.pop_front_if(|(messages, _)| messages.is_empty())
         {
-            state.byte_count -= cost_bytes;
-            self.byte_count -= cost_bytes;
+            state.usage.remove_reservation(reservation);
+            self.usage.remove_reservation(reservation);
         }
         if state.complete_batches.is_empty() {
             state.complete_batches.shrink_to(4);
@@ -142,9 +180,10 @@ impl Reassembly {
     /// Frees the fragments of a batch that came over TCP, and returns whether this is its first delivery.
     pub fn finish_batch(&mut self, peer: ValidatorIndex, id: BatchId) -> bool {
         let state = self.peers.entry(peer).or_default();
-        let byte_count = state.batches.remove(&id).map_or(0, |batch| batch.get_cost_bytes());
-        state.byte_count -= byte_count;
-        self.byte_count -= byte_count;
+        if let Some(batch) = state.batches.remove(&id) {
+            state.usage.remove_reservation(batch.reservation);
+            self.usage.remove_reservation(batch.reservation);
+        }
         state.delivered.insert(id)
     }
 
@@ -155,10 +194,10 @@ impl Reassembly {
 
     fn remove_batches(&mut self, peer: ValidatorIndex, condition: impl Fn(&PartialBatch) -> bool) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
-        let removed = state.batches.extract_if(.., |_, batch| condition(batch));
-        let byte_count: usize = removed.map(|(_, batch)| batch.get_cost_bytes()).sum();
-        state.byte_count -= byte_count;
-        self.byte_count -= byte_count;
+        for (_, batch) in state.batches.extract_if(.., |_, batch| condition(batch)) {
+            state.usage.remove_reservation(batch.reservation);
+            self.usage.remove_reservation(batch.reservation);
+        }
     }
 }
 
@@ -193,8 +232,8 @@ mod tests {
         codecs: &mut Codecs,
     ) -> Option<Bytes> {
         let (peer, now) = (ValidatorIndex(peer), Instant::now());
-        let fragment =
-            Fragment::decode(bytes).filter(|_| reassembly.admit_fragment(peer, PATH_COUNT, now))?;
+        let fragment = Fragment::decode(bytes)
+            .filter(|fragment| reassembly.admit_fragment(peer, fragment, PATH_COUNT, now))?;
         reassembly.add_fragment(peer, fragment, codecs, now);
         Some(reassembly.take_message()?.1)
     }
@@ -238,7 +277,8 @@ mod tests {
 
     #[test]
     fn incomplete_batches_are_bounded_and_only_old_ones_are_dropped() {
-        let max_bytes = 80 * FRAGMENT_COST_BYTES;
+        let batch_bytes = BATCH_COST_BYTES + 2 * FRAGMENT_COST_BYTES;
+        let max_bytes = 80 * batch_bytes;
         let (mut reassembly, mut codecs) = (Reassembly::new(max_bytes), Codecs::default());
         let datagrams = encode_message(&[7; 2000], 0, &mut codecs);
         add_datagram(&mut reassembly, 0, datagrams[0].clone(), &mut codecs);
@@ -246,7 +286,7 @@ mod tests {
             let (bytes, previous_bytes) =
                 (encode_message(&[0; 2000], sequence, &mut codecs).remove(0), reassembly.get_byte_count());
             add_datagram(&mut reassembly, peer, bytes, &mut codecs);
-            let limit = max_bytes.min(FRAGMENT_COST_BYTES + peer as usize * max_bytes / 4);
+            let limit = max_bytes.min(batch_bytes + peer as usize * max_bytes / 4);
             assert!((previous_bytes..=limit).contains(&reassembly.get_byte_count()));
         }
         assert_eq!(
@@ -254,8 +294,37 @@ mod tests {
             vec![7; 2000]
         );
         reassembly.clear_peer(ValidatorIndex(5));
-        assert!(!reassembly.admit_fragment(ValidatorIndex(1), PATH_COUNT, Instant::now() + MAX_BATCH_AGE));
+        let fragment = Fragment::decode(encode_message(&[0; 2000], 100, &mut codecs).remove(0)).unwrap();
+        let expiry = Instant::now() + MAX_BATCH_IDLE_TIME;
+        assert!(!reassembly.admit_fragment(ValidatorIndex(1), &fragment, PATH_COUNT, expiry));
         assert_eq!(reassembly.get_byte_count(), 0);
+    }
+
+    #[test]
+    fn a_batch_that_still_receives_fragments_does_not_expire() {
+        let (mut reassembly, mut codecs) = (Reassembly::new(40_000), Codecs::default());
+        let (peer, mut now) = (ValidatorIndex(0), Instant::now());
+        let oversized = Fragment::decode(encode_message(&[0; 20_000], 1, &mut codecs).remove(0)).unwrap();
+        for bytes in encode_message(&[7; 5000], 0, &mut codecs) {
+            let fragment = Fragment::decode(bytes).unwrap();
+            assert!(!reassembly.admit_fragment(peer, &oversized, PATH_COUNT, now));
+            assert!(reassembly.admit_fragment(peer, &fragment, PATH_COUNT, now));
+            reassembly.add_fragment(peer, fragment, &mut codecs, now);
+            now += MAX_BATCH_IDLE_TIME * 3 / 4;
+        }
+        assert_eq!(reassembly.take_message().unwrap().1, vec![7; 5000]);
+    }
+
+    #[test]
+    fn a_small_batch_passes_while_large_ones_fill_the_shared_memory() {
+        let (mut reassembly, mut codecs) = (Reassembly::new(1 << 20), Codecs::default());
+        for (peer, sequence) in (0..6).flat_map(|peer| (0..2).map(move |sequence| (peer, sequence))) {
+            let bytes = encode_message(&[0; 56_000], sequence, &mut codecs).remove(0);
+            add_datagram(&mut reassembly, peer, bytes, &mut codecs);
+        }
+        let mut datagrams = encode_message(&[7; 30_000], 2, &mut codecs).into_iter();
+        assert!(reassembly.get_byte_count() + 30_000 > 3 << 18);
+        assert!(datagrams.any(|bytes| add_datagram(&mut reassembly, 0, bytes, &mut codecs).is_some()));
     }
 
     #[test]

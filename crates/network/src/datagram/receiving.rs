@@ -35,8 +35,8 @@ impl DatagramTransport {
         else {
             return;
         };
-        let is_refused = matches!(content, Some(Content::Fragment(_)))
-            && !self.reassembly.admit_fragment(path.peer, path_count, now);
+        let is_refused = matches!(&content, Some(Content::Fragment(fragment))
+            if !self.reassembly.admit_fragment(path.peer, fragment, path_count, now));
         if is_refused || !path.window.insert_number(number) {
             return;
         }

@@ -1,6 +1,6 @@
 //! The path of a message from `enqueue` to its acknowledgement or its fallback to TCP.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{
     DatagramTransport, Output, PathId, Transmit, UrgentPacket,
@@ -20,6 +20,12 @@ const MIN_PAUSE_US: u64 = 500;
 const MAX_EXPECTED_REPORT_COUNT: usize = 8;
 /// TCP carries smaller stored blocks faster than any chain adds them, and without the parity of a short batch.
 const MIN_STORED_BODY_BYTES: usize = 4 << 10;
+/// A stored block goes over TCP if the peer acknowledges later packets, but none of its fragments of this duration.
+const MAX_REFUSAL_TIME: Duration = Duration::from_secs(3);
+/// A throttled path keeps the stored blocks that it sends within this time.
+const MAX_STORED_BACKLOG_TIME: Duration = Duration::from_secs(1);
+/// TCP takes no further block at once beyond this size.
+const MAX_OFFLOADED_BYTES: usize = 64 << 10;
 
 impl DatagramTransport {
     /// Returns whether the path can take a message of `message_bytes` now.
@@ -34,8 +40,13 @@ impl DatagramTransport {
             return false;
         };
         let body_bytes = LENGTH_BYTES + message_bytes;
-        // Bulk messages leave an eighth of the limit to control messages.
-        let reserved_bytes = if priority == Priority::Control { 0 } else { self.limits.lane_bytes / 8 };
+        let occupied_bytes = match priority {
+            Priority::Control => path.batch_bytes - path.stored_bytes,
+            // Bulk messages leave an eighth of the limit to control messages.
+            Priority::Bulk => path.batch_bytes - path.stored_bytes + self.limits.lane_bytes / 8,
+            // Two full blocks fit, since the request for the next one can arrive before the last is known as delivered.
+            Priority::Stored => path.stored_bytes,
+        };
         let body_range = match priority {
             Priority::Control | Priority::Bulk => 0..=MAX_BODY_BYTES,
             // The receiver's share for one peer holds the fragments of half a lane.
@@ -45,8 +56,7 @@ impl DatagramTransport {
             && (priority != Priority::Bulk || path.admits_bulk(now))
             && body_range.contains(&body_bytes)
             && ID_BYTES + body_bytes <= self.limits.message_bytes
-            && path.batch_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes + reserved_bytes
-                <= self.limits.lane_bytes
+            && occupied_bytes + BATCH_OVERHEAD_BYTES + ID_BYTES + body_bytes <= self.limits.lane_bytes
     }
 
     /// Requires `accepts_message`. At the limit for all paths, the one that holds most leaves its batches to TCP.
@@ -76,6 +86,7 @@ impl DatagramTransport {
             path.batches.insert(id.sequence, batch);
         }
         path.batch_bytes += cost_bytes;
+        path.stored_bytes += if priority == Priority::Stored { cost_bytes } else { 0 };
         self.batch_bytes += cost_bytes;
         while self.batch_bytes > self.limits.datagram_bytes
             && let Some((_, largest_id)) = self.paths.iter().map(|(&id, path)| (path.batch_bytes, id)).max()
@@ -134,7 +145,7 @@ impl DatagramTransport {
         let priority = path.batches[&sequence].priority;
         let rate = path.get_pacing(priority, now).map(|(rate, _)| rate);
         let batch = path.batches.get_mut(&sequence).expect("a queued batch exists");
-        let train = batch.take_train(rate.map_or(TRAIN_LENGTH, get_train_length), &mut self.codecs);
+        let train = batch.take_train(rate.map_or(TRAIN_LENGTH, get_train_length), &mut self.codecs, now);
         if !batch.has_unsent_fragments() {
             self.queue.remove_batch(batch);
         }
@@ -161,6 +172,9 @@ impl DatagramTransport {
             match priority {
                 Priority::Stored => path.stored_pacer.charge_bytes(bytes.len(), now),
                 _ => path.slow_receiver.charge_bytes(bytes.len(), rate, now),
+            }
+            if priority == Priority::Stored && path.stored_pacer.is_throttled(now) {
+                self.outputs.push_back(Output::StoredBacklog { path_id, peer: path.peer });
             }
             self.postpone_batches(path_id, priority, now);
         }
@@ -217,11 +231,31 @@ impl DatagramTransport {
     pub(super) fn handle_outcome(&mut self, path_id: PathId, packet: SentPacket, now: Instant) {
         let SentContent::Fragment { sequence, index } = packet.content else { return };
         let path = get_path(&mut self.paths, path_id);
-        self.pacer.record_outcome(path.peer, packet.outcome, packet.sent_at, now);
-        let priority = path.batches.get(&sequence).map(|batch| batch.priority);
-        match priority {
-            Some(Priority::Stored) => path.stored_pacer.record_outcome(packet.outcome, packet.sent_at, now),
-            _ => path.selector.record_outcome(packet.outcome, now),
+        let batch = path.batches.get(&sequence);
+        let priority = batch.map(|batch| batch.priority);
+        // The receiver may lack the memory for this block, which is no sign of congestion.
+        let refused_since = batch
+            .filter(|batch| batch.priority == Priority::Stored && !packet.outcome.is_acknowledged())
+            .and_then(|batch| batch.transmission.as_ref())
+            .and_then(|transmission| (!transmission.is_admitted()).then_some(transmission.started_at));
+        match refused_since {
+            Some(time) if packet.outcome == Outcome::Lost && packet.sent_at >= time + MAX_REFUSAL_TIME => {
+                path.flight.remove_fragments(sequence);
+                return self.abandon_batch(path_id, sequence);
+            }
+            Some(_) => {}
+            None => {
+                self.pacer.record_outcome(path.peer, packet.outcome, packet.sent_at, now);
+                match priority {
+                    Some(Priority::Stored) => path.stored_pacer.record_outcome(
+                        packet.outcome,
+                        packet.sent_at,
+                        path.flight.round_trip,
+                        now,
+                    ),
+                    _ => path.selector.record_outcome(packet.outcome, now),
+                }
+            }
         }
         // A bottleneck at the sender can drop all of one burst to a peer, which then reports nothing.
         let has_evidence = path.slow_receiver.has_report() || path.selector.was_lossy();
@@ -258,6 +292,40 @@ impl DatagramTransport {
         }
     }
 
+    /// Gives TCP, which has nothing queued, the first stored blocks that exceed `MAX_STORED_BACKLOG_TIME` and are mostly
+    /// unsent. It may be slower still, so they also stay at the end of the path's queue until the next call.
+    pub fn offload_stored_blocks(&mut self, path_id: PathId) {
+        let Some(path) = self.paths.get_mut(&path_id) else { return };
+        let max_backlog_bytes = path.stored_pacer.get_rate() * MAX_STORED_BACKLOG_TIME.as_secs_f64();
+        let (mut backlog_bytes, mut offloaded_bytes, mut written_sequences) = (0, 0, Vec::new());
+        for batch in path.batches.values_mut().filter(|batch| batch.priority == Priority::Stored) {
+            if batch.is_offloaded {
+                written_sequences.push(batch.id.sequence);
+                continue;
+            }
+            let unsent_bytes = batch.count_unsent_bytes();
+            backlog_bytes += unsent_bytes;
+            if backlog_bytes as f64 > max_backlog_bytes
+                && 2 * unsent_bytes > batch.bytes.len()
+                && offloaded_bytes < MAX_OFFLOADED_BYTES
+            {
+                offloaded_bytes += batch.bytes.len();
+                self.batch_count += 1;
+                self.queue.remove_batch(batch);
+                (batch.is_offloaded, batch.queue_key.1) = (true, self.batch_count);
+                self.queue.insert_batch(path_id, batch);
+                // Before any other `StoredBacklog`, which would find the queue of TCP still empty.
+                self.outputs.push_front(Output::Fallback {
+                    peer: path.peer,
+                    priority: batch.priority,
+                    due: batch.queue_key.0,
+                    bytes: batch.bytes.clone().into(),
+                });
+            }
+        }
+        written_sequences.into_iter().for_each(|sequence| self.abandon_batch(path_id, sequence));
+    }
+
     /// Leaves all batches of a path to TCP, which does not stop it from receiving.
     pub fn abandon_batches(&mut self, path_id: PathId) {
         while let Some(&sequence) = self.paths.get(&path_id).and_then(|path| path.batches.keys().next()) {
@@ -277,9 +345,12 @@ impl DatagramTransport {
     }
 
     fn abandon_batch(&mut self, path_id: PathId, sequence: u64) {
-        let OutgoingBatch { priority, queue_key: (due, _), bytes, .. } = self.remove_batch(path_id, sequence);
+        let OutgoingBatch { priority, queue_key: (due, _), bytes, is_offloaded, .. } =
+            self.remove_batch(path_id, sequence);
         let peer = self.paths[&path_id].peer;
-        self.outputs.push_back(Output::Fallback { peer, priority, due, bytes: bytes.into() });
+        if !is_offloaded {
+            self.outputs.push_back(Output::Fallback { peer, priority, due, bytes: bytes.into() });
+        }
         self.fallback_count += 1;
     }
 
@@ -288,6 +359,7 @@ impl DatagramTransport {
         let batch = path.batches.remove(&sequence).expect("the caller found the batch");
         self.queue.remove_batch(&batch);
         path.batch_bytes -= batch.get_cost_bytes();
+        path.stored_bytes -= if batch.priority == Priority::Stored { batch.get_cost_bytes() } else { 0 };
         self.batch_bytes -= batch.get_cost_bytes();
         batch
     }

@@ -15,7 +15,7 @@ use super::{
 /// Rates are in bytes of UDP payload a second.
 const INITIAL_RATE: f64 = 128e3;
 const MIN_RATE: f64 = 32e3;
-/// The factors for one sample without congestion, before and after the first one with congestion.
+/// The factors for one sample without congestion. The second applies below twice the rate of the latest congestion.
 const INITIAL_INCREASE_FACTOR: f64 = 2.5;
 const INCREASE_FACTOR: f64 = 1.2;
 const DECREASE_FACTOR: f64 = 0.7;
@@ -23,6 +23,14 @@ const DECREASE_FACTOR: f64 = 0.7;
 /// queue only for a part of its time.
 const MAX_LOST_FRACTION: f64 = 0.04;
 const MAX_DELAYED_FRACTION: f64 = 0.75;
+/// Delay is congestion only if a sample's mean round trip exceeds the lowest such mean by this, since jitter is in all of them.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(75);
+/// A delay that changes by less than this after a decrease belongs to the route, and not to a queue.
+const MIN_DELAY_CHANGE: Duration = Duration::from_millis(10);
+/// About what one TCP connection carries between regions at 0.1% loss.
+const ORDINARY_STREAM_RATE: f64 = 400e3;
+/// A path is throttled once congestion has kept it below that rate for this time.
+const MIN_THROTTLED_TIME: Duration = Duration::from_secs(4);
 /// The weights in the estimate of random loss: of a sample after a decrease, and of any other with less loss.
 const DECREASED_SAMPLE_WEIGHT: f64 = 0.5;
 const LOWER_SAMPLE_WEIGHT: f64 = 0.25;
@@ -36,6 +44,7 @@ struct Sample {
     packet_count: usize,
     delayed_count: usize,
     lost_count: usize,
+    round_trip_sum: Duration,
 }
 
 /// The part of the packets that a path loses at any rate.
@@ -68,7 +77,14 @@ impl RandomLoss {
 pub struct StoredPacer {
     rate: f64,
     random_loss: RandomLoss,
-    has_seen_congestion: bool,
+    /// The time and the rate of the latest sample with congestion.
+    congestion: Option<(Instant, f64)>,
+    /// Since when the rate is below `ORDINARY_STREAM_RATE`.
+    slow_since: Instant,
+    /// The lowest mean round trip of a sample.
+    base_round_trip: Duration,
+    /// That of the last sample, if it showed a queue.
+    delayed_round_trip: Option<Duration>,
     /// Packets that left before this time say nothing of the present rate.
     changed_at: Instant,
     /// When everything sent so far has left at `rate`.
@@ -84,7 +100,10 @@ impl StoredPacer {
         Self {
             rate: INITIAL_RATE,
             random_loss: RandomLoss::default(),
-            has_seen_congestion: false,
+            congestion: None,
+            slow_since: now,
+            base_round_trip: Duration::MAX,
+            delayed_round_trip: None,
             changed_at: now,
             idle_at: now,
             sent_at: None,
@@ -101,6 +120,13 @@ impl StoredPacer {
         self.sent_at.is_some_and(|time| now < time + RATE_LIFETIME)
     }
 
+    /// Whether congestion keeps the rate below that of an ordinary TCP connection, as a limit for UDP only does.
+    pub fn is_throttled(&self, now: Instant) -> bool {
+        self.congestion.is_some_and(|(time, _)| {
+            time >= self.slow_since + MIN_THROTTLED_TIME && now < time + RATE_LIFETIME
+        })
+    }
+
     pub fn charge_bytes(&mut self, byte_count: usize, now: Instant) {
         if !self.is_active(now) {
             *self = Self::new(now);
@@ -110,28 +136,76 @@ impl StoredPacer {
         self.idle_at = get_idle_time(self.idle_at, byte_count, self.rate, now);
     }
 
-    /// Takes the outcome of a fragment of a stored block.
-    pub fn record_outcome(&mut self, outcome: Outcome, sent_at: Instant, now: Instant) {
+    /// Takes the outcome of a fragment of a stored block, and the path's smoothed `round_trip`.
+    pub fn record_outcome(&mut self, outcome: Outcome, sent_at: Instant, round_trip: Duration, now: Instant) {
         if sent_at < self.changed_at {
             return;
         }
-        let Sample { started_at, packet_count, delayed_count, lost_count } = &mut self.sample;
+        let Sample { started_at, packet_count, delayed_count, lost_count, round_trip_sum } = &mut self.sample;
         let duration = sent_at - *started_at.get_or_insert(sent_at);
         *packet_count += 1;
+        *round_trip_sum += round_trip;
         *delayed_count += usize::from(outcome == Outcome::Delayed);
         *lost_count += usize::from(!outcome.is_acknowledged());
         if *packet_count < TRAIN_LENGTH || duration < SAMPLE_TIME {
             return;
         }
-        let is_delayed = *delayed_count as f64 / *packet_count as f64 > MAX_DELAYED_FRACTION;
+        let mean_round_trip = *round_trip_sum / *packet_count as u32;
+        let is_route_longer = self
+            .delayed_round_trip
+            .is_some_and(|previous| previous.abs_diff(mean_round_trip) < MIN_DELAY_CHANGE);
+        if is_route_longer || mean_round_trip < self.base_round_trip {
+            self.base_round_trip = mean_round_trip;
+        }
+        let is_delayed = *delayed_count as f64 / *packet_count as f64 > MAX_DELAYED_FRACTION
+            && mean_round_trip > self.base_round_trip + MIN_QUEUE_DELAY;
+        self.delayed_round_trip = is_delayed.then_some(mean_round_trip);
+        if self.rate >= ORDINARY_STREAM_RATE {
+            self.slow_since = now;
+        }
         if self.random_loss.record_sample(&self.sample) || is_delayed {
-            (self.rate, self.has_seen_congestion) = ((DECREASE_FACTOR * self.rate).max(MIN_RATE), true);
+            self.congestion = Some((now, self.rate));
+            self.rate = (DECREASE_FACTOR * self.rate).max(MIN_RATE);
         } else {
             // A rate that was not used has not been tested.
             let used_rate = self.sent_bytes as f64 / (now - self.changed_at).as_secs_f64();
-            let factor = if self.has_seen_congestion { INCREASE_FACTOR } else { INITIAL_INCREASE_FACTOR };
+            self.congestion.take_if(|_| is_route_longer);
+            let is_near_limit = self.congestion.is_some_and(|(_, rate)| self.rate < 2.0 * rate);
+            let factor = if is_near_limit { INCREASE_FACTOR } else { INITIAL_INCREASE_FACTOR };
             self.rate = (factor * self.rate).min(2.0 * factor * used_rate).clamp(self.rate, MAX_RATE);
         }
         (self.changed_at, self.sent_bytes, self.sample) = (now, 0, Sample::default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::datagram::packet::PACKET_BYTES;
+
+    /// Returns the rate after 4 s in which every packet is `Delayed`, with the round trip for each elapsed time.
+    fn measure_rate(get_round_trip: impl Fn(Duration) -> Duration) -> f64 {
+        let start = Instant::now();
+        let mut pacer = StoredPacer::new(start);
+        while pacer.idle_at < start + Duration::from_secs(4) {
+            let now = pacer.idle_at;
+            pacer.charge_bytes(PACKET_BYTES, now);
+            pacer.record_outcome(Outcome::Delayed, now, get_round_trip(now - start), now);
+        }
+        pacer.get_rate()
+    }
+
+    #[test]
+    fn a_growing_queue_is_congestion_and_jitter_is_not() {
+        let mean_round_trip = Duration::from_millis(450);
+        assert!(measure_rate(|elapsed| mean_round_trip + elapsed / 4) < INITIAL_RATE);
+        assert!(measure_rate(|_| mean_round_trip) > 100.0 * INITIAL_RATE);
+    }
+
+    #[test]
+    fn a_longer_route_costs_one_decrease() {
+        let rate =
+            measure_rate(|elapsed| Duration::from_millis(if elapsed.as_secs() < 1 { 160 } else { 290 }));
+        assert!(rate > 50.0 * INITIAL_RATE, "{rate}");
     }
 }

@@ -138,6 +138,11 @@ impl Engine {
                     let peer = connection.peer.expect("a path's connection is authenticated");
                     self.schedule_write(peer);
                 }
+                Output::StoredBacklog { path_id, peer } => {
+                    if self.queues.is_empty(peer) {
+                        self.datagrams.offload_stored_blocks(path_id);
+                    }
+                }
                 Output::PathFailed { peer } => {
                     if self.warnings.acquire_permit(Warning::Fallback) {
                         tracing::warn!(

@@ -14,8 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-pub use tiercert_emulator::{ExcessPolicy, Path, Topology};
-use tiercert_emulator::{Links, Stage, Transit};
+pub use tiercert_emulator::{ExcessPolicy, Links, Path, Topology};
+use tiercert_emulator::{Stage, Transit};
 use tiercert_types::ValidatorIndex;
 
 use self::stream::{Frame, MIN_RETRANSMISSION_TIMEOUT, Segment, Stream};
@@ -30,7 +30,8 @@ const UDP_HEADER_BYTES: usize = 48;
 const TCP_HEADER_BYTES: usize = 72;
 /// TCP detects a first loss this long after a round trip.
 const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(5);
-const MESSAGE_BYTES: usize = 8 << 20;
+/// A validator's value for the default `max_block_bytes`.
+const MESSAGE_BYTES: usize = (8 << 20) + (256 << 10);
 
 impl Network {
     /// Replaces the idle timeout of connections that were persistent or reopened.
@@ -79,6 +80,8 @@ pub struct VirtualNode {
 
 pub struct VirtualNetwork {
     pub links: Links,
+    /// If set, UDP packets pass these links instead, as with a rate limit for UDP only.
+    pub datagram_links: Option<Links>,
     pub nodes: Vec<VirtualNode>,
     /// With the time, the sender and the recipient.
     pub arrivals: Vec<(Duration, usize, usize, Arrival)>,
@@ -133,6 +136,7 @@ impl VirtualNetwork {
         let (links, arrivals, events) = (Links::new(topology), Vec::new(), BTreeMap::new());
         let mut network = Self {
             links,
+            datagram_links: None,
             nodes,
             arrivals,
             packet_count: 0,
@@ -263,7 +267,8 @@ impl VirtualNetwork {
         if transit.stage == Stage::Destination {
             return self.receive_packet(from, to, payload);
         }
-        match (self.links.pass_stage(&mut transit, now, &mut self.random), payload) {
+        let links = self.datagram_links.as_ref().filter(|_| transit.is_udp).unwrap_or(&self.links);
+        match (links.pass_stage(&mut transit, now, &mut self.random), payload) {
             (Ok(time), payload) => self.schedule_event(time, Event::Transit(transit, payload)),
             (Err(_), Payload::Datagram { .. }) => self.drop_count += 1,
             (Err(_), Payload::Segment(segment)) => {
@@ -354,6 +359,11 @@ impl VirtualNetwork {
                 }
                 Output::StreamProbe { path_id, race_id } => {
                     self.send_frame(node, path_id, Frame::Probe { race_id }, Priority::Control)
+                }
+                Output::StoredBacklog { path_id, .. } => {
+                    if self.get_stream(node, path_id).is_queue_empty() {
+                        self.nodes[node].transport.offload_stored_blocks(path_id);
+                    }
                 }
                 Output::PathFailed { .. } => {}
             }

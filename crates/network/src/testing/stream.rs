@@ -75,6 +75,10 @@ impl Stream {
         self.lanes[priority as usize].push_back(frame);
     }
 
+    pub fn is_queue_empty(&self) -> bool {
+        self.next_offset == self.end_offset && self.lanes.iter().all(VecDeque::is_empty)
+    }
+
     pub fn take_progress(&mut self) -> Progress {
         Progress {
             unacknowledged_bytes: self.unacknowledged_bytes,

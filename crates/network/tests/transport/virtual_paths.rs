@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiercert_network::{
     Priority,
-    testing::{Arrival, ExcessPolicy, Path, Topology, VirtualNetwork},
+    testing::{Arrival, ExcessPolicy, Links, Path, Topology, VirtualNetwork},
 };
 
 const PEER_COUNT: usize = 12;
@@ -295,16 +295,103 @@ fn stored_blocks_cross_a_lossy_path_as_datagrams() {
     });
 }
 
+/// Sends all blocks at once, and returns how many have arrived after `duration_s`.
+fn send_stored_blocks(
+    network: &mut VirtualNetwork,
+    block_count: usize,
+    block_bytes: usize,
+    duration_s: u64,
+) -> usize {
+    let block = vec![1; block_bytes];
+    assert!((0..block_count).all(|_| network.try_send(0, 1, &block, Priority::Stored)));
+    network.run_until(network.get_time() + Duration::from_secs(duration_s));
+    network.arrivals.len()
+}
+
 /// No lower rate avoids such loss. At the least rate, one of these blocks takes over 30 s.
 #[test]
 fn random_loss_does_not_starve_stored_blocks() {
     for loss_probability in [0.05, 0.08, 0.2] {
         run_seeds(Path::default(), |network| {
             change_paths(network, |path| path.loss_probability = loss_probability);
-            let block = vec![1; 1 << 20];
-            assert!((0..12).all(|_| network.try_send(0, 1, &block, Priority::Stored)));
-            network.run_until(network.get_time() + Duration::from_secs(40));
-            assert_eq!(network.arrivals.len(), 12, "at a loss of {loss_probability}");
+            assert_eq!(send_stored_blocks(network, 12, 1 << 20, 40), 12, "at a loss of {loss_probability}");
         });
     }
+}
+
+/// Together the blocks exceed the receiver's memory for fragments, and they arrive at the same pace.
+#[test]
+fn concurrent_stored_blocks_of_the_largest_size_all_arrive() {
+    for (sender_count, min_datagram_count) in [(4, 4), (PEER_COUNT, 5)] {
+        run_seeds(Path::default(), |network| {
+            let block = vec![1; (8 << 20) - 4];
+            assert!((1..=sender_count).all(|peer| network.try_send(peer, 0, &block, Priority::Stored)));
+            network.run_until(network.get_time() + Duration::from_secs(20));
+            let datagrams =
+                network.arrivals.iter().filter(|(.., arrival)| matches!(arrival, Arrival::Datagram(_)));
+            assert!(datagrams.count() >= min_datagram_count, "from {sender_count} senders");
+            assert_eq!(network.arrivals.len(), sender_count);
+        });
+    }
+}
+
+#[test]
+fn two_full_stored_blocks_and_a_live_one_share_a_path() {
+    run_seeds(Path::default(), |network| {
+        send_stored_blocks(network, 2, 8 << 20, 0);
+        assert!(network.try_send(0, 1, &vec![1; 2 << 20], Priority::Bulk));
+        network.run_until(network.get_time() + Duration::from_secs(10));
+        assert_eq!((network.arrivals.len(), network.get_statistics(0).datagram_fallbacks), (3, 0));
+    });
+}
+
+#[test]
+fn reordering_does_not_starve_stored_blocks() {
+    run_seeds(Path::default(), |network| {
+        change_paths(network, |path| path.reordering = DELAY);
+        assert_eq!(send_stored_blocks(network, 12, 1 << 20, 30), 12);
+        assert_eq!(network.get_statistics(0).datagram_fallbacks, 0);
+    });
+}
+
+/// The datagrams alone would take over 50 s.
+#[test]
+fn stored_blocks_also_use_tcp_behind_a_policer_for_udp() {
+    for (block_count, block_bytes) in [(2, 6 << 20), (12, 1 << 20), (600, 20 << 10)] {
+        run_seeds(Path::default(), |network| {
+            network.datagram_links = Some(Links::new(Topology {
+                node_mbit_s: vec![None, Some(2.0)],
+                excess_policy: ExcessPolicy::Policer { bucket_bytes: 64_000 },
+                ..network.links.topology.clone()
+            }));
+            assert_eq!(send_stored_blocks(network, block_count, block_bytes, 20), block_count);
+        });
+    }
+}
+
+/// Applies `disturb` after the first second of a transfer that takes about 6 s without it.
+fn check_disturbed_transfer(disturb: impl Fn(&mut VirtualNetwork)) {
+    run_seeds(Path::default(), |network| {
+        let deadline = network.get_time() + Duration::from_secs(10);
+        send_stored_blocks(network, 12, 1 << 20, 1);
+        disturb(network);
+        network.run_until(deadline);
+        assert_eq!(network.arrivals.len(), 12, "blocks after 10 s");
+    });
+}
+
+#[test]
+fn a_step_of_the_delay_does_not_starve_stored_blocks() {
+    check_disturbed_transfer(|network| change_paths(network, |path| path.delay += Duration::from_millis(65)));
+}
+
+/// A known issue: `journal/bug-delay-step-starves-catch-up.md`.
+#[test]
+#[should_panic(expected = "blocks after 10 s")]
+fn brief_loss_at_the_start_does_not_slow_stored_blocks() {
+    check_disturbed_transfer(|network| {
+        network.links.topology.paths[0][1].loss_probability = 0.5;
+        network.run_until(network.get_time() + Duration::from_secs(1));
+        network.links.topology.paths[0][1].loss_probability = 0.0;
+    });
 }
