@@ -9,7 +9,7 @@ One more failure would have halted finality.
 followed the region, but it reports the spacing of stripes. TCP delivers those in bursts after each loss, so it asked for blocks of 0.4 to 2 MB.
 
 **Fix.** A validator also compares its heights with the chain's. If it gains too little, it asks for the smallest blocks until it has caught up, and then for half of
-the size that it could not follow. That limit grows slowly, and halves at the next lag. The rules for a region's reports apply, so faulty validators gain no power.
+the size that it could not follow. That limit grows slowly, and halves at the next slow catch-up. The rules for a region's reports apply, so faulty validators gain no power.
 A catch-up that gains nothing for 30 s stops asking, since a hung disk or a cut link would otherwise limit the chain for good.
 
 **Not built.** More TCP connections for each peer would raise the rate, but the transport treats a second connection as a replacement or a duplicate key.
@@ -22,3 +22,5 @@ A share of the link for stored blocks would not help, since the live blocks alon
 **Open.** The catch-up takes 102 s in the median and 139 s at worst of four seeds, against 8 s with datagrams. The 20 s of
 `region_catches_up_at_the_peak_load_with_udp_blocked` need twice what these connections carry, so that test is an expected failure.
 A region with under a tenth of the validators limits no block, and may still not catch up.
+With 1% loss, TCP carries less than the smallest limit of 128 KiB a block. On real processes under the ordinary load, the validator then gained 101 heights in 175 s,
+while the chain added 350. No fix was tried. `region_catches_up_at_the_ordinary_load_with_udp_blocked_and_heavy_loss` is an expected failure.

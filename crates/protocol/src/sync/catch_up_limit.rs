@@ -13,6 +13,8 @@ use crate::{
 
 /// The catch-up is compared with the chain over this many slots, which outlast the start of its transfers.
 const SAMPLE_SLOTS: u64 = 12;
+/// After this many slots without a poll, the process was paused, and the sample starts anew.
+const PAUSE_SLOTS: u64 = 4;
 /// A catch-up is too slow below this percentage of the heights that the chain adds.
 const MIN_SPEED_PERCENT: u64 = 150;
 /// Without any new height for this many slots, the size of the blocks is not what stops the catch-up.
@@ -34,16 +36,21 @@ struct Lag {
     sample_start: Position,
     /// The position at the latest new height.
     progress: Position,
+    polled_at_us: u64,
     is_too_slow: bool,
     max_body_bytes: usize,
 }
 
 impl Lag {
-    fn record_position(&mut self, position: Position, sample_us: u64) {
+    fn record_position(&mut self, position: Position, period_us: u64) {
+        if position.time_us >= self.polled_at_us + PAUSE_SLOTS * period_us {
+            self.sample_start = position;
+        }
+        self.polled_at_us = position.time_us;
         if position.own_height > self.progress.own_height {
             self.progress = position;
         }
-        if position.time_us >= self.sample_start.time_us + sample_us {
+        if position.time_us >= self.sample_start.time_us + SAMPLE_SLOTS * period_us {
             let start = std::mem::replace(&mut self.sample_start, position);
             self.is_too_slow |= 100 * position.own_height.distance_from(start.own_height)
                 < MIN_SPEED_PERCENT * position.chain_height.distance_from(start.chain_height);
@@ -72,10 +79,11 @@ impl CatchUpLimit {
             let lag = self.lag.get_or_insert(Lag {
                 sample_start: position,
                 progress: position,
-                is_too_slow: self.limit_bytes.is_some(),
+                polled_at_us: position.time_us,
+                is_too_slow: false,
                 max_body_bytes: 0,
             });
-            lag.record_position(position, SAMPLE_SLOTS * period_us);
+            lag.record_position(position, period_us);
             lag.max_body_bytes = lag.max_body_bytes.max(chain.get_tree().get_root().body.len());
             (lag.is_too_slow && position.time_us < lag.progress.time_us + STALL_SLOTS * period_us)
                 .then_some(0)
@@ -99,5 +107,30 @@ impl CatchUpLimit {
             self.limit_bytes = grown_bytes.filter(|&bytes| bytes < max_block_bytes / 2);
         }
         self.limit_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_is_no_sample_of_the_speed() {
+        for (step_slots, expected) in [(1, true), (SAMPLE_SLOTS as usize, false)] {
+            let get_position =
+                |slot| Position { time_us: slot, own_height: Height(0), chain_height: Height(10 + slot) };
+            let start = get_position(0);
+            let mut lag = Lag {
+                sample_start: start,
+                progress: start,
+                polled_at_us: 0,
+                is_too_slow: false,
+                max_body_bytes: 0,
+            };
+            (0..=SAMPLE_SLOTS)
+                .step_by(step_slots)
+                .for_each(|slot| lag.record_position(get_position(slot), 1));
+            assert_eq!(lag.is_too_slow, expected);
+        }
     }
 }

@@ -168,6 +168,13 @@ fn region_catches_up_at_the_peak_load_with_udp_blocked() {
     check_catch_up_on_links((1000, 0.001, false), 2_600_000, 20);
 }
 
+/// A known issue: `journal/bug-region-never-catches-up-over-tcp.md`. TCP carries no more than the smallest blocks add.
+#[test]
+#[should_panic(expected = "misses in")]
+fn region_catches_up_at_the_ordinary_load_with_udp_blocked_and_heavy_loss() {
+    check_catch_up_on_links((1000, 0.02, false), 250_000, 120);
+}
+
 /// Four TCP connections carry about 1.2 MB/s here. The gap is 70 MB, and the smallest blocks add 0.3 MB/s.
 #[test]
 fn region_that_is_slower_than_the_chain_catches_up_under_smaller_blocks() {
@@ -205,6 +212,35 @@ fn region_that_catches_up_quickly_or_not_at_all_does_not_limit_the_load() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn short_lag_after_a_slow_catch_up_does_not_ask_for_the_smallest_blocks() {
+    run_trials(2, |trial| {
+        let mut run = Run::start(trial, Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) }, None)?;
+        let senders = [Sender::new(0..4, 1_600_000, MEDIUM_BYTES)];
+        let reports = record_messages(&mut run.simulation, |_, message| {
+            matches!(message, Message::CatchUpLimit { body_bytes: 0 }).then_some(())
+        });
+        run.apply_load(&senders, 4)?;
+        let blocks = [Traffic::Proposals, Traffic::Blocks];
+        for (traffic, lag_s, expected) in
+            [(&blocks[..], 14, true), (&Traffic::ALL, 4, false), (&Traffic::ALL, 4, false)]
+        {
+            drop_traffic(&mut run.simulation, &[0, 1, 2, 3], &[4], traffic);
+            run.apply_load(&senders, lag_s)?;
+            run.simulation.network.drop_rules.clear();
+            // Dropped answers lengthen the timeouts of requests, and with them the first lag.
+            run.apply_load(&senders, 2 * lag_s)?;
+            let is_wrong = reports.take().is_empty() == expected;
+            run.trial.record_figure(
+                if expected { "long lags without a report" } else { "short lags with a report" },
+                is_wrong.into(),
+                0,
+            );
+        }
+        Ok(())
+    });
 }
 
 #[test]
