@@ -11,6 +11,9 @@ pub const FAILURE_US: u64 = 60_000_000;
 /// Likewise after it has passed on something invalid that it need not have verified.
 pub const SUSPICION_US: u64 = 4_000_000;
 
+/// With a longer block interval, a nonce that misses one block may cause refusals.
+pub const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
+
 /// The longest wait for the others to take over, before an exit.
 pub const HANDOVER_US: u64 = 8_000_000;
 

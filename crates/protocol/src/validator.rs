@@ -19,7 +19,7 @@ use crate::{
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
-    freshness::{Freshness, MAX_UNHEDGED_INTERVAL_US},
+    freshness::Freshness,
     handover::Handover,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
@@ -37,6 +37,7 @@ use crate::{
     sync::{Fetcher, ViewStatus},
     threshold::Threshold,
     time::{Time, Timers},
+    timeouts::MAX_UNHEDGED_INTERVAL_US,
     timeouts::SUSPICION_US,
     traces::{TRACE_COUNT, Traces},
 };

@@ -25,15 +25,14 @@ use crate::{
     overlay::{context::Context, outbox::Outbox, routes::Route},
     recovery::list_witnesses,
     time::Timers,
+    timeouts::MAX_UNHEDGED_INTERVAL_US,
 };
 
 /// The number of rotating peers that get a nonce which must not miss the next block.
 const HEDGE_COUNT: usize = 2;
 /// In a smaller shard, they are any witnesses, and the validator also sends the nonce to the proposers itself.
 const MIN_HEDGED_SHARD_SIZE: usize = 8;
-/// With a longer block interval, a nonce that misses one block may cause refusals.
-pub const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
-/// With such an interval, another nonce leaves this much earlier, for a proposer that is early or hard to reach.
+/// With an interval above [`MAX_UNHEDGED_INTERVAL_US`], another nonce leaves this much earlier, for a proposer that is early or hard to reach.
 const EARLY_NONCE_US: u64 = 600_000;
 /// If the next block is at most this much later, the nonces in the votes of the last view are recent enough.
 const MAX_IDLE_US: u64 = 250_000;

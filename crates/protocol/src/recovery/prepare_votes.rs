@@ -2,7 +2,7 @@
 
 use tiercert_types::View;
 
-use crate::{freshness::MAX_UNHEDGED_INTERVAL_US, overlay::context::Context};
+use crate::{overlay::context::Context, timeouts::MAX_UNHEDGED_INTERVAL_US};
 
 #[derive(Default)]
 pub struct PrepareVotes {
