@@ -55,19 +55,16 @@ fn a_block_interval_of_5_s_accepts_an_ordinary_load() {
     let api_url = wait_for("a ready validator", || {
         (0..4).map(|index| cluster.get_api_url(index)).find(|url| is_ready(url))
     });
-    let url = format!("{api_url}/v1/transactions");
-    // A busy machine can delay a block until the validator is not ready, so the load goes on until two intervals pass
-    // without that. The simulator's `admission.rs` allows no such refusal at all.
-    wait_for("10 s in which 90% of the submissions are accepted", || {
-        let (mut codes, start_time) = (Vec::new(), Instant::now());
-        while start_time.elapsed() < Duration::from_secs(10) {
-            codes.push(send_request(&url, Some(&create_unique_transaction(250))).0);
-            thread::sleep(Duration::from_millis(2));
-        }
-        let count_code = |expected| codes.iter().filter(|&&code| code == expected).count();
-        assert_eq!(count_code(202) + count_code(503), codes.len(), "{} got status 429", count_code(429));
-        (count_code(202) * 10 >= codes.len() * 9).then_some(())
-    });
+    let (url, start_time) = (format!("{api_url}/v1/transactions"), Instant::now());
+    let mut codes = Vec::new();
+    while start_time.elapsed() < Duration::from_secs(10) {
+        codes.push(send_request(&url, Some(&create_unique_transaction(250))).0);
+        thread::sleep(Duration::from_millis(2));
+    }
+    let count_code = |expected| codes.iter().filter(|&&code| code == expected).count();
+    assert_eq!(count_code(429), 0, "of {} submissions", codes.len());
+    // A busy machine can delay a block until the validator is briefly not ready.
+    assert!(count_code(202) * 10 >= codes.len() * 9, "{} of {} were accepted", count_code(202), codes.len());
 }
 
 /// Saves the largest payloads through every validator, then with one validator down, which then catches up.

@@ -259,7 +259,7 @@ impl Campaign {
                 self.require_short_gaps()?;
             }
             if self.rng.random_bool(0.15) {
-                self.require_refusal()?;
+                self.require_refusal(false)?;
             }
             if self.allows_catch_up() && self.rng.random_bool(0.02) {
                 self.require_catch_up()?;
@@ -272,6 +272,9 @@ impl Campaign {
             }
             if self.simulation.config.byzantine.len() < self.fault_bound && self.rng.random_bool(0.3) {
                 self.restore_copies()?;
+            }
+            if self.rng.random_bool(0.15) {
+                self.require_refusal(true)?;
             }
         }
         self.simulation.finish()

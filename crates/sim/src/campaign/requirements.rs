@@ -255,9 +255,9 @@ impl Campaign {
         self.simulation.require_short_gaps(60 * SECOND)
     }
 
-    /// P5: splits the validators so that no t of them reach each other, and heals the split. In half of the
-    /// runs, messages still pass from the next proposer to the first group, and from both to the second.
-    pub(super) fn require_refusal(&mut self) -> Result<(), Violation> {
+    /// P5: splits the validators so that no t of them reach each other, and heals the split. If `is_one_way`,
+    /// messages still pass from the next proposer to the first group, and from both to the second.
+    pub(super) fn require_refusal(&mut self, is_one_way: bool) -> Result<(), Violation> {
         self.silence_byzantine_validators();
         // Messages that were held back or injected earlier arrive within this time.
         self.simulation.run_for(3 * SECOND)?;
@@ -265,12 +265,11 @@ impl Campaign {
         running.shuffle(&mut self.rng);
         let simulation = &mut self.simulation;
         let threshold = simulation.config.regions.len() - self.fault_bound;
-        let is_one_way = self.rng.random();
-        let validator = simulation.get_validator(running[0]).expect("the process is running");
-        let proposer = validator.get_diagnostics().roles.proposers[0] as ProcessId;
-        running.sort_by_key(|&process| process != proposer);
         let group_size = self.rng.random_range(running.len() + 1 - threshold..threshold);
         if is_one_way {
+            let validator = simulation.get_validator(running[0]).expect("the process is running");
+            let proposer = validator.get_diagnostics().roles.proposers[0] as ProcessId;
+            running.sort_by_key(|&process| process != proposer);
             let (sources, receivers) = running.split_at((group_size + 1).min(running.len()));
             simulation.drop_traffic(&running[1..], &running[..1], &Traffic::ALL, u64::MAX);
             simulation.drop_traffic(receivers, sources, &Traffic::ALL, u64::MAX);

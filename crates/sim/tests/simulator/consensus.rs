@@ -1,6 +1,6 @@
 //! The required points of the voting rules.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Simulation, Tactics, Traffic};
@@ -134,16 +134,22 @@ fn transaction_is_included_once_and_never_after_its_expiry() -> TestResult {
 #[test]
 fn timeouts_grow_until_a_block_is_final_and_shrink_again() -> TestResult {
     // The preliminary level shows the view timeout alone, and the full level adds the hedges of the merge.
-    // Probes show a delay of all validators before a view times out.
-    for period in [(&ALL[..], 700, 0), (&ALL, 1500, 0), (&ALL[2..], 700, 1), (&ALL[2..], 1500, 2)] {
-        check_rounds_after_slow_period(period, Level::Preliminary, 1000)?;
+    // Probes show a delay of all validators before a view times out. A block without any view timeout then proves that
+    // the timeouts have grown.
+    for period in [
+        (&ALL[..], 700, 0..=0),
+        (&ALL, 1500, 0..=0),
+        (&ALL[2..], 700, 1..=u64::MAX),
+        (&ALL[2..], 1500, 2..=u64::MAX),
+    ] {
+        check_rounds_after_slow_period(period.clone(), Level::Preliminary, 1000)?;
         check_rounds_after_slow_period(period, Level::Full, 2000)?;
     }
     Ok(())
 }
 
 fn check_rounds_after_slow_period(
-    (delayed, delay_ms, min_timeout_count): (&[usize], u64, u64),
+    (delayed, delay_ms, expected_timeout_counts): (&[usize], u64, RangeInclusive<u64>),
     level: Level,
     limit_ms: u64,
 ) -> TestResult {
@@ -153,7 +159,8 @@ fn check_rounds_after_slow_period(
         .for_each(|&process| simulation.set_faults(process, Faults { delay_ms, ..Faults::default() }));
     simulation.run_for(2 * SECOND)?;
     simulation.wait_for_new_block(&ALL, Level::Saved, 60 * SECOND)?;
-    assert!(get_diagnostics(&simulation, 0).statistics.view_timeouts >= min_timeout_count);
+    let timeout_count = get_diagnostics(&simulation, 0).statistics.view_timeouts;
+    assert!(expected_timeout_counts.contains(&timeout_count), "{timeout_count} timeouts at {delay_ms} ms");
 
     ALL.into_iter().for_each(|process| simulation.set_faults(process, Faults::default()));
     simulation.run_for(10 * SECOND)?;
