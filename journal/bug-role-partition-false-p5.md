@@ -8,4 +8,4 @@
 
 **Test.** `partition_demands_a_refusal_only_if_the_hosts_agree_on_its_targets`.
 
-**Cost.** That fault then tests no refusal.
+**Cost.** That fault then tests no refusal. At first it passed silently, which a review judged to be a looser check. Now the run reports P5 as unverified.

@@ -55,9 +55,14 @@ pub fn read_run_set(directories: &[PathBuf], max_history_mib: u64) -> anyhow::Re
     Ok(run_set)
 }
 
-/// Returns a violation that the histories in `directory` show. The directory need not exist.
+/// Returns a violation that the histories or the failure record in `directory` show. The directory need not exist.
 pub(crate) fn find_violation(directory: &Path) -> anyhow::Result<Option<Violation>> {
     if directory.is_dir() {
+        if has_failed(directory)?
+            && let Some(violation) = Failure::read(directory)?.violations.pop()
+        {
+            return Ok(Some(violation));
+        }
         for histories in group_histories(&[directory.to_owned()])? {
             if let Some(violation) =
                 check_promises(&Recording::read(&histories.paths, u64::MAX)?).into_iter().next()

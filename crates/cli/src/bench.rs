@@ -34,7 +34,8 @@ pub enum BenchCommand {
         /// The directory for the results. Earlier ones move to replaced-run-N in it.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
-        /// Accept that a host has no history. Its clients' rounds and transactions then count as timeouts.
+        /// Accept that a host has no history. Its clients' rounds and transactions then count as timeouts, and an
+        /// unverified promise does not fail the command.
         #[arg(long)]
         allow_missing_hosts: bool,
     },
@@ -128,7 +129,7 @@ fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
         keeps_data: arguments.keep_data,
     };
     let history_path = match run_scenario(&mut session, &scenario, &options)? {
-        RunOutcome::Summary(summary) => return report_results(&summary, arguments.json),
+        RunOutcome::Summary(summary) => return report_results(&summary, arguments.json, false),
         RunOutcome::History(path) => path,
     };
     match arguments.start_at {
@@ -151,13 +152,14 @@ fn merge_histories(
              their clients' rounds and transactions as timeouts"
         )));
     }
-    report_results(&write_summary(&recording, output_directory)?, histories.json)
+    report_results(&write_summary(&recording, output_directory)?, histories.json, !missing_hosts.is_empty())
 }
 
-fn report_results(summary: &Summary, json: bool) -> anyhow::Result<()> {
+fn report_results(summary: &Summary, json: bool, allows_unverified: bool) -> anyhow::Result<()> {
     let printed = if json { print_json(summary) } else { print_line(format_summary(summary)) };
     ensure!(summary.violations.is_empty(), "a promise is broken");
     ensure!(summary.expectations.iter().all(|expectation| expectation.is_met), "an [expect] limit is missed");
+    ensure!(allows_unverified || summary.unverified.is_empty(), "a promise is unverified");
     printed
 }
 

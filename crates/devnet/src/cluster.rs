@@ -115,7 +115,7 @@ impl Cluster {
         for (children, may_exit) in [(&mut self.children, false), (&mut self.terminating, true)] {
             let mut targets = indices.iter().filter_map(|index| children.remove_entry(index)).collect();
             let ended = iter::from_fn(|| reap_exited_child(&mut targets, &self.layout));
-            exits.extend(ended.filter(|exit| !(may_exit && exit.status.success())));
+            exits.extend(ended.filter(|exit| !(may_exit && exit.is_orderly())));
             killed.append(&mut targets);
         }
         // An error means that the child is already reaped.

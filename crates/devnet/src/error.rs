@@ -1,6 +1,8 @@
 //! Why a cluster cannot be prepared or run.
 
-use std::{fmt, io, path::PathBuf, process::ExitStatus, time::Duration};
+use std::{fmt, io, os::unix::process::ExitStatusExt, path::PathBuf, process::ExitStatus, time::Duration};
+
+use rustix::process::Signal;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -11,6 +13,13 @@ pub struct Exit {
     pub status: ExitStatus,
     pub log: PathBuf,
     pub last_log_line: String,
+}
+
+impl Exit {
+    /// Whether the process ended as SIGTERM requests. Until it has installed its handler, the signal itself ends it.
+    pub fn is_orderly(&self) -> bool {
+        self.status.success() || self.status.signal() == Some(Signal::TERM.as_raw())
+    }
 }
 
 impl fmt::Display for Exit {

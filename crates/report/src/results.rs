@@ -455,10 +455,10 @@ pub struct HostSummary {
     pub validator_count: usize,
     pub hardware: Hardware,
     pub serial_share_cost_ms: f64,
-    /// The part of all cores' time that any process used, the harness and foreign ones included, or the
-    /// run's own part of the cores that it may use, if that is greater.
+    /// The part of the time of the cores in the run's affinity mask that any process used, the harness and foreign
+    /// ones included, or the run's own part of its CPU quota, if that is greater.
     pub cpu_utilization: f64,
-    /// The part of all cores' time that a hypervisor withheld, if it was measured. It counts as used.
+    /// The part of those cores' time that a hypervisor withheld, if it was measured. It counts as used.
     pub steal_fraction: Option<f64>,
     pub harness_cpu_cores: f64,
     /// Whether `cpu_utilization` is above 85%, so that latencies mostly measure queueing for cores.
@@ -481,7 +481,8 @@ pub struct Failure {
     /// It tells the repeats of a scenario apart.
     pub seed: Option<u64>,
     pub message: String,
-    /// The broken promises in its histories. They are not part of `failure.json`, since a killed harness judges nothing.
+    /// The broken promises. `failure.json` has only a crash during the start: the others are read from the histories,
+    /// since a killed harness judges nothing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub violations: Vec<Violation>,
 }

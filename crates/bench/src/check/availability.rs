@@ -30,13 +30,20 @@ pub(super) fn check_exits(recording: &Recording, violations: &mut Violations) {
     for (_, event) in recording.iter_events() {
         let Event::Exit(exit) = event else { continue };
         let UnexpectedExit { validator, time_s, status, .. } = &**exit;
-        let cause = match status.as_str() {
-            status if SHUTDOWN_STATUSES.contains(&status) => continue,
-            KILL_STATUS => "was killed without an injected fault, possibly for lack of memory,",
-            _ => "exited by itself",
-        };
-        violations.add("availability", format!("validator {validator} {cause} at {time_s:.3} s ({status})"));
+        if let Some(message) = describe_crash(*validator, status, &format!("{time_s:.3} s")) {
+            violations.add("availability", message);
+        }
     }
+}
+
+/// Describes the exit of `validator` with `status` at `time`, unless it is a requested shutdown.
+pub(crate) fn describe_crash(validator: u32, status: &str, time: &str) -> Option<String> {
+    let cause = match status {
+        status if SHUTDOWN_STATUSES.contains(&status) => return None,
+        KILL_STATUS => "was killed without an injected fault, possibly for lack of memory,",
+        _ => "exited by itself",
+    };
+    Some(format!("validator {validator} {cause} at {time} ({status})"))
 }
 
 /// Returns the longest time between two blocks that is not a halt.

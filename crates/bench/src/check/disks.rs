@@ -108,14 +108,14 @@ fn list_audits(recording: &Recording) -> Vec<DiskAudit> {
     audits
 }
 
-/// Returns the promises that an incomplete recording shows to be neither kept nor broken.
-pub fn list_unverified_promises(recording: &Recording) -> Vec<Violation> {
+/// Returns P4 if an incomplete recording shows it to be neither kept nor broken.
+pub(super) fn find_unverified_holders(recording: &Recording) -> Option<Violation> {
     let disks = SavedDisks::new(recording);
     let shortfall = disks.describe_shortfall().filter(|_| disks.is_inconclusive(recording));
-    Vec::from_iter(shortfall.map(|shortfall| Violation {
+    shortfall.map(|shortfall| Violation {
         promise: "P4".into(),
         message: format!("{shortfall}: add the other hosts' histories, or run `bench audit` on each host"),
-    }))
+    })
 }
 
 /// Audits found the saved blocks on f+1 disks.

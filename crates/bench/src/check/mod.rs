@@ -14,8 +14,8 @@ use tiercert_report::results::Violation;
 
 use self::violations::Violations;
 use crate::recording::Recording;
+pub(crate) use availability::describe_crash;
 pub(crate) use disks::SavedDisks;
-pub use disks::list_unverified_promises;
 
 /// Returns the first violations that each check finds.
 pub fn check_promises(recording: &Recording) -> Vec<Violation> {
@@ -44,4 +44,12 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         violations.0
     });
     violations.collect()
+}
+
+/// Returns the promises that the recording shows to be neither kept nor broken.
+pub fn list_unverified_promises(recording: &Recording) -> Vec<Violation> {
+    disks::find_unverified_holders(recording)
+        .into_iter()
+        .chain(refusals::iter_unverified_partitions(recording))
+        .collect()
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tiercert_report::results::Violation;
 use tiercert_types::Level;
 
 use super::{
@@ -114,4 +115,17 @@ fn find_silence(probes: &[&Probe]) -> Option<String> {
     (is_silent(|request| matches!(request, Request::Latest(_)))
         || is_silent(|request| *request == Request::Submission))
     .then(|| "was silent instead of refusing".into())
+}
+
+/// Returns P5 for each partition of which it is unknown whether it left a quorum.
+pub(super) fn iter_unverified_partitions(recording: &Recording) -> impl Iterator<Item = Violation> {
+    let faults =
+        recording.get_faults().iter().filter(|(index, _)| recording.is_inconsistent_partition(*index));
+    faults.map(|(_, fault)| Violation {
+        promise: "P5".into(),
+        message: format!(
+            "the hosts found different targets for the partition at {}, so neither refusals nor halts were judged during it",
+            format_time(fault.start_us.unwrap_or(recording.get_start_us()))
+        ),
+    })
 }

@@ -34,7 +34,7 @@ use anyhow::{Context as _, ensure};
 use tiercert_devnet::Cluster;
 use tiercert_report::{
     Failure,
-    results::{Startup, Summary},
+    results::{Startup, Summary, Violation},
     write_run,
 };
 use tiercert_types::{Genesis, Hash};
@@ -50,6 +50,7 @@ use self::{
 use crate::{
     analysis::summarize,
     audit::audit_disks,
+    check::describe_crash,
     connectivity::Reachability,
     coordination::Clock,
     history::{Event, Header, Recorder, get_history_path},
@@ -124,9 +125,23 @@ pub fn run_scenario(
     result.and_then(write_results).inspect_err(|error| {
         if lock.is_some() {
             // If this fails, the first record remains.
-            let _ = describe_failure(scenario, &format!("{error:#}")).write(directory);
+            let _ = describe_error(scenario, error).write(directory);
         }
     })
+}
+
+/// No history shows a validator that crashed during the start, so the record has that violation. A validator that
+/// exits with an error there, as for a port in use, has not crashed.
+pub(crate) fn describe_error(scenario: &Scenario, error: &anyhow::Error) -> Failure {
+    let crash = match error.downcast_ref() {
+        Some(tiercert_devnet::Error::Exited(exit)) if exit.status.code().is_none() => {
+            describe_crash(exit.index, &exit.status.to_string(), "the start")
+        }
+        _ => None,
+    };
+    let violations =
+        Vec::from_iter(crash.map(|message| Violation { promise: "availability".into(), message }));
+    Failure { violations, ..describe_failure(scenario, &format!("{error:#}")) }
 }
 
 pub(crate) fn describe_failure(scenario: &Scenario, message: &str) -> Failure {

@@ -1,7 +1,8 @@
 //! Readings from `/proc`.
 
-use std::{fs, time::Instant};
+use std::{fs, ops::Range, time::Instant};
 
+use rustix::thread::CpuSet;
 use tiercert_report::results::Hardware;
 
 use crate::history::HostUsage;
@@ -53,13 +54,21 @@ pub(super) struct HostReading {
 
 impl HostReading {
     pub fn read() -> Self {
-        Self::from_stat(&fs::read_to_string("/proc/stat").unwrap_or_default())
+        let allowed_cores = rustix::thread::sched_getaffinity(None).ok();
+        Self::from_stat(&fs::read_to_string("/proc/stat").unwrap_or_default(), |core| {
+            allowed_cores.is_none_or(|cores| core < CpuSet::MAX_CPU && cores.is_set(core))
+        })
     }
 
-    fn from_stat(stat: &str) -> Self {
+    /// Counts only the cores that the run may use, since idle time on the others does not help it.
+    fn from_stat(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Self {
+        let parse_core = |line: &str| line.strip_prefix("cpu")?.split_once(' ')?.0.parse().ok();
+        let lines = stat.lines().filter(|line| parse_core(line).is_some_and(&is_allowed));
         // The fields after the label: user, nice, system, idle, iowait, irq, softirq and steal.
-        let ticks = parse_numbers(stat.lines().next().unwrap_or_default());
-        let sum_fields = |range| ticks.get(range).map_or(0, |fields: &[u64]| fields.iter().sum());
+        let ticks = Vec::from_iter(lines.map(parse_numbers));
+        let sum_fields = |range: Range<usize>| {
+            ticks.iter().filter_map(|fields| fields.get(range.clone())).flatten().sum::<u64>()
+        };
         Self {
             time: Instant::now(),
             total_ticks: sum_fields(1..9),
@@ -98,10 +107,23 @@ mod tests {
 
     #[test]
     fn steal_time_is_reported_and_counts_as_busy() {
-        let start = HostReading::from_stat("cpu  100 0 50 900 10 0 5 70 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0");
-        let end = HostReading::from_stat("cpu  180 0 70 940 20 0 5 120 7 0\ncpu0 2 2 2 2 2 2 2 2 0 0");
+        let start =
+            HostReading::from_stat("cpu  1 1 1 1 1 1 1 1 0 0\ncpu0 100 0 50 900 10 0 5 70 0 0", |_| true);
+        let end =
+            HostReading::from_stat("cpu  2 2 2 2 2 2 2 2 0 0\ncpu0 180 0 70 940 20 0 5 120 7 0", |_| true);
         let usage = end.compute_usage_since(start);
         assert_eq!((usage.cpu_utilization, usage.steal_fraction), (0.75, Some(0.25)));
-        assert_eq!(HostReading::from_stat("").compute_usage_since(start).steal_fraction, None);
+        assert_eq!(HostReading::from_stat("", |_| true).compute_usage_since(start).steal_fraction, None);
+    }
+
+    #[test]
+    fn idle_cores_outside_the_affinity_mask_do_not_lower_the_utilization() {
+        let stat = "cpu  100 0 0 100 0 0 0 0 0 0\ncpu0 0 0 0 100 0 0 0 0 0 0\ncpu1 100 0 0 0 0 0 0 0 0 0";
+        let start = HostReading::from_stat("", |_| true);
+        assert_eq!(HostReading::from_stat(stat, |_| true).compute_usage_since(start).cpu_utilization, 0.5);
+        assert_eq!(
+            HostReading::from_stat(stat, |core| core == 1).compute_usage_since(start).cpu_utilization,
+            1.0
+        );
     }
 }

@@ -195,7 +195,7 @@ impl<'a> Timeline<'a> {
 
     fn record_shutdowns(&mut self) {
         while let Some(exit) = self.validators.cluster.poll_termination() {
-            match exit.status.success() {
+            match exit.is_orderly() {
                 true => self
                     .context
                     .recorder

@@ -22,8 +22,7 @@ use crate::{
     error::InputError,
     output_directory::OutputDirectory,
     run::{
-        RunOptions, RunOutcome, Session, SessionOptions, describe_failure, run_scenario,
-        system::read_hardware,
+        RunOptions, RunOutcome, Session, SessionOptions, describe_error, run_scenario, system::read_hardware,
     },
     run_set::{find_violation, read_run_set},
     scenario::Scenario,
@@ -110,7 +109,7 @@ pub fn run_sweep(
             Err(_) if session.is_interrupted() => {}
             Err(error) => {
                 warn!("the run failed: {error:#}");
-                let failure = describe_failure(scenario, &format!("{error:#}"));
+                let failure = describe_error(scenario, &error);
                 failure.write(&directory)?;
                 run_set.failures.push(failure);
             }
@@ -132,7 +131,7 @@ fn get_run_directory(options: &SweepOptions, scenario: &Scenario) -> PathBuf {
     options.output_directory.join(RUNS_DIRECTORY).join(name)
 }
 
-/// Returns for each of `scenarios` whether host 0 has its results, or a history of it with a violation, which a retry
+/// Returns for each of `scenarios` whether host 0 has its results, or a record of it with a violation, which a retry
 /// would hide. It fails if those cannot be read, or if another host has either in the directory of a pending run.
 fn agree_on_finished_runs(
     session: &mut Session,

@@ -2,6 +2,7 @@
 
 use tiercert_bench::history::{Answer, Event, NetworkUsage, Request};
 use tiercert_report::results::EmulatorSummary;
+use tiercert_report::results::Summary;
 use tiercert_types::Level;
 
 use crate::support::{Run, SLOT_US, summarize_histories};
@@ -249,7 +250,8 @@ fn partition_demands_a_refusal_only_if_the_hosts_agree_on_its_targets() {
                 *targets = vec![first_host_target];
             }
         }
-        let violations = summarize_histories(histories).violations;
+        let Summary { violations, unverified, .. } = summarize_histories(histories);
         assert_eq!(violations.iter().any(|entry| entry.promise == "P5"), is_violation, "{violations:?}");
+        assert_eq!(unverified.iter().any(|entry| entry.promise == "P5"), !is_violation, "{unverified:?}");
     }
 }

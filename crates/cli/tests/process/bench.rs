@@ -154,6 +154,15 @@ fn stopped_validators_exit_in_order_and_are_restarted_on_the_given_ports() {
 }
 
 #[test]
+fn validator_that_is_stopped_as_it_starts_is_no_unexpected_exit() {
+    let bench = Bench::new(
+        r#"{ kind = "stop", target.fraction = 1.0, at_s = 0, duration_s = 0.25, repeat = { count = 8, interval_s = 0.250002 } }"#,
+    );
+    let unexpected_exits = bench.run("").unexpected_exits;
+    assert!(unexpected_exits.is_empty(), "{unexpected_exits:?}");
+}
+
+#[test]
 fn stages_leave_out_the_traces_of_a_validator_with_a_wrong_clock() {
     let bench = Bench::new(
         r#"{ kind = "clock_skew", target.role = "observer", offset_ms = 10_800_000, at_s = 0.5 }"#,
@@ -201,7 +210,7 @@ fn interrupt_deletes_the_data_and_leaves_a_valid_history() {
     process.send_signal(Signal::INT);
     process.assert_exit(1, "interrupted");
     assert!(bench.find_cluster_directory().is_none());
-    bench.workspace.run("bench merge out --out out");
+    bench.workspace.spawn("bench merge out --out out").assert_exit(1, "a promise is unverified");
     let summary = bench.read_summary();
     assert_eq!((summary.rounds.scheduled, summary.incomplete_hosts), (400, vec![0]));
     bench.workspace.spawn("bench check out").assert_exit(1, "a promise is unverified");
@@ -379,7 +388,7 @@ fn output_directory_has_one_writer_and_keeps_earlier_results() {
     }
     first.send_signal(Signal::INT);
     first.assert_exit(1, "interrupted");
-    bench.workspace.run("bench merge out --out out");
+    bench.workspace.spawn("bench merge out --out out").assert_exit(1, "a promise is unverified");
     let names = ["history-0-0.jsonl.gz", "summary.json", "rounds.csv", "report.html"];
     let expected_contents = names.map(read_file);
     for arguments in ["sweep scenario.toml --sizes 4", "report out"] {

@@ -114,3 +114,20 @@ fn interrupted_run_that_broke_a_promise_is_not_retried() {
     workspace.spawn(&command).assert_exit(1, "a promise is broken in a failed run: availability");
     assert!(fs::read(&path).unwrap() == expected_history);
 }
+
+#[test]
+fn run_whose_validator_crashed_at_the_start_is_not_retried() {
+    let (workspace, _slot) = (create_workspace(), ClusterSlot::acquire());
+    // The start lasts until a second block is saved, and so at least one interval.
+    let command = format!("{SWEEP} --data-dir data --set block_interval_ms=10000 --set duration_s=10")
+        .replace("--repeats 2", "--repeats 1");
+    let mut sweep = workspace.spawn(&command);
+    let pid = wait_for("a validator", || {
+        let cluster_directory = workspace.get_path("data").read_dir().ok()?.next()?.ok()?.path();
+        let manifest: Manifest = tiercert_config::read_json(&cluster_directory.join("cluster.json")).ok()?;
+        manifest.validators[1].pid
+    });
+    send_signal(pid, Signal::KILL);
+    sweep.assert_exit(1, "the cluster did not start");
+    workspace.spawn(&command).assert_exit(1, "a promise is broken in a failed run: availability");
+}
