@@ -55,4 +55,11 @@ A model that wrote none of the four commits ran each old check again, with its o
 |---|---|---|
 | `hosts_run_one_cluster_and_a_killed_host_rejoins` | The hosts had 8 s to start | If a host launches its validators too late, the run is dropped before any check, and all times are doubled |
 | `assert_path_in_use_survives_a_short_outage_but_not_a_partition` | A late thread lengthened the outage, or skipped it unnoticed | The outage is measured, and repeated before any check if it was off schedule. It lasts 1.4 s instead of 1 |
-| `a_block_interval_of_5_s_accepts_an_ordinary_load` | 90% had to be accepted in the first 10 s | In any 10 s, with no refusal but 503 in all of them. A simulator test of that load allows no refusal from its start |
+| `a_block_interval_of_5_s_accepts_an_ordinary_load` | 90% had to be accepted in the first 10 s | Unchanged: a version that retried was judged looser, and reverted. A simulator test of that load allows no refusal from its start |
+
+## Two more, restored
+
+| Check | How it was looser | Now |
+|---|---|---|
+| The campaign's step for P5 | One-way links replaced half of its partitions, and changed the workload of every seed after it | The partition is drawn as in 0.3.0, and one-way links are a further last step |
+| `timeouts_grow_until_a_block_is_final_*` with all validators delayed | It required at least 0 view timeouts, since probes now show that delay first | It requires exactly 0 and a saved block, which only grown timeouts allow. Two cases with half of the validators delayed keep the old counts |
