@@ -118,3 +118,19 @@ fn saved_height_survives_a_power_cut_without_a_quorum() {
         (1..4).for_each(|process| simulation.start(process));
     }
 }
+
+/// A known issue: `journal/bug-line-of-validators-halts.md`. The quorum has only the links 0-1, 1-2, 2-3 and 3-4.
+#[test]
+#[should_panic(expected = "a new block at level saved")]
+fn quorum_in_a_line_topology_makes_progress() {
+    let config = Config { regions: vec![0, 1, 2, 0, 1, 2, 0], ..Config::new(7) };
+    let mut simulation = start_cluster(config).unwrap();
+    let quorum = [0, 1, 2, 3, 4];
+    simulation.partition(&quorum, false, u64::MAX);
+    for sender in quorum {
+        let recipients = Vec::from_iter(quorum.into_iter().filter(|process| process.abs_diff(sender) > 1));
+        drop_traffic(&mut simulation, &[sender], &recipients, &Traffic::ALL);
+    }
+    simulation.run_for(5 * SECOND).unwrap();
+    simulation.wait_for_new_block(&quorum, Level::Saved, 60 * SECOND).unwrap();
+}
