@@ -333,3 +333,18 @@ fn copies_beyond_the_fault_bound_halt_the_chain() -> TestResult {
     assert!((0..3).all(|process| simulation.get_height(process, Level::Preliminary) == Height::ZERO));
     Ok(())
 }
+
+/// A known issue: `journal/bug-restart-beside-a-cut-link-halts.md`.
+#[test]
+#[should_panic(expected = "no block after the restart")]
+fn restart_beside_a_cut_link_does_not_halt_exactly_t_validators() {
+    let (mut simulation, quorum) = (start_cluster(Config::new(4)).unwrap(), [0, 1, 3]);
+    simulation.crash(2);
+    drop_traffic(&mut simulation, &[0], &[1], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[1], &[0], &Traffic::ALL);
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.wait_for_new_block(&quorum, Level::Saved, 10 * SECOND).unwrap();
+    restart_processes(&mut simulation, &[0]);
+    simulation.run_for(5 * SECOND).unwrap();
+    simulation.wait_for_new_block(&quorum, Level::Saved, 60 * SECOND).expect("no block after the restart");
+}
