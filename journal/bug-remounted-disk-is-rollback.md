@@ -1,15 +1,29 @@
-# A data disk that is mounted again is a rollback
+# A data disk that is mounted again passed for current
 
-**Found by** an independent test of the operator's tools, by a model, as a lead. It was judged from the code, and not run on processes.
+**Found by** an independent test of the operator's tools, by a model, as a lead.
 
 **Symptom.** A validator starts on an empty mount point, gets a floor and votes. Later its disk is mounted again. That log lacks the votes in between, and is still in its original file.
-During a halt it is resumed unless a peer shows such a vote, and can then cast a conflicting one. It counts among the f, so a fork takes more than f such or otherwise faulty validators.
+During a halt it is resumed unless a peer shows such a vote. On four processes with bind mounts, that slip and one faulty validator gave two saved blocks at one height, in
+2 of 2 runs that reached the schedule. It took a validator with slow links: otherwise its peers' certificates list it, and the old log becomes `lost`.
 
-**Why it is not detected.** The disk is as it would be after a plain stop, and the mount hides the newer log.
+**Cause.** The disk is as it would be after a plain stop, and the mount hides the newer log. Nothing outside the data directory recorded that log.
+
+**Fix.** The validator keeps its latest floor in `vote.key.floor`. No log that began empty or as a copy votes before it has recorded a floor, which is above that of every earlier
+log. So a log with a lower floor than the file is old: it becomes a copy, and `mark-current` refuses it. That also covers a snapshot of the data disk from before the last start.
+
+- The file is written after the log's sync and before any vote. In the other order, a power cut between the two would turn current logs into copies.
+- A start on an empty directory writes no floor until it has recovered, so a slip during a halt leaves the real log current.
+- The first analysis rejected such a file, because the service could not write there and a restore of the keys rolls it back. The unit now permits that write, and an old file only detects less.
 
 | Rejected | Why |
 |---|---|
-| A record of the latest log beside the keys | The service cannot write there, and a restore of the keys rolls it back |
-| Refuse to start on an empty directory | The keys alone are promised to suffice for a restore |
+| Refuse to start on an empty directory, or without a writable floor file | The keys alone are promised to suffice for a restore, also with the unit of 0.3.0 |
+| Look under the mount | It takes `CAP_SYS_ADMIN` |
+| Peers store each validator's floor | It would cover read-only keys too, but needs a signed record and a sync on t peers in each recovery. Not tried |
 
-**Outcome.** Not fixed. The manual lists the case with rollbacks, which need `mark-restored`. The model's `resumed_old_log_counts_among_the_f` shows the limit.
+**Still open.** If the file is not writable, the validator warns and the old log passes as before: the two runs share no storage that it can write. `floor_file` names another path.
+The test is `remounted_disk_is_recognized_without_a_writable_floor_file`, which is expected to fail.
+
+**Tests.** `remounted_disk_waits_during_a_halt_and_then_recovers` in `restores.rs`, and those of the floor file in `copies.rs`. The unit passes `systemd-analyze verify`, and was not run.
+
+**Cost.** Two more syncs at each start, and a third when the file is created. The service may create files in `/etc/tiercert`, whose five others stay read-only.

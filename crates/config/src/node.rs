@@ -53,6 +53,9 @@ pub struct NodeConfig {
     pub transport_key: PathBuf,
     pub share_key: PathBuf,
     pub data_dir: PathBuf,
+    /// See [`Self::get_floor_path`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub floor_file: Option<PathBuf>,
     pub listen_address: SocketAddr,
     #[serde(default)]
     pub api: ApiConfig,
@@ -115,6 +118,7 @@ impl NodeConfig {
             transport_key: TRANSPORT_KEY_FILE.into(),
             share_key: SHARE_KEY_FILE.into(),
             data_dir: DATA_DIRECTORY.into(),
+            floor_file: None,
             listen_address,
             api: ApiConfig::default(),
             development: DevelopmentConfig::default(),
@@ -126,9 +130,14 @@ impl NodeConfig {
         Ok(read_toml::<Self>(path)?.resolve_paths(path.parent().unwrap_or(Path::new(""))))
     }
 
+    /// The file that keeps the validator's latest floor outside the data directory.
+    pub fn get_floor_path(&self) -> PathBuf {
+        self.floor_file.clone().unwrap_or_else(|| self.vote_key.with_added_extension("floor"))
+    }
+
     pub(crate) fn resolve_paths(mut self, directory: &Path) -> Self {
-        let Self { genesis, vote_key, transport_key, share_key, data_dir, .. } = &mut self;
-        for path in [genesis, vote_key, transport_key, share_key, data_dir] {
+        let Self { genesis, vote_key, transport_key, share_key, data_dir, floor_file, .. } = &mut self;
+        for path in [genesis, vote_key, transport_key, share_key, data_dir].into_iter().chain(floor_file) {
             *path = directory.join(&*path);
         }
         self

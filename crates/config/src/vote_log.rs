@@ -30,6 +30,14 @@ pub fn mark_log_current(
             "the vote log is missing, damaged or lacks a vote that a peer has shown, so it is not current",
         );
     };
+    if writer.attach_floor_file(config.get_floor_path())? {
+        let cause = format!(
+            "{} shows that this validator has since used a later vote log, so this one is not current. Put that data \
+             directory back: a mounted disk may hide it",
+            config.get_floor_path().display()
+        );
+        return Err(Error::reject_file(&config.data_dir, cause));
+    }
     if writer.is_restored() && !undoes_restored {
         return reject_log(
             "the vote log is marked as restored, and has not recovered since, so it may lack votes. Pass \

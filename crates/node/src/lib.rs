@@ -60,9 +60,15 @@ pub fn run(config_path: &Path) -> Result<()> {
     allocator::configure_allocator()?;
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
     let (index, scheme) = (ValidatorIndex(config.index), Arc::new(scheme));
-    let (mut writer, reader, durable_state) =
+    let (mut writer, reader, mut durable_state) =
         tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
-    if durable_state.is_lost {
+    if writer.attach_floor_file(config.get_floor_path())? {
+        durable_state.is_copy = true;
+        tracing::warn!(
+            "{} shows that this validator has since used a later vote log: it votes once t running peers have answered",
+            config.get_floor_path().display()
+        );
+    } else if durable_state.is_lost {
         tracing::warn!(
             "the vote log is missing or damaged: this validator votes once t running peers have answered"
         );

@@ -137,8 +137,7 @@ impl Appender {
     /// Writes the header of a damaged segment again, since a sealed segment without one is not read.
     pub fn rewrite_header(&mut self) -> Result<()> {
         end_direct_io(&self.file)?;
-        self.file.write_at(0, &self.header.encode())?;
-        self.file.sync()
+        self.header.write_durably(&self.file)
     }
 
     /// Syncs a segment that gets no further frame, and releases its reserved space.

@@ -42,6 +42,13 @@ fn create_directory(path: &Path) -> Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directory(parent)?;
     fs::create_dir_all(path).add_context("create the directory", path)?;
+    sync_parent(path)
+}
+
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent(path: &Path) -> Result<()> {
+    let path = path.canonicalize().add_context("resolve", path)?;
+    let parent = path.parent().unwrap_or(&path);
     File::open(parent).and_then(|handle| handle.sync_all()).add_context("sync", parent)
 }
 

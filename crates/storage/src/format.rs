@@ -79,6 +79,12 @@ impl SegmentHeader {
         encode_header::<SEGMENT_HEADER_BYTES>(&(MAGIC, FORMAT_VERSION, self), 0).repeat(2)
     }
 
+    /// Replaces the header of an existing segment.
+    pub fn write_durably(&self, file: &NamedFile) -> Result<()> {
+        file.write_at(0, &self.encode())?;
+        file.sync()
+    }
+
     /// Returns `None` if both copies are damaged, and an error if the segment is not for `expected`.
     pub fn read(file: &NamedFile, expected: Identity) -> Result<Option<Self>> {
         let bytes = file.read_at(0, FIRST_FRAME_OFFSET as usize)?;

@@ -12,6 +12,7 @@ mod directory;
 mod error;
 mod file;
 mod first_log;
+mod floor_file;
 mod format;
 mod index;
 mod origin;
@@ -20,6 +21,7 @@ mod recovery;
 mod scan;
 mod scrub;
 mod sealed;
+mod value_file;
 mod writer;
 
 pub use error::{Error, Result};

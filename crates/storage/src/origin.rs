@@ -17,7 +17,7 @@ pub enum Origin {
     /// The zero padding of a header from before release 0.4.0.
     Unknown,
     File(FileIdentity),
-    /// The segment continues a copy.
+    /// The segment is a copy, or continues one.
     Copy,
     /// The segment continues a log that its operator has marked as restored.
     Restored,

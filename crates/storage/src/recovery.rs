@@ -94,7 +94,7 @@ fn find_active_segment(directory: &Directory, identity: Identity) -> Result<Opti
 fn recover_active(
     directory: &Directory,
     file: NamedFile,
-    header: SegmentHeader,
+    mut header: SegmentHeader,
 ) -> Result<(Appender, Checkpoint, Reader)> {
     let reader = create_reader(directory, header.identity, header.tip_height)?;
     file.disable_readahead();
@@ -106,6 +106,11 @@ fn recover_active(
     checkpoint.state.is_copy = header.origin.is_copy(&file, &checkpoint.state)?;
     checkpoint.is_restored = matches!(header.origin, Origin::Restored);
     let open_segment = || NamedFile::open(path.clone(), File::options().read(true).write(true));
+    if checkpoint.state.is_copy {
+        // A later start may lack the evidence. A new segment would outdate a repeated copy of the original.
+        header.origin = Origin::read(&file, &checkpoint.state, checkpoint.is_restored)?;
+        header.write_durably(&open_segment()?)?;
+    }
     if is_intact && !scan.has_lost_frames {
         // The previous process may have ended between a rename and its sync.
         directory.sync()?;

@@ -1,6 +1,6 @@
 //! Reads the whole log in steps, so that damage is found while peers can still repair it.
 
-use std::{fs, ops::Range, path::Path, time::Duration};
+use std::{ops::Range, path::Path, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
@@ -9,10 +9,10 @@ use tiercert_types::Height;
 use crate::{
     directory::{get_sealed_name, list_sealed_segments},
     error::{Result, tolerate_corruption},
-    file::NamedFile,
     reader::{MIN_SCRUB_BYTES, Reader},
     scan::has_intact_headers,
     sealed::{MissingSegments, find_missing_segments, find_pending_heights},
+    value_file::{read_value_file, write_value_file},
 };
 
 /// The time from one [`Scrubber::run_step`] to the next.
@@ -64,19 +64,11 @@ fn compute_step_bytes(history_bytes: u64) -> u64 {
 }
 
 fn read_progress(directory: &Path) -> Option<Progress> {
-    let bytes = fs::read(directory.join(PROGRESS_NAME)).ok()?;
-    let (checksum, content) = bytes.split_first_chunk()?;
-    (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| borsh::from_slice(content).ok())?
+    read_value_file(directory.join(PROGRESS_NAME)).ok()?
 }
 
 fn write_progress(directory: &Path, progress: &Progress) -> Result<()> {
-    let content = borsh::to_vec(progress).expect("a Vec accepts any write");
-    let bytes = [&crc32fast::hash(&content).to_le_bytes()[..], &content].concat();
-    // A rename or a truncation to zero would make ext4 flush the file.
-    let path = directory.join(PROGRESS_NAME);
-    let file = NamedFile::open(path, fs::File::options().write(true).create(true))?;
-    file.write_at(0, &bytes)?;
-    file.set_length(bytes.len() as u64)
+    write_value_file(directory.join(PROGRESS_NAME), progress).map(drop)
 }
 
 /// Has the next [`Scrubber::start`] in `directory` read `heights` first, also in another process.
@@ -93,7 +85,7 @@ fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
     ranges.iter().filter(|range| !range.is_empty()).cloned().collect()
 }
 
-/// Counts `heights` as damaged again, from the first one on that is still unreadable.
+/// Counts `heights` as damaged, from the first one on that is still unreadable.
 fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) {
     heights.remove(reader.get_tip_height().0 + 1..u64::MAX);
     let is_unreadable = |&height: &u64| reader.read_final_encoded(Height(height)).is_err();
@@ -105,31 +97,47 @@ fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) {
     }
 }
 
+/// Returns the heights whose index entries lead to no present segment up to `active_number`. It reads no block.
+fn find_absent_heights(
+    reader: &Reader,
+    missing: &MissingSegments,
+    active_number: u32,
+) -> Result<RangeSet<u64>> {
+    let mut present_numbers = RangeSet::from([1..active_number.saturating_add(1)]);
+    missing.numbers.iter().for_each(|gap| present_numbers.remove(gap.clone()));
+    let mut located = reader.0.index.find_heights(&present_numbers)?;
+    located.extend(reader.0.catalog.lock().recent.keys().map(|height| height.0..height.0 + 1));
+    Ok(located.gaps(&(1..reader.get_tip_height().0 + 1)).collect())
+}
+
 impl Scrubber {
-    /// Resumes the scrub. It first reads the heights of missing segments, and those that were damaged before the
+    /// Resumes the scrub. It first finds all heights of missing segments, and reads those that were damaged before the
     /// restart, so that the damage is known before any store vote.
     pub fn start(reader: Reader) -> Result<Self> {
-        let stored_progress = read_progress(&reader.0.directory).unwrap_or_default();
+        let progress = read_progress(&reader.0.directory);
+        let is_index_suspect = progress.as_ref().is_none_or(|progress| !progress.suspects.is_empty());
+        let stored_progress = progress.unwrap_or_default();
         restore_damage(&reader, collect_ranges(&stored_progress.damaged));
-        let active = reader.0.catalog.lock().synced.map(|(header, _)| header);
-        let missing = active.map_or(Ok(MissingSegments::default()), |header| {
-            find_missing_segments(&reader.0.directory, &header)
-        })?;
-        let mut suspects = collect_ranges(&missing.heights);
-        collect_ranges(&stored_progress.missing.heights).into_iter().for_each(|range| suspects.remove(range));
+        let (active, _) =
+            reader.0.catalog.lock().synced.expect("the writer publishes its segment at the start");
+        let missing = find_missing_segments(&reader.0.directory, &active)?;
         let new_gaps = Vec::from_iter(
             missing.numbers.iter().filter(|gap| !stored_progress.missing.numbers.contains(gap)),
         );
-        if let Some(header) = active.filter(|_| !new_gaps.is_empty()) {
-            for gap in new_gaps {
-                // A body stays in its segment when the block becomes final in a later one.
-                let heights =
-                    tolerate_corruption(find_pending_heights(&reader.0.directory, gap.end, &header))?;
-                suspects.extend(collect_ranges(heights.as_slice()));
-            }
-            // Only the index shows which repaired blocks a segment held.
-            suspects.extend(reader.0.index.find_heights(&missing.numbers.iter().cloned().collect())?);
+        // These checks have no limit, which intact or already repaired heights could use up.
+        if is_index_suspect || !new_gaps.is_empty() {
+            restore_damage(&reader, find_absent_heights(&reader, &missing, active.number)?);
         }
+        for gap in new_gaps {
+            // A body stays in its segment when the block becomes final in a later one.
+            let heights = tolerate_corruption(find_pending_heights(&reader.0.directory, gap.end, &active))?;
+            if let Some(heights) = heights.filter(|heights| !heights.is_empty()) {
+                reader.scrub_range(Height(heights.start)..=Height(heights.end - 1), u64::MAX)?;
+            }
+        }
+        // An index from a backup may lead to a present segment that lacks the block.
+        let mut suspects = collect_ranges(&missing.heights);
+        collect_ranges(&stored_progress.missing.heights).into_iter().for_each(|range| suspects.remove(range));
         suspects.extend(collect_ranges(&stored_progress.suspects));
         let mut scrubber =
             Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, missing, stored_progress };

@@ -1,5 +1,7 @@
 //! Turns records into frames, and starts a new segment when the active one is full.
 
+use std::path::PathBuf;
+
 use tiercert_types::{FinalBlock, Height, Record};
 
 use crate::{
@@ -7,6 +9,7 @@ use crate::{
     checkpoint::Checkpoint,
     directory::Directory,
     error::{Error, Result, tolerate_corruption},
+    floor_file::FloorFile,
     format::{Entry, FinalPayload, SegmentHeader},
     reader::Reader,
 };
@@ -35,6 +38,7 @@ pub struct Writer {
     limits: Limits,
     bytes_written: u64,
     failure: Option<String>,
+    floor_file: Option<FloorFile>,
     directory: Directory,
 }
 
@@ -51,10 +55,31 @@ impl Writer {
         limits.max_segment_bytes = limits.max_segment_bytes.min(256 << 20);
         limits.max_segment_bytes -= limits.max_segment_bytes / 256 * reduction;
         limits.max_segment_frames -= limits.max_segment_frames / 256 * reduction as usize;
-        let writer =
-            Self { appender, checkpoint, reader, limits, bytes_written: 0, failure: None, directory };
+        let writer = Self {
+            appender,
+            checkpoint,
+            reader,
+            limits,
+            bytes_written: 0,
+            failure: None,
+            floor_file: None,
+            directory,
+        };
         writer.publish_synced_offset();
         writer
+    }
+
+    /// Has each [`Self::sync`] keep the log's floor in the file at `path`, outside the data directory. Returns whether
+    /// that file shows that the validator has used a later log. This one is then durably marked as a copy.
+    pub fn attach_floor_file(&mut self, path: PathBuf) -> Result<bool> {
+        let floor_file = self.floor_file.insert(FloorFile::read(path, self.appender.header.identity)?);
+        let state = &mut self.checkpoint.state;
+        let is_outdated = !state.is_lost && floor_file.exceeds_floor(state.floor);
+        if is_outdated && !state.is_copy {
+            state.is_copy = true;
+            self.start_segment()?;
+        }
+        Ok(is_outdated)
     }
 
     /// Appends `records`. Final blocks are readable on return, but nothing is durable before [`Self::sync`].
@@ -70,6 +95,12 @@ impl Writer {
             let damaged_segment = writer.reader.0.catalog.lock().damaged_segment.take();
             if damaged_segment == Some(writer.appender.header.number) || writer.appender.file.is_detached() {
                 writer.replace_damaged_segment()?;
+            }
+            // A lost or copied log permits no vote that could conflict, so it outdates no other log.
+            let state = &writer.checkpoint.state;
+            if let Some(floor_file) = writer.floor_file.as_mut().filter(|_| !state.is_lost && !state.is_copy)
+            {
+                floor_file.store_floor(state.floor);
             }
             Ok(())
         })

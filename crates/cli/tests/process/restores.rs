@@ -127,3 +127,49 @@ fn log_that_is_marked_restored_or_lost_never_resumes_and_says_so() {
     wait_for_vote_log(&cluster, 0, VoteLogState::Copy);
     wait_for_vote_log(&cluster, 1, VoteLogState::Lost);
 }
+
+/// Runs validator 0 on an empty directory until it has recovered, and starts it on its original one while no other
+/// validator runs. A rename hides the files and keeps their identity, as a mount does.
+fn start_on_remounted_disk(cluster: &mut TestCluster) -> Option<VoteLogState> {
+    let path = get_data_directory(cluster, 0);
+    wait_for_vote_log(cluster, 0, VoteLogState::Confirmed);
+    cluster.processes.kill(&[0]);
+    fs::rename(&path, path.with_extension("backup")).and_then(|()| fs::create_dir(&path)).unwrap();
+    cluster.restart(&[0]);
+    wait_for_vote_log(cluster, 0, VoteLogState::Confirmed);
+    cluster.processes.kill(&ALL);
+    restore_backup(cluster, 0);
+    cluster.restart(&[0]);
+    wait_for_status(&cluster.get_api_url(0), |status| status.vote_log.is_some()).vote_log
+}
+
+#[test]
+fn remounted_disk_waits_during_a_halt_and_then_recovers() {
+    let mut cluster = TestCluster::start(4);
+    let proof = cluster.save_transaction(0, "before");
+    assert_eq!(start_on_remounted_disk(&mut cluster), Some(VoteLogState::Copy));
+    cluster.processes.kill(&[0]);
+    cluster.workspace.spawn(&format_command(&cluster, "mark-current", 0)).assert_exit(2, "a later vote log");
+    cluster.restart(&[0, 1, 2]);
+    assert_halted(&cluster, 0, "tiercert mark-current");
+    cluster.restart(&[3]);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+
+    cluster.processes.kill(&ALL);
+    cluster.restart(&[0, 1, 2]);
+    cluster.save_transaction(0, "after");
+    assert_retained(&cluster.get_api_url(0), &proof);
+}
+
+/// A known limit: without a writable `floor_file`, the run on the empty mount point leaves no trace that a start can read.
+#[test]
+#[should_panic(expected = "the old log passes for current")]
+fn remounted_disk_is_recognized_without_a_writable_floor_file() {
+    let mut cluster = TestCluster::start(4);
+    let path = cluster.processes.get_layout().validators[&0].config.clone();
+    fs::write(&path, format!("floor_file = \"missing/floor\"\n{}", fs::read_to_string(&path).unwrap()))
+        .unwrap();
+    let state = start_on_remounted_disk(&mut cluster);
+    assert!(cluster.read_log(0).contains("set `floor_file` to a writable path"));
+    assert_eq!(state, Some(VoteLogState::Copy), "the old log passes for current");
+}

@@ -96,7 +96,30 @@ fn first_log_of_an_earlier_release_counts_as_a_copy() {
         header[506..510].copy_from_slice(&checksum.to_le_bytes());
     }
     log.write_file(ACTIVE, &bytes);
-    assert_eq!(log.open().2, DurableState { is_copy: true, ..DurableState::default() });
+    let (mut writer, _, state) = log.open();
+    assert_eq!(state, DurableState { is_copy: true, ..DurableState::default() });
+    writer.append(&[Record::Final(CHAIN.build_final(1))]).and_then(|()| writer.sync()).unwrap();
+    drop(writer);
+    assert!(log.open().2.is_copy, "a catch-up has made the log pass for current");
+    assert!(!log.get_path("0000000001.log").exists(), "a new segment would outdate a repeated copy");
+}
+
+#[test]
+fn detected_copy_stays_one_if_it_is_written_back_into_the_original_file() {
+    let (log, copy) = (TestLog::create_with_heights(usize::MAX, 2), tempfile::tempdir().unwrap());
+    copy_files(log.directory.path(), copy.path());
+    assert!(read_state(copy.path()).is_copy);
+    copy_files(copy.path(), log.directory.path());
+    assert!(log.open().2.is_copy);
+}
+
+#[test]
+fn outdated_log_stays_a_copy_without_the_floor_file() {
+    let parent = tempfile::tempdir().unwrap();
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    run_with_floor_file(parent.path(), "mount-point", &[Record::Floor(View(9))]);
+    assert!(run_with_floor_file(parent.path(), "disk", &[]));
+    assert!(read_state(&parent.path().join("disk")).is_copy);
 }
 
 #[test]
@@ -109,4 +132,53 @@ fn initialize_completes_an_interrupted_call_for_the_same_validator() {
     let result = initialize(directory.path(), CHAIN_ID, ValidatorIndex(0));
     assert!(matches!(result, Err(Error::AlreadyInitialized { .. })));
     assert_eq!(read_state(directory.path()), DurableState::default());
+}
+
+/// Opens the log `name` in `parent` with the floor file there, and syncs `records`. Returns whether it was outdated.
+fn run_with_floor_file(parent: &Path, name: &str, records: &[Record]) -> bool {
+    let (mut writer, ..) = open(&parent.join(name), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+    let is_outdated = writer.attach_floor_file(parent.join("floor")).unwrap();
+    writer.append(records).and_then(|()| writer.sync()).unwrap();
+    is_outdated
+}
+
+#[test]
+fn log_is_outdated_from_the_floor_of_another_log_until_its_own() {
+    let parent = tempfile::tempdir().unwrap();
+    let run_log = |name, records: &[Record]| run_with_floor_file(parent.path(), name, records);
+    assert!(!run_log("disk", &[Record::Floor(View(3))]));
+    assert!(!run_log("mount-point", &[]));
+    assert!(!run_log("disk", &[]));
+    assert!(!run_log("mount-point", &[Record::Floor(View(9))]));
+    assert!(run_log("disk", &CHAIN.build_batches(1).concat()));
+    assert!(run_log("disk", &[Record::Floor(View(12))]));
+    assert_eq!([run_log("disk", &[]), run_log("mount-point", &[])], [false, true]);
+}
+
+#[test]
+fn floor_file_follows_only_a_synced_floor_and_makes_up_for_a_crash() {
+    let parent = tempfile::tempdir().unwrap();
+    let run_log = |name, records: &[Record]| run_with_floor_file(parent.path(), name, records);
+    run_log("disk", &[Record::Floor(View(3))]);
+    let (mut writer, ..) = open(&parent.path().join("mount-point"), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+    writer.attach_floor_file(parent.path().join("floor")).unwrap();
+    writer.append(&[Record::Floor(View(9))]).unwrap();
+    drop(writer);
+    assert_eq!(["disk", "mount-point", "disk"].map(|name| run_log(name, &[])), [false, false, true]);
+}
+
+#[test]
+fn invalid_or_foreign_floor_file_outdates_no_log() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("floor");
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    let mut damaged = fs::read(&path).unwrap();
+    *damaged.last_mut().unwrap() ^= 1;
+    let (mut writer, ..) = open(&parent.path().join("other"), CHAIN_ID, ValidatorIndex(0)).unwrap();
+    writer.attach_floor_file(path.clone()).unwrap();
+    writer.append(&[Record::Floor(View(9))]).and_then(|()| writer.sync()).unwrap();
+    for bytes in [fs::read(&path).unwrap(), damaged, Vec::new()] {
+        fs::write(&path, bytes).unwrap();
+        assert!(!run_with_floor_file(parent.path(), "disk", &[]));
+    }
 }
