@@ -170,10 +170,13 @@ impl HeightIndex {
     pub fn find_heights(&self, segments: &RangeSet<u32>) -> Result<RangeSet<u64>> {
         let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());
         visit_readable_pages(&file, |offset, page| {
-            for (height, entry) in (offset / ENTRY_BYTES + 1..).zip(page.chunks_exact(ENTRY_BYTES as usize)) {
-                if segments.contains(&decode_extent(entry).segment) {
-                    heights.insert(height..height + 1);
-                }
+            let entries = page.chunks_exact(ENTRY_BYTES as usize);
+            let numbers = Vec::from_iter(entries.map(|entry| decode_extent(entry).segment));
+            let mut height = offset / ENTRY_BYTES + 1;
+            for run in numbers.chunk_by(u32::eq) {
+                let end = height + run.len() as u64;
+                heights.extend(segments.contains(&run[0]).then_some(height..end));
+                height = end;
             }
             Ok(())
         })?;

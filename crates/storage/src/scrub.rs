@@ -103,7 +103,7 @@ fn find_absent_heights(
     missing: &MissingSegments,
     active_number: u32,
 ) -> Result<RangeSet<u64>> {
-    let mut present_numbers = RangeSet::from([1..active_number.saturating_add(1)]);
+    let mut present_numbers = RangeSet::from_iter(std::iter::once(1..active_number.saturating_add(1)));
     missing.numbers.iter().for_each(|gap| present_numbers.remove(gap.clone()));
     let mut located = reader.0.index.find_heights(&present_numbers)?;
     located.extend(reader.0.catalog.lock().recent.keys().map(|height| height.0..height.0 + 1));

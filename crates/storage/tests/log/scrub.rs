@@ -19,6 +19,10 @@ fn create_long_log() -> TestLog {
     log
 }
 
+fn build_finals(heights: Vec<Height>) -> Vec<Record> {
+    Vec::from_iter(heights.iter().map(|height| Record::Final(CHAIN.build_final(height.0))))
+}
+
 fn flip_bit(log: &TestLog, name: &str, offset: u64) {
     let file = fs::File::options().write(true).open(log.get_path(name)).unwrap();
     file.write_all_at(&[log.read_file(name)[offset as usize] ^ 1], offset).unwrap();
@@ -73,9 +77,6 @@ fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_s
 fn long_repaired_gap_hides_neither_known_damage_nor_a_new_gap_from_a_start() {
     const GAP_SEGMENT_COUNT: u32 = 9;
     let mut log = TestLog::create(4096);
-    let build_finals = |heights: Vec<Height>| {
-        Vec::from_iter(heights.iter().map(|height| Record::Final(CHAIN.build_final(height.0))))
-    };
     log.commit(&build_finals((1..=28_000).map(Height).collect()));
     (1..=GAP_SEGMENT_COUNT).for_each(|number| log.remove_file(&get_sealed_name(number)));
     let gap_heights = run_steps(&log, 1);
@@ -202,4 +203,27 @@ fn replaced_directory_fails_the_next_sync_and_is_not_written() {
     fs::remove_dir_all(log.directory.path()).and_then(|()| fs::create_dir(log.directory.path())).unwrap();
     assert!(matches!(writer.sync(), Err(Error::DirectoryReplaced { .. })));
     assert!(log.take_snapshot().is_empty());
+}
+
+/// A copy of the directory may lack `scrub.progress`, and a power cut may damage it.
+#[test]
+fn long_repaired_gap_hides_no_later_gap_from_a_start_without_progress() {
+    let mut log = TestLog::create(4096);
+    log.commit(&build_finals((1..=28_000).map(Height).collect()));
+    (1..=9).for_each(|number| log.remove_file(&get_sealed_name(number)));
+    log.commit(&build_finals(run_steps(&log, 1)));
+    log.remove_file(&get_sealed_name(12));
+    log.write_file("scrub.progress", b"another layout");
+    let expected = find_damaged_heights(&log.open().1);
+    let known_heights = run_steps(&log, 0);
+    assert!(expected.len() > 2000 && known_heights == expected, "{} are known", known_heights.len());
+}
+
+/// The repair of a known part could otherwise end, and store votes resume, before the scrub finds the rest.
+#[test]
+fn whole_of_a_long_gap_is_known_at_the_start() {
+    let mut log = TestLog::create(4096);
+    log.commit(&build_finals((1..=28_000).map(Height).collect()));
+    (1..=9).for_each(|number| log.remove_file(&get_sealed_name(number)));
+    assert_eq!(run_steps(&log, 0).len(), find_damaged_heights(&log.open().1).len());
 }
