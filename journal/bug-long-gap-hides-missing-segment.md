@@ -7,7 +7,7 @@ Store votes are cast while no damage is known, and the scrub found the rest only
 
 **Cause.** The start read the blocks of each gap within the limit of one step. Only `scrub.progress`, which is never synced, kept repaired gaps from using that up.
 
-**Fix.** The start takes the absent heights from the index, with no limit and without reading blocks. It does so for a new gap, for heights that a rebuild did not find, and whenever
+**Fix.** The start takes the absent heights from the index, with no limit and without reading blocks. It does so while any segment is missing, for heights that a rebuild did not find, and whenever
 `scrub.progress` is unusable, which it now logs. No release has written an earlier layout of that file.
 
 **Tests.** `whole_of_a_long_gap_is_known_at_the_start` and `long_repaired_gap_hides_no_later_gap_from_a_start_without_progress` in `crates/storage/tests/log/scrub.rs`.

@@ -6,6 +6,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -181,6 +182,26 @@ impl HeightIndex {
             Ok(())
         })?;
         Ok(heights)
+    }
+
+    /// Durably clears the entries up to `max_height` that point into a segment above `last_number`, since new segments
+    /// reuse those numbers. Returns the heights up to `max_height` that are then in no segment.
+    pub fn forget_segments(
+        &self,
+        directory: &Directory,
+        last_number: u32,
+        max_height: Height,
+    ) -> Result<RangeSet<u64>> {
+        let collect_numbers =
+            |numbers: Range<u32>| RangeSet::from_iter(Some(numbers).filter(|range| !range.is_empty()));
+        let (first_lost, all_heights) = (last_number.saturating_add(1), 1..max_height.0 + 1);
+        let lost_heights = self.find_heights(&collect_numbers(first_lost..u32::MAX))?.into_iter().flatten();
+        let lost_heights = lost_heights.take_while(|height| all_heights.contains(height));
+        self.store_extents(
+            directory,
+            &lost_heights.map(|height| (Height(height), Extent::default())).collect(),
+        )?;
+        Ok(self.find_heights(&collect_numbers(1..first_lost))?.gaps(&all_heights).collect())
     }
 
     /// Writes `extents` durably. Only one thread may call it.

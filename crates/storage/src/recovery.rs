@@ -133,7 +133,13 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
     let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
     let reader = create_reader(directory, identity, indexed_height)?;
     let mut checkpoint = match newest {
-        Some((file, header)) => replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0,
+        Some((file, header)) => {
+            let checkpoint = replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0;
+            // The lost segments may have held repairs of lower heights.
+            let heights = reader.0.index.forget_segments(directory, header.number, indexed_height)?;
+            record_suspects(&directory.path, heights)?;
+            checkpoint
+        }
         None => Checkpoint::default(),
     };
     checkpoint.state.is_lost = true;

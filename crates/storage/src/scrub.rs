@@ -9,6 +9,7 @@ use tiercert_types::Height;
 use crate::{
     directory::{get_sealed_name, list_sealed_segments},
     error::{Result, tolerate_corruption},
+    file::NamedFile,
     reader::{MIN_SCRUB_BYTES, Reader},
     scan::has_intact_headers,
     sealed::{MissingSegments, find_missing_segments, find_pending_heights},
@@ -29,7 +30,7 @@ const ACTIVE_CHECK_STEPS: u64 = 5;
 const UNCACHED_CHECK_STEPS: u64 = 12 * ACTIVE_CHECK_STEPS;
 const PROGRESS_NAME: &str = "scrub.progress";
 
-/// What outlasts a restart. It is never synced, since its loss only repeats work.
+/// What outlasts a restart. The scrub never syncs it, since its loss only repeats work.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Progress {
     /// The height at which an unfinished pass continues, or zero.
@@ -67,8 +68,8 @@ fn read_progress(directory: &Path) -> Option<Progress> {
     read_value_file(directory.join(PROGRESS_NAME)).ok()?
 }
 
-fn write_progress(directory: &Path, progress: &Progress) -> Result<()> {
-    write_value_file(directory.join(PROGRESS_NAME), progress).map(drop)
+fn write_progress(directory: &Path, progress: &Progress) -> Result<NamedFile> {
+    write_value_file(directory.join(PROGRESS_NAME), progress)
 }
 
 /// Has the next [`Scrubber::start`] in `directory` read `heights` first, also in another process.
@@ -78,7 +79,7 @@ pub fn record_suspects(directory: &Path, heights: RangeSet<u64>) -> Result<()> {
     }
     let mut progress = read_progress(directory).unwrap_or_default();
     progress.suspects.extend(heights);
-    write_progress(directory, &progress)
+    write_progress(directory, &progress)?.sync()
 }
 
 fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
@@ -121,14 +122,12 @@ impl Scrubber {
         let (active, _) =
             reader.0.catalog.lock().synced.expect("the writer publishes its segment at the start");
         let missing = find_missing_segments(&reader.0.directory, &active)?;
-        let new_gaps = Vec::from_iter(
-            missing.numbers.iter().filter(|gap| !stored_progress.missing.numbers.contains(gap)),
-        );
-        // These checks have no limit, which intact or already repaired heights could use up.
-        if is_index_suspect || !new_gaps.is_empty() {
+        // These checks have no limit, which intact or already repaired heights could use up. They include known gaps,
+        // whose repairs may have been lost with the active segment.
+        if is_index_suspect || !missing.numbers.is_empty() {
             restore_damage(&reader, find_absent_heights(&reader, &missing, active.number)?);
         }
-        for gap in new_gaps {
+        for gap in &missing.numbers {
             // A body stays in its segment when the block becomes final in a later one.
             let heights = tolerate_corruption(find_pending_heights(&reader.0.directory, gap.end, &active))?;
             if let Some(heights) = heights.filter(|heights| !heights.is_empty()) {

@@ -227,3 +227,33 @@ fn whole_of_a_long_gap_is_known_at_the_start() {
     (1..=9).for_each(|number| log.remove_file(&get_sealed_name(number)));
     assert_eq!(run_steps(&log, 0).len(), find_damaged_heights(&log.open().1).len());
 }
+
+#[test]
+fn gap_whose_repair_is_lost_with_the_active_segment_is_known_again_at_the_start() {
+    let log = TestLog::create_with_heights(usize::MAX, 3);
+    let (mut writer, ..) = log.open();
+    (0..2).for_each(|_| writer.start_segment().unwrap());
+    writer.append(&build_finals(vec![Height(4), Height(5)])).and_then(|()| writer.start_segment()).unwrap();
+    drop(writer);
+    log.remove_file(&get_sealed_name(1));
+    let gap_heights = run_steps(&log, 1);
+    log.open().0.append(&build_finals(gap_heights.clone())).unwrap();
+    assert_eq!(run_steps(&log, 1), []);
+    log.remove_file(ACTIVE);
+    assert_eq!((gap_heights.len(), run_steps(&log, 0)), (4, gap_heights));
+}
+
+/// The next segment takes the number of the lost one, so no gap shows.
+#[test]
+fn repairs_in_a_sealed_segment_that_is_lost_with_the_active_one_are_known_at_the_start() {
+    let log = TestLog::create_with_heights(usize::MAX, 5);
+    let (mut writer, ..) = log.open();
+    (0..2).for_each(|_| writer.start_segment().unwrap());
+    writer.append(&build_finals(vec![Height(1), Height(3)])).and_then(|()| writer.start_segment()).unwrap();
+    drop(writer);
+    assert_eq!(run_steps(&log, 1), []);
+    [ACTIVE, &get_sealed_name(3)].into_iter().for_each(|name| log.remove_file(name));
+    assert_eq!(run_steps(&log, 0), [1, 3].map(Height));
+    log.remove_file("scrub.progress");
+    assert_eq!(run_steps(&log, 0), [1, 3].map(Height));
+}
