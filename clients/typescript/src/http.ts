@@ -1,8 +1,8 @@
 // Requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
 import { Attempt, TimeoutError } from "./attempt.js";
+import { getDispatcherOptions } from "./dispatcher.js";
 import { check } from "./encoding.js";
-import { SharedLookup } from "./lookup.js";
 import type { Timing } from "./timing.js";
 
 /** The limit for every response and event but a block. */
@@ -132,7 +132,6 @@ export class Endpoint {
   readonly url: string;
   readonly #headers: Record<string, string> = {};
   readonly #timing: Timing;
-  readonly #lookup: SharedLookup;
   #openTimeoutFactor = 1;
 
   /** No error repeats `text`: where a URL is malformed, any part of it may be the password. */
@@ -149,21 +148,16 @@ export class Endpoint {
     }
     this.url = (url.origin + url.pathname).replace(/\/+$/, "");
     this.#timing = timing;
-    this.#lookup = new SharedLookup(url.hostname);
   }
 
-  /** `fetch` repeats the shared lookup, so `startTimeout` is called before each of the two. */
   async #sendRequest(
     path: string,
     signal: AbortSignal,
-    startTimeout: () => void,
     headers: Record<string, string>,
     body?: string,
   ): Promise<Response> {
-    startTimeout();
-    await this.#lookup.waitForName(signal);
-    startTimeout();
     const response = await fetch(this.url + path, {
+      ...getDispatcherOptions(),
       method: body === undefined ? "GET" : "POST",
       headers: { ...this.#headers, ...headers },
       // With "error", a garbage collection disconnects `signal` from the request in Node.js 20 and 22.
@@ -171,7 +165,6 @@ export class Endpoint {
       body,
       signal,
     }).catch((error) => Promise.reject(signal.aborted ? error : describeFetchError(error)));
-    this.#lookup.confirmName();
     if (!response.ok)
       throw parseRefusal(await readText(response, signal, MAX_RESPONSE_BYTES), response.status);
     return response;
@@ -188,8 +181,13 @@ export class Endpoint {
     const { progress = new Progress() } = options;
     progress.listeners.add(startTimeout);
     try {
-      const headers = body === undefined ? {} : BODY_HEADERS;
-      const response = await this.#sendRequest(path, attempt.signal, startTimeout, headers, body);
+      startTimeout();
+      const response = await this.#sendRequest(
+        path,
+        attempt.signal,
+        body === undefined ? {} : BODY_HEADERS,
+        body,
+      );
       return await readText(response, attempt.signal, maxBytes, progress);
     } finally {
       progress.listeners.delete(startTimeout);
@@ -205,16 +203,13 @@ export class Endpoint {
     const attempt = new Attempt(signal);
     let [buffer, name, data] = ["", "", ""];
     try {
-      const timeoutMs = this.#openTimeoutFactor * this.#timing.streamOpenTimeoutMs;
-      const startTimeout = () => attempt.startTimeout(timeoutMs, "no response");
-      const response = await this.#sendRequest(path, attempt.signal, startTimeout, STREAM_HEADERS).catch(
-        (error) => {
-          // A slow name server or handshake would outlast every attempt with the same timeout.
-          if (error instanceof TimeoutError)
-            this.#openTimeoutFactor = Math.min(2 * this.#openTimeoutFactor, MAX_OPEN_TIMEOUT_FACTOR);
-          throw error;
-        },
-      );
+      attempt.startTimeout(this.#openTimeoutFactor * this.#timing.streamOpenTimeoutMs, "no response");
+      const response = await this.#sendRequest(path, attempt.signal, STREAM_HEADERS).catch((error) => {
+        // A slow name server or handshake would outlast every attempt with the same timeout.
+        if (error instanceof TimeoutError)
+          this.#openTimeoutFactor = Math.min(2 * this.#openTimeoutFactor, MAX_OPEN_TIMEOUT_FACTOR);
+        throw error;
+      });
       this.#openTimeoutFactor = 1;
       attempt.startTimeout(this.#timing.streamOpenTimeoutMs, "no heartbeat");
       yield [];

@@ -1,21 +1,18 @@
-// Keeps silent name servers from blocking the lookups of all endpoints.
+// Keeps slow and silent name servers from blocking requests.
 //
-// Node.js runs two `getaddrinfo` calls at a time, and aborting a `fetch` cancels none. So the requests to an endpoint
-// that has not answered recently share one lookup, and start only once that has ended. A second lookup starts only
-// for a name that is known to resolve quickly, so silent names take at most one of the two threads.
+// Node.js runs two `getaddrinfo` calls at a time, and aborting a `fetch` cancels none. So all new connections to a name
+// share one lookup, and use the previous addresses if that is slow. A second lookup starts only for a name that is
+// known to resolve quickly, so silent names take at most one of the two threads.
+
+import type { LookupOptions } from "node:dns";
 
 type Dns = typeof import("node:dns");
+/** The arguments of the callback of `dns.lookup`. */
+type LookupResult = [error: NodeJS.ErrnoException | null, ...addresses: unknown[]];
 
-/** For this long after an answer, requests start at once. */
-const CONFIRMATION_MS = 5000;
-/** A lookup that fails sooner has blocked nothing, and `fetch` reports the error. */
-const MAX_FAILURE_MS = 1000;
-
-/** Whether `fetch` resolves names itself, which it does not with a proxy as its global dispatcher. */
-function isResolvingLocally(): boolean {
-  const dispatcher: object | undefined = Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.1"));
-  return !dispatcher || dispatcher.constructor.name === "Agent";
-}
+/** How long a connection waits for a lookup if the previous addresses are known. */
+const MAX_REFRESH_MS = 200;
+const MAX_NAME_COUNT = 4096;
 
 /** The running lookups of all clients, and the functions that start the others, in order of arrival. */
 let runningCount = 0;
@@ -48,6 +45,7 @@ function listQueryNames(hostname: string): string[] {
 /** Runs `lookUp` once no other lookup runs, or once the server of `hostname` has answered a query that needs no thread. */
 function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>): void {
   const resolver = new dns.Resolver();
+  const nextNameCodes: unknown[] = [dns.NOTFOUND, dns.NODATA, dns.SERVFAIL, dns.REFUSED];
   const start = () => {
     if (!queuedStarts.delete(start)) return;
     resolver.cancel();
@@ -60,7 +58,7 @@ function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>)
     if (name === undefined) return queueMicrotask(start);
     resolver.resolve4(name, (error) => {
       if (!error) queueMicrotask(start);
-      else if (error.code === dns.NOTFOUND || error.code === dns.NODATA) queryNames(remainingNames);
+      else if (nextNameCodes.includes(error.code)) queryNames(remainingNames);
     });
   };
   queuedStarts.add(start);
@@ -68,52 +66,29 @@ function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>)
   else queryNames(listQueryNames(hostname));
 }
 
-export class SharedLookup {
-  #confirmedMs = -Infinity;
-  /** Each is called with the error of the running lookup, if any. */
-  #waiters: Set<(error?: unknown) => void> | undefined;
+/** By name and options, in order of first use: the latest addresses, and the running lookup. */
+const names = new Map<string, { latest?: LookupResult; pending?: Promise<LookupResult> | undefined }>();
 
-  constructor(private readonly hostname: string) {}
-
-  /** Call it when the endpoint answers. */
-  confirmName(): void {
-    this.#confirmedMs = performance.now();
-  }
-
-  /** Resolves when a request may start. */
-  async waitForName(signal: AbortSignal): Promise<void> {
-    const dns = globalThis.process?.getBuiltinModule?.("node:dns");
-    const isAddress = /^\[|^[\d.]+$/.test(this.hostname);
-    if (!dns || isAddress || performance.now() - this.#confirmedMs < CONFIRMATION_MS || !isResolvingLocally())
-      return;
-    signal.throwIfAborted();
-    const waiters = this.#waiters ?? new Set();
-    return new Promise((resolve, reject) => {
-      const abort = () => finish(signal.reason);
-      const finish = (error?: unknown) => {
-        waiters.delete(finish);
-        signal.removeEventListener("abort", abort);
-        if (error) reject(error);
-        else resolve();
-      };
-      waiters.add(finish);
-      signal.addEventListener("abort", abort);
-      if (this.#waiters) return;
-      this.#waiters = waiters;
-      scheduleLookup(dns, this.hostname, () => this.#lookUp(dns, waiters));
+/** Resolves `hostname` for a new connection. */
+export function lookUpName(dns: Dns, hostname: string, options: LookupOptions): Promise<LookupResult> {
+  const key = JSON.stringify([hostname, options]);
+  const entry = names.get(key) ?? {};
+  names.set(key, entry);
+  if (names.size > MAX_NAME_COUNT) names.delete(names.keys().next().value as string);
+  entry.pending ??= new Promise((resolve) => {
+    scheduleLookup(dns, hostname, async () => {
+      const result = await new Promise<LookupResult>((finish) => {
+        dns.lookup(hostname, options, (...values) => finish(values));
+      });
+      const [error] = result;
+      if (!error) entry.latest = result;
+      else if (error.code === dns.NOTFOUND) delete entry.latest;
+      entry.pending = undefined;
+      resolve(entry.latest ?? result);
     });
-  }
-
-  async #lookUp(dns: Dns, waiters: Set<(error?: unknown) => void>): Promise<void> {
-    const startMs = performance.now();
-    let error: unknown;
-    // All requests may have been aborted while the lookup was queued.
-    if (waiters.size > 0) {
-      error = await new Promise((resolve) => dns.lookup(this.hostname, { hints: dns.ADDRCONFIG }, resolve));
-      if (!error) this.confirmName();
-    }
-    this.#waiters = undefined;
-    const isSlow = performance.now() - startMs > MAX_FAILURE_MS;
-    for (const finish of waiters) finish(isSlow ? error : undefined);
-  }
+  });
+  const { latest, pending } = entry;
+  if (!latest) return pending;
+  const timeout = new Promise<LookupResult>((resolve) => setTimeout(resolve, MAX_REFRESH_MS, latest).unref());
+  return Promise.race([pending, timeout]);
 }

@@ -323,6 +323,14 @@ test("a proxy that compresses does not hold back a stream", TEST_OPTIONS, async 
   await stream.return(undefined as never);
 });
 
+/** Also ends those that were queued behind them, which are appended meanwhile. */
+async function endLookups(callbacks: ((error: Error) => void)[]): Promise<void> {
+  for (const callback of callbacks) {
+    callback(new Error("timeout"));
+    await new Promise(setImmediate);
+  }
+}
+
 /** As in Node.js, two lookups run at a time. A silent one keeps its thread until the test ends. Returns their callbacks. */
 function mockNameServers(context: TestContext): unknown[] {
   const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
@@ -333,9 +341,7 @@ function mockNameServers(context: TestContext): unknown[] {
   context.mock.method(dns.Resolver.prototype, "resolve4", (hostname: string, callback: () => void) => {
     if (hostname.startsWith("healthy")) setImmediate(callback);
   });
-  context.after(() => {
-    for (const callback of silentCallbacks) callback(new Error("timeout"));
-  });
+  context.after(() => endLookups(silentCallbacks));
   return silentCallbacks;
 }
 
@@ -366,7 +372,7 @@ test(
   async (context) => {
     mockNameServers(context);
     context.mock.method(fs, "readFileSync", (path: string) =>
-      path === "/etc/resolv.conf" ? "search first.test second.test\noptions ndots:2\n" : "",
+      path === "/etc/resolv.conf" ? "search first.test broken.test second.test\noptions ndots:2\n" : "",
     );
     // The server is silent for all names outside its own zones.
     context.mock.method(
@@ -374,6 +380,7 @@ test(
       "resolve4",
       (name: string, callback: (error?: object) => void) => {
         if (name.endsWith(".first.test")) setImmediate(callback, { code: dns.NOTFOUND });
+        else if (name.endsWith(".broken.test")) setImmediate(callback, { code: dns.SERVFAIL });
         else if (/^validator.*\.second\.test$/.test(name)) setImmediate(callback);
       },
     );
@@ -397,6 +404,46 @@ test("a lookup that fits in the timeout once does not fail the request", TEST_OP
   const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "slow.test");
   const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, { requestTimeoutMs: 5900 }));
   assert.equal(await endpoint.fetchJson("/"), "answer");
+});
+
+test("a name server that falls silent during use takes one thread", TEST_OPTIONS, async (context) => {
+  const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
+  let isSilent = false;
+  context.mock.method(dns, "lookup", (_: string, ...parameters: unknown[]) => {
+    if (isSilent) silentCallbacks.push(parameters.at(-1) as () => void);
+    else Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]);
+  });
+  context.after(() => endLookups(silentCallbacks));
+  const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "failing.test");
+  const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, {}));
+  await endpoint.fetchJson("/");
+  isSilent = true;
+  const answers = await Promise.all([1, 2, 3, 4].map(() => endpoint.fetchJson("/")));
+  assert.deepEqual([answers, silentCallbacks.length], [Array(4).fill("answer"), 1]);
+});
+
+test("a lookup that outlasts one request serves the next", TEST_OPTIONS, async (context) => {
+  const { lookup } = dns;
+  context.mock.method(dns, "lookup", (_: string, ...parameters: unknown[]) => {
+    setTimeout(() => Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]), 3000);
+  });
+  const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "slower.test");
+  const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, { requestTimeoutMs: 2500 }));
+  await assert.rejects(endpoint.fetchJson("/"), /no response/);
+  assert.equal(await endpoint.fetchJson("/"), "answer");
+});
+
+test("requests keep the options of the global dispatcher", TEST_OPTIONS, async (context) => {
+  const url = await startServer(context, (request, response) =>
+    serveJson(request.socket.remoteAddress)(request, response),
+  );
+  await (await fetch(url)).text();
+  const key = Symbol.for("undici.globalDispatcher.1");
+  const agent = Reflect.get(globalThis, key);
+  context.after(() => Reflect.set(globalThis, key, agent));
+  Reflect.set(globalThis, key, new agent.constructor({ localAddress: "127.0.0.2" }));
+  const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, {}));
+  assert.equal(await endpoint.fetchJson("/"), "127.0.0.2");
 });
 
 /** Sends `chunkCount` times 256 KiB of spaces before each block. All its responses together send one chunk in 200 ms. */
