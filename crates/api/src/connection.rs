@@ -274,6 +274,7 @@ pub(crate) async fn handle_request(
     let api = connection.api.clone();
     let (kind, version) = (RequestKind::from_request(&request), request.version());
     let is_liveness_check = request.uri().path() == "/health/live";
+    let (parts, mut body) = request.into_parts();
     let admission = async {
         match connection.admit_request().await {
             Ok(reservation) => io::Result::Ok((reservation, None)),
@@ -284,7 +285,7 @@ pub(crate) async fn handle_request(
     // during the admission, or it would wait in the library, outside `max_request_bytes`.
     let upload = async {
         let _transfer = connection.begin_transfer(TransferKind::RequestBody);
-        Ok(api.uploads.buffer_request(request).await)
+        Ok(api.uploads.buffer_request(parts, &mut body).await)
     };
     let result = tokio::try_join!(biased; admission, upload);
     let is_body_unread =
@@ -292,6 +293,9 @@ pub(crate) async fn handle_request(
     if result.as_ref().map_or(true, |(_, request)| request.as_ref().is_err_and(is_body_unread)) {
         guard.is_reset = true;
     }
+    // The library would charge each small frame that arrives between the drop of a body and the end of its response
+    // to the connection for good.
+    let unread_body = Some(body).filter(|_| guard.is_reset && version == Version::HTTP_2);
     let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;
     // A supervisor would restart a validator that refuses this.
@@ -310,8 +314,10 @@ pub(crate) async fn handle_request(
     if must_close {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
-    let track_frame =
-        move |frame: hyper::body::Frame<Bytes>| frame.map_data(|chunk| exchange.track_chunk(chunk));
+    let track_frame = move |frame: hyper::body::Frame<Bytes>| {
+        let _unread_body = &unread_body;
+        frame.map_data(|chunk| exchange.track_chunk(chunk))
+    };
     let response = response.map(|body| Body::new(body.map_frame(track_frame)));
     Ok(if version == Version::HTTP_2 {
         response.map(|body| Body::new(SequentialBody::new(body)))

@@ -10,8 +10,10 @@
 //! | Trailers, which no route reads, and which may follow the stream's reset | The end of the body |
 //! | An empty DATA frame within a body | Nothing |
 //! | The reset of a stream that was never opened | Nothing |
+//! | DATA after the library's reset of its stream | The same as the last frame. It would charge any other small one to the connection for good |
 
 use std::{
+    collections::BTreeSet,
     io,
     pin::Pin,
     task::{Context, Poll, ready},
@@ -27,7 +29,7 @@ pub(crate) const FRAME_HEADER_BYTES: usize = 9;
 pub(crate) const DATA_FRAME: u8 = 0;
 pub(crate) const HEADERS_FRAME: u8 = 1;
 pub(crate) const PRIORITY_FRAME: u8 = 2;
-const RST_STREAM_FRAME: u8 = 3;
+pub(crate) const RST_STREAM_FRAME: u8 = 3;
 const CONTINUATION_FRAME: u8 = 9;
 const END_STREAM_FLAG: u8 = 1;
 const END_HEADERS_FLAG: u8 = 4;
@@ -40,6 +42,8 @@ pub(crate) const MAX_HEADER_LIST_BYTES: usize = 16 << 10;
 const MAX_HEADER_BLOCK_BYTES: usize = 256 << 10;
 /// The library closes a connection with about 2,000 unread DATA frames, and requests take theirs only between reads.
 const MAX_READ_BYTES: usize = 16 << 10;
+/// The library charges a DATA frame with less than 256 bytes besides its padding to a budget of the connection.
+const MAX_CHARGED_FRAME_BYTES: usize = 512;
 /// An empty `age`, as an index into HPACK's static table.
 const PADDING_FIELD: u8 = 0x80 | 21;
 
@@ -48,7 +52,7 @@ pub(crate) struct FrameHeader {
     pub length: usize,
     pub kind: u8,
     flags: u8,
-    stream_id: u32,
+    pub stream_id: u32,
 }
 
 impl FrameHeader {
@@ -80,6 +84,8 @@ pub(crate) struct FrameFilter {
     remaining_payload_bytes: usize,
     incomplete_block: Option<HeaderBlock>,
     last_stream_id: u32,
+    /// The streams whose body has not ended, and that neither side has reset.
+    open_bodies: BTreeSet<u32>,
     decoder: Decoder,
 }
 
@@ -87,6 +93,11 @@ impl FrameFilter {
     pub fn get_buffered_bytes(&self) -> usize {
         let block_bytes = self.incomplete_block.as_ref().map_or(0, |block| block.fragments.capacity());
         self.input.capacity() + self.output.capacity() + block_bytes
+    }
+
+    /// Call it for each reset that the library writes.
+    pub fn record_reset(&mut self, stream_id: u32) {
+        self.open_bodies.remove(&stream_id);
     }
 
     /// Reads from `socket`. Passes HTTP/1 on unchanged, and fails if a header block cannot be decoded.
@@ -118,6 +129,7 @@ impl FrameFilter {
     fn fill_buffer(&mut self, buffer: &mut ReadBuf) -> io::Result<()> {
         let received = std::mem::take(&mut self.input);
         let (mut input, mut free_bytes) = (&received[..], buffer.remaining().min(MAX_READ_BYTES));
+        let known_stream_id = self.last_stream_id;
         while free_bytes > 0 {
             if !self.output.is_empty() {
                 let length = self.output.len().min(free_bytes);
@@ -128,6 +140,9 @@ impl FrameFilter {
                 buffer.put_slice(&input[..length]);
                 self.remaining_payload_bytes -= length;
                 (input, free_bytes) = (&input[length..], free_bytes - length);
+            } else if self.continues_body_after(input, known_stream_id) {
+                // The library first decides whether it resets the stream, which takes one poll.
+                break;
             } else {
                 let Some(length) = self.filter_frame(input)? else { break };
                 input = &input[length..];
@@ -137,10 +152,19 @@ impl FrameFilter {
         Ok(())
     }
 
+    /// Whether `input` starts with a small DATA frame, other than the last, of a stream opened after `known_stream_id`.
+    fn continues_body_after(&self, input: &[u8], known_stream_id: u32) -> bool {
+        input.first_chunk().map(|&header| FrameHeader::from_bytes(header)).is_some_and(|frame| {
+            (frame.kind, frame.flags & END_STREAM_FLAG) == (DATA_FRAME, 0)
+                && frame.length < MAX_CHARGED_FRAME_BYTES
+                && (known_stream_id + 1..=self.last_stream_id).contains(&frame.stream_id)
+        })
+    }
+
     /// Returns how many bytes of `input` it has consumed, or `None` if it needs more.
     fn filter_frame(&mut self, input: &[u8]) -> io::Result<Option<usize>> {
         let Some((&header, rest)) = input.split_first_chunk() else { return Ok(None) };
-        let frame = FrameHeader::from_bytes(header);
+        let mut frame = FrameHeader::from_bytes(header);
         let is_fragment =
             matches!(frame.kind, HEADERS_FRAME | CONTINUATION_FRAME) || self.incomplete_block.is_some();
         let is_dropped = match (frame.kind, frame.length) {
@@ -149,7 +173,15 @@ impl FrameFilter {
             _ => false,
         };
         if !is_fragment && !is_dropped {
-            (self.output, self.remaining_payload_bytes) = (header.to_vec(), frame.length);
+            if frame.kind == DATA_FRAME && !self.open_bodies.contains(&frame.stream_id) {
+                frame.flags |= END_STREAM_FLAG;
+            }
+            if frame.kind == RST_STREAM_FRAME
+                || (frame.kind == DATA_FRAME && frame.flags & END_STREAM_FLAG != 0)
+            {
+                self.open_bodies.remove(&frame.stream_id);
+            }
+            (self.output, self.remaining_payload_bytes) = (frame.encode_with_payload(&[]), frame.length);
             return Ok(Some(FRAME_HEADER_BYTES));
         }
         if self.incomplete_block.as_ref().map_or(0, |block| block.frame_bytes) + frame.length
@@ -192,6 +224,11 @@ impl FrameFilter {
             true => (HEADERS_FRAME, flags | END_HEADERS_FLAG, &fields[..]),
             false => (DATA_FRAME, flags, &[][..]),
         };
+        if flags & END_STREAM_FLAG != 0 {
+            self.open_bodies.remove(&frame.stream_id);
+        } else if kind == HEADERS_FRAME {
+            self.open_bodies.insert(frame.stream_id);
+        }
         self.last_stream_id = self.last_stream_id.max(frame.stream_id);
         self.output =
             FrameHeader { length: payload.len(), kind, flags, ..frame }.encode_with_payload(payload);
@@ -214,10 +251,10 @@ impl FrameFilter {
     }
 }
 
-/// Accepts no field that the library's HPACK decoder rejects.
+/// Accepts no field that the library's HPACK decoder rejects, nor CONNECT, whose body it drops before the response.
 fn is_valid_field(Field { name, value }: &Field) -> bool {
     match &name[..] {
-        b":method" => Method::from_bytes(value).is_ok(),
+        b":method" => Method::from_bytes(value).is_ok_and(|method| method != Method::CONNECT),
         b":authority" | b":scheme" | b":path" => str::from_utf8(value).is_ok(),
         _ => {
             HeaderName::from_lowercase(name).is_ok() && HeaderValue::from_maybe_shared(value.clone()).is_ok()

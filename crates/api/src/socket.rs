@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     frame_filter::{
         DATA_FRAME, FRAME_HEADER_BYTES, FrameFilter, FrameHeader, HEADERS_FRAME, HTTP2_PREFACE,
-        PRIORITY_FRAME,
+        PRIORITY_FRAME, RST_STREAM_FRAME,
     },
     memory::{Account, Charge},
 };
@@ -46,8 +46,8 @@ struct FrameCounter {
 }
 
 impl FrameCounter {
-    /// Returns the number of small DATA and of PRIORITY frames whose header ends in `bytes`.
-    fn count_frames(&mut self, mut bytes: &[u8]) -> usize {
+    /// Returns the number of small DATA and of PRIORITY frames whose header ends in `bytes`, and reports the resets.
+    fn count_frames(&mut self, mut bytes: &[u8], mut record_reset: impl FnMut(u32)) -> usize {
         let mut small_frame_count = 0;
         loop {
             let skipped_bytes = self.remaining_payload_bytes.min(bytes.len());
@@ -57,10 +57,11 @@ impl FrameCounter {
             self.header[self.header_length] = byte;
             self.header_length = (self.header_length + 1) % FRAME_HEADER_BYTES;
             if self.header_length == 0 {
-                let FrameHeader { length, kind, .. } = FrameHeader::from_bytes(self.header);
+                let FrameHeader { length, kind, stream_id, .. } = FrameHeader::from_bytes(self.header);
                 (self.remaining_payload_bytes, self.frame_count) = (length, self.frame_count + 1);
                 match kind {
                     HEADERS_FRAME => self.stream_count += 1,
+                    RST_STREAM_FRAME => record_reset(stream_id),
                     DATA_FRAME | PRIORITY_FRAME if length < LARGE_FRAME_BYTES => small_frame_count += 1,
                     _ => {}
                 }
@@ -170,7 +171,8 @@ impl MeteredSocket {
     fn count_written_frames(&mut self, slices: &[io::IoSlice], mut byte_count: usize) {
         for slice in slices {
             let length = slice.len().min(byte_count);
-            self.written_frames.count_frames(&slice[..length]);
+            self.written_frames
+                .count_frames(&slice[..length], |stream_id| self.filter.record_reset(stream_id));
             byte_count -= length;
         }
     }
@@ -196,7 +198,7 @@ impl AsyncRead for MeteredSocket {
         *filter_buffers = Some(account.charge_bytes(filter.get_buffered_bytes()));
         ready!(result)?;
         self.release_streams();
-        self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..]);
+        self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..], drop);
         let table_bytes = self.frames.stream_count * STREAM_BYTES + self.queued_frame_count * FRAME_BYTES;
         self.tables.raise_to(table_bytes);
         self.ended.0.lock().must_yield = true;
@@ -252,7 +254,7 @@ mod tests {
         for read_size in 1..=bytes.len() {
             let mut frames = FrameCounter::default();
             let data_frame_count: usize =
-                bytes.chunks(read_size).map(|chunk| frames.count_frames(chunk)).sum();
+                bytes.chunks(read_size).map(|chunk| frames.count_frames(chunk, drop)).sum();
             assert_eq!((data_frame_count, frames.stream_count), (2, 2));
         }
     }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
-    http::{Request, header},
+    http::{Request, header, request::Parts},
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -57,8 +57,7 @@ impl Uploads {
     }
 
     /// The body of the result counts against the budget until it is dropped.
-    pub async fn buffer_request(&self, request: Request<Incoming>) -> Result<Request<Body>> {
-        let (parts, body) = request.into_parts();
+    pub async fn buffer_request(&self, parts: Parts, body: &mut Incoming) -> Result<Request<Body>> {
         // A client that sent `Expect: 100-continue` has not started to send the body.
         let max_length =
             if parts.headers.contains_key(header::EXPECT) { MAX_BODY_BYTES } else { MAX_DISCARDED_BYTES };
@@ -72,7 +71,7 @@ impl Uploads {
         Ok(Request::from_parts(parts, bytes.into()))
     }
 
-    async fn read_body(&self, mut body: Incoming) -> Result<Bytes> {
+    async fn read_body(&self, body: &mut Incoming) -> Result<Bytes> {
         let (mut length, mut upload) = (0, Ok(self.store_buffer((Vec::new(), self.budget.reserve(0)?))));
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {

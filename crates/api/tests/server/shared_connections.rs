@@ -238,3 +238,36 @@ async fn any_number_of_cancelled_uploads_leaves_the_connection_open() {
     let (validator, bytes) = (Validator::start(), &[encode_connection(20_000, &frames), request].concat());
     exchange_bytes(&mut send_raw(&validator, "").await, bytes, 1, HEADERS).await;
 }
+
+/// Each request has a small frame of an unfinished body, and follows the reset of the previous one.
+async fn exchange_refused_uploads(headers: Frame) {
+    let validator = Validator::start();
+    let mut socket = send_raw(&validator, "").await;
+    socket.set_nodelay(true).unwrap();
+    let stream_window = encode_frame(&(SETTINGS, 0, vec![0, 4, 0, 1, 0, 0]), 0);
+    socket.write_all(&[encode_connection(0, &[]), stream_window].concat()).await.unwrap();
+    for stream_id in (1..).step_by(2).take(2500) {
+        let frames = [&headers, &(DATA, 0, vec![b'{'])].map(|frame| encode_frame(frame, stream_id));
+        let credit = encode_frame(&(WINDOW_UPDATE, 0, 1024u32.to_be_bytes().into()), 0);
+        exchange_bytes(&mut socket, &[frames.concat(), credit].concat(), 1, RST_STREAM).await;
+    }
+}
+
+#[tokio::test]
+async fn any_number_of_uploads_to_invalid_urls_leaves_the_connection_open() {
+    exchange_refused_uploads(build_headers("POST", "/v1/transactions?name=<a>", 0, 0)).await;
+}
+
+#[tokio::test]
+async fn any_number_of_oversized_uploads_leaves_the_connection_open() {
+    let mut headers = build_headers("POST", "/v1/transactions", 0, 0);
+    // A literal with the name at index 28 of HPACK's static table, `content-length`.
+    headers.2.extend(b"\x0f\x0d\x09100000000");
+    exchange_refused_uploads(headers).await;
+}
+
+#[tokio::test]
+async fn any_number_of_tunnel_requests_leaves_the_connection_open() {
+    // The literals `:method` and `:authority`.
+    exchange_refused_uploads((HEADERS, END_HEADERS, b"\x02\x07CONNECT\x01\x03a:1".into())).await;
+}
