@@ -13,4 +13,4 @@ On an overloaded machine it was 15 and 19 s, and 17 s without the step.
 
 **Cost.** A queue that stays full looks like a longer route, so only its loss lowers the rate.
 
-**Open.** Heavy loss for a second at the start of a catch-up still slows it: total loss halted finality for 13.5 s, against 16 and 18 s before. `brief_loss_at_the_start_does_not_slow_stored_blocks` is an expected failure.
+Heavy loss at the start of a catch-up had [similar effects](bug-brief-loss-slows-catch-up.md).

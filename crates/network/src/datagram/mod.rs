@@ -132,11 +132,15 @@ impl Path {
         self.selector.prefers_datagrams && !self.flight.is_silent(now)
     }
 
-    /// Stored blocks have their own congestion control, so the loss that suspends other messages does not move them to
-    /// TCP, where they would wait behind every live block.
+    /// Stored blocks cannot return from TCP, where they are slow and wait behind every live block. So they stay during a
+    /// brief outage, and during the loss that suspends other messages, since they have their own congestion control.
     fn carries_priority(&self, priority: Priority, now: Instant) -> bool {
-        self.is_usable(now)
-            || (priority == Priority::Stored && self.selector.is_suspended && !self.flight.is_silent(now))
+        match priority {
+            Priority::Control | Priority::Bulk => self.is_usable(now),
+            // No race shows that a suspended path has failed.
+            Priority::Stored if self.selector.is_suspended => !self.flight.is_silent(now),
+            Priority::Stored => self.selector.has_won_recently(),
+        }
     }
 
     /// The path's own rate for `priority`, if it has one, and when its next train may leave.

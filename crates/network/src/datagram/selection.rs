@@ -26,6 +26,8 @@ pub struct Selector {
     pub prefers_datagrams: bool,
     /// Whether loss has suspended UDP, and no race has ended since.
     pub is_suspended: bool,
+    /// Whether UDP has won a race.
+    has_won: bool,
     /// The id and the start of the latest race.
     race_id: u64,
     started_at: Instant,
@@ -60,6 +62,7 @@ impl Selector {
         Self {
             prefers_datagrams: false,
             is_suspended: false,
+            has_won: false,
             race_id: 0,
             started_at: now,
             phase: Phase::Idle { next_race_at: now },
@@ -85,6 +88,11 @@ impl Selector {
     pub fn has_fallen_back(&self) -> bool {
         let is_suspended = self.suspension.is_some_and(|(end, _)| self.started_at < end);
         self.lost_race_count >= CONFIRMING_LOSS_COUNT || is_suspended
+    }
+
+    /// Returns whether UDP has won one of the last `CONFIRMING_LOSS_COUNT` races.
+    pub fn has_won_recently(&self) -> bool {
+        self.has_won && self.lost_race_count < CONFIRMING_LOSS_COUNT
     }
 
     /// Starts a race if one is due, and returns its id.
@@ -117,6 +125,7 @@ impl Selector {
         if race_id == self.race_id && self.is_racing() {
             (self.prefers_datagrams, self.is_suspect, self.lost_race_count) = (true, false, 0);
             (self.phase, self.base_round_trip, self.is_suspended) = (Phase::Settled, Duration::MAX, false);
+            self.has_won = true;
         }
     }
 

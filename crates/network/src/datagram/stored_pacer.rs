@@ -15,7 +15,8 @@ use super::{
 /// Rates are in bytes of UDP payload a second.
 const INITIAL_RATE: f64 = 128e3;
 const MIN_RATE: f64 = 32e3;
-/// The factors for one sample without congestion. The second applies below twice the rate of the latest congestion.
+/// The factors for one sample without congestion. The second applies up to the rate that was delivered in the latest
+/// congestion. A higher rate contradicts that limit, so its factor rises in proportion, up to the first.
 const INITIAL_INCREASE_FACTOR: f64 = 2.5;
 const INCREASE_FACTOR: f64 = 1.2;
 const DECREASE_FACTOR: f64 = 0.7;
@@ -47,6 +48,12 @@ struct Sample {
     round_trip_sum: Duration,
 }
 
+impl Sample {
+    fn get_lost_fraction(&self) -> f64 {
+        self.lost_count as f64 / self.packet_count as f64
+    }
+}
+
 /// The part of the packets that a path loses at any rate.
 #[derive(Default)]
 struct RandomLoss {
@@ -57,8 +64,8 @@ struct RandomLoss {
 
 impl RandomLoss {
     /// Takes the next `sample`, and returns whether it lost more than the random part.
-    fn record_sample(&mut self, &Sample { packet_count, lost_count, .. }: &Sample) -> bool {
-        let lost_fraction = lost_count as f64 / packet_count as f64;
+    fn record_sample(&mut self, sample: &Sample) -> bool {
+        let (&Sample { packet_count, lost_count, .. }, lost_fraction) = (sample, sample.get_lost_fraction());
         self.fraction += match self.remaining_fraction {
             Some(remaining) => {
                 DECREASED_SAMPLE_WEIGHT * ((lost_fraction - remaining).max(0.0) - self.fraction)
@@ -77,7 +84,7 @@ impl RandomLoss {
 pub struct StoredPacer {
     rate: f64,
     random_loss: RandomLoss,
-    /// The time and the rate of the latest sample with congestion.
+    /// The time of the latest sample with congestion, and the part of its rate that congestion did not drop.
     congestion: Option<(Instant, f64)>,
     /// Since when the rate is below `ORDINARY_STREAM_RATE`.
     slow_since: Instant,
@@ -164,14 +171,16 @@ impl StoredPacer {
             self.slow_since = now;
         }
         if self.random_loss.record_sample(&self.sample) || is_delayed {
-            self.congestion = Some((now, self.rate));
+            let dropped_fraction = (self.sample.get_lost_fraction() - self.random_loss.fraction).max(0.0);
+            self.congestion = Some((now, ((1.0 - dropped_fraction) * self.rate).max(MIN_RATE)));
             self.rate = (DECREASE_FACTOR * self.rate).max(MIN_RATE);
         } else {
             // A rate that was not used has not been tested.
             let used_rate = self.sent_bytes as f64 / (now - self.changed_at).as_secs_f64();
             self.congestion.take_if(|_| is_route_longer);
-            let is_near_limit = self.congestion.is_some_and(|(_, rate)| self.rate < 2.0 * rate);
-            let factor = if is_near_limit { INCREASE_FACTOR } else { INITIAL_INCREASE_FACTOR };
+            let factor = self.congestion.map_or(INITIAL_INCREASE_FACTOR, |(_, delivered_rate)| {
+                (INCREASE_FACTOR * self.rate / delivered_rate).clamp(INCREASE_FACTOR, INITIAL_INCREASE_FACTOR)
+            });
             self.rate = (factor * self.rate).min(2.0 * factor * used_rate).clamp(self.rate, MAX_RATE);
         }
         (self.changed_at, self.sent_bytes, self.sample) = (now, 0, Sample::default());

@@ -335,6 +335,21 @@ fn concurrent_stored_blocks_of_the_largest_size_all_arrive() {
     }
 }
 
+/// The incomplete blocks of five paused senders hold the receiver's memory.
+#[test]
+fn a_refused_stored_block_goes_over_tcp() {
+    run_seeds(Path::default(), |network| {
+        let block = vec![1; 8 << 20];
+        assert!((1..=5).all(|peer| network.try_send(peer, 0, &block, Priority::Stored)));
+        network.run_until(network.get_time() + Duration::from_secs(1));
+        let deadline = network.get_time() + Duration::from_secs(15);
+        network.nodes[1..=5].iter_mut().for_each(|node| node.paused_until = 2 * deadline);
+        assert!(network.try_send(6, 0, &block, Priority::Stored));
+        network.run_until(deadline);
+        assert!(matches!(&network.arrivals[..], [(_, 6, 0, Arrival::Stream(_))]));
+    });
+}
+
 #[test]
 fn two_full_stored_blocks_and_a_live_one_share_a_path() {
     run_seeds(Path::default(), |network| {
@@ -385,13 +400,34 @@ fn a_step_of_the_delay_does_not_starve_stored_blocks() {
     check_disturbed_transfer(|network| change_paths(network, |path| path.delay += Duration::from_millis(65)));
 }
 
-/// A known issue: `journal/bug-delay-step-starves-catch-up.md`.
 #[test]
-#[should_panic(expected = "blocks after 10 s")]
 fn brief_loss_at_the_start_does_not_slow_stored_blocks() {
     check_disturbed_transfer(|network| {
         network.links.topology.paths[0][1].loss_probability = 0.5;
         network.run_until(network.get_time() + Duration::from_secs(1));
         network.links.topology.paths[0][1].loss_probability = 0.0;
+    });
+}
+
+#[test]
+fn stored_blocks_stay_on_a_path_during_a_brief_outage() {
+    run_seeds(Path::default(), |network| {
+        send_stored_blocks(network, 12, 1 << 20, 1);
+        change_paths(network, |path| path.loss_probability = 1.0);
+        network.run_until(network.get_time() + Duration::from_secs(1));
+        change_paths(network, |path| path.loss_probability = 0.0);
+        network.run_until(network.get_time() + Duration::from_secs(9));
+        assert_eq!((network.arrivals.len(), network.get_statistics(0).datagram_fallbacks), (12, 0));
+    });
+}
+
+#[test]
+fn stored_blocks_move_to_tcp_once_udp_stays_blocked() {
+    run_seeds(Path::default(), |network| {
+        send_stored_blocks(network, 12, 1 << 20, 1);
+        change_paths(network, |path| path.udp_mtu = Some(0));
+        network.run_until(network.get_time() + Duration::from_secs(10));
+        assert_eq!(network.arrivals.len(), 12);
+        assert!(!network.try_send(0, 1, &[1; 1 << 16], Priority::Stored));
     });
 }
