@@ -4,7 +4,7 @@
 //! corrupt page can fail for as long as its file exists, so such a file is replaced.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     ops::Range,
     sync::{
@@ -21,7 +21,7 @@ use crate::{
     directory::{Directory, INDEX_NAME, REBUILT_INDEX_NAME},
     error::{Error, Result, tolerate_corruption},
     file::NamedFile,
-    format::{Entry, Extent, Identity},
+    format::{Entry, Extent, FinalPayload, Identity},
     scan::scan_segment,
     sealed::find_sealed_segment,
 };
@@ -66,7 +66,17 @@ fn replace_index_file(
     open_index_file(directory)
 }
 
-/// Removes each height that it finds from `unindexed`.
+/// Whether the `Final` payload at `extent` of `file` refers to a body that is missing or has a wrong checksum.
+fn lacks_body(directory: &Directory, identity: Identity, file: &NamedFile, extent: Extent) -> Result<bool> {
+    let payload = extent.read(file)?.and_then(|bytes| borsh::from_slice::<FinalPayload>(&bytes).ok());
+    let Some(FinalPayload { block, .. }) = payload else { return Ok(false) };
+    let Some((body_file, _)) = find_sealed_segment(&directory.path, block.segment, identity)? else {
+        return Ok(true);
+    };
+    Ok(block.read(&body_file)?.is_none())
+}
+
+/// Removes each height that it finds from `unindexed`, and adds each whose body an earlier segment lacks.
 fn index_sealed_segments(
     directory: &Directory,
     identity: Identity,
@@ -75,10 +85,23 @@ fn index_sealed_segments(
 ) -> Result<()> {
     for number in directory.list_sealed_segments()? {
         let Some((file, header)) = find_sealed_segment(&directory.path, number, identity)? else { continue };
+        let mut referenced_views = BTreeSet::new();
         for (entry, extent) in scan_segment(&file, &header)?.entries {
-            if let Entry::Final { height, .. } = entry {
-                write_extent(index_file, height, extent)?;
-                unindexed.remove(height.0..height.0 + 1);
+            match entry {
+                Entry::BlockReference { view } => drop(referenced_views.insert(view)),
+                // A backup may have replaced the segment that held the body.
+                Entry::Final { height, view }
+                    if referenced_views.contains(&view)
+                        && tolerate_corruption(lacks_body(directory, identity, &file, extent))?
+                            == Some(true) =>
+                {
+                    unindexed.insert(height.0..height.0 + 1);
+                }
+                Entry::Final { height, .. } => {
+                    write_extent(index_file, height, extent)?;
+                    unindexed.remove(height.0..height.0 + 1);
+                }
+                _ => {}
             }
         }
     }

@@ -257,3 +257,19 @@ fn repairs_in_a_sealed_segment_that_is_lost_with_the_active_one_are_known_at_the
     log.remove_file("scrub.progress");
     assert_eq!(run_steps(&log, 0), [1, 3].map(Height));
 }
+
+/// The second pass has the final block in the newest sealed segment, which the recovery of a lost log replays.
+#[test]
+fn body_in_a_segment_that_a_backup_has_replaced_is_known_at_the_start() {
+    for change_count in [2, 1] {
+        let [backup, log] = [2, 3].map(|height| TestLog::create_with_heights(usize::MAX, height));
+        let (mut writer, ..) = log.open();
+        writer.start_segment().unwrap();
+        writer.append(&build_finals(vec![Height(4), Height(5)])).unwrap();
+        (0..change_count).for_each(|_| writer.start_segment().unwrap());
+        drop(writer);
+        log.write_file(&get_sealed_name(1), &backup.read_file(ACTIVE));
+        log.write_file(ACTIVE, &backup.read_file(ACTIVE));
+        assert_eq!(run_steps(&log, 0), [3, 4].map(Height));
+    }
+}
