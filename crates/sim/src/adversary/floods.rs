@@ -128,12 +128,11 @@ impl Adversary {
                 if sender == inventor { 0 } else { self.rng.random_range(1..8 * ATTACK_INTERVAL_US) };
             if flood.kind == Flood::InventedShares {
                 let share = scheme.sign_share(&block_id.to_statement());
-                self.send_to_victims(
-                    sender,
-                    flood,
-                    delay_us,
-                    Message::Share { block_id, share, attempt: 0, is_direct: true },
-                );
+                // A direct share is dropped until its block is overdue, and a regular one outside its owner's shard.
+                for is_direct in [false, true] {
+                    let message = Message::Share { block_id, share: share.clone(), attempt: 0, is_direct };
+                    self.send_to_victims(sender, flood, delay_us, message);
+                }
                 continue;
             }
             for statement in [Statement::Prepare { view, block_hash }, block_id.to_statement()] {
