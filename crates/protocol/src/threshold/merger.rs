@@ -44,7 +44,9 @@ pub struct Merger {
     coordinators: BTreeSet<ValidatorIndex>,
     /// Those of them that the routes selected before any timeout.
     regular_coordinators: BTreeSet<ValidatorIndex>,
-    requester: Option<Requester>,
+    /// Whether one of those has requested a sum before any timeout, and the first other one that has requested a sum.
+    has_regular_request: bool,
+    substitute: Option<ValidatorIndex>,
     /// The latest request of each coordinator, in order of arrival.
     requests: VecDeque<(ValidatorIndex, MergeRequest)>,
 
@@ -62,7 +64,8 @@ impl Merger {
             is_changed: false,
             coordinators,
             regular_coordinators,
-            requester: None,
+            has_regular_request: false,
+            substitute: None,
             requests,
             reports,
         }
@@ -154,15 +157,21 @@ impl Merger {
             self.requests.retain(|(other, _)| *other != coordinator);
             self.requests.push_back((coordinator, request));
             if !self.regular_coordinators.contains(&coordinator) {
-                self.requester.get_or_insert(Requester::Substitute(coordinator));
+                self.substitute.get_or_insert(coordinator);
             } else if self.reports.iter().all(|(_, transmission)| transmission.get_attempt() == 0) {
-                self.requester = Some(Requester::Regular);
+                self.has_regular_request = true;
             }
         }
     }
 
+    /// Returns `None` if both kinds have requested a sum. A false report makes a regular coordinator request one for a
+    /// merge that it cannot complete, so that does not show the substitute to be unneeded.
     pub fn get_requester(&self) -> Option<Requester> {
-        self.requester
+        match (self.has_regular_request, self.substitute) {
+            (true, None) => Some(Requester::Regular),
+            (false, Some(substitute)) => Some(Requester::Substitute(substitute)),
+            _ => None,
+        }
     }
 
     pub fn take_task(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Task> {

@@ -1,7 +1,7 @@
 //! What f validators can cause together: checks, answers and delay.
 
 use tiercert_protocol::{BlockParts, Message};
-use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Tactics, Violation};
+use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Tactics, Traffic, Violation};
 use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View};
 
 use crate::support::*;
@@ -152,6 +152,36 @@ fn floods_do_not_delay_merges() -> TestResult {
     ] {
         let added_us = start_cluster(config.clone())?.measure_flood_delay_us(flood)?;
         assert!(added_us <= 25 * MILLISECOND, "{flood:?} adds {added_us} us to a merge");
+    }
+    Ok(())
+}
+
+/// Validator 1 coordinates the first region, and drops its messages about merges. Validator 2 coordinates the second
+/// one, or with `global_merge` replaces validator 1 at some mergers. It lacks reports of t shares, so only false ones
+/// make it request sums.
+#[test]
+fn false_reports_do_not_displace_a_substitute_coordinator() -> TestResult {
+    for global_merge in [false, true] {
+        let (delays_ms, correct) = (vec![vec![2, 33], vec![28, 2]], [0, 2, 3]);
+        let mut config = Config { regions: vec![0, 0, 1, 1], delays_ms, ..build_config(4, &[1]) };
+        config.parameters.global_merge = global_merge;
+        let mut simulation = start_cluster(config)?;
+        drop_traffic(&mut simulation, &[1], &correct, &[Traffic::Merging]);
+        if global_merge {
+            simulation.drop_traffic(&[0, 1], &[2], &[Traffic::FullCertificates], 2 * SECOND);
+        } else {
+            drop_traffic(&mut simulation, &[0, 1], &[2, 3], &[Traffic::Shares]);
+            drop_traffic(&mut simulation, &[0], &[2], &[Traffic::Merging]);
+        }
+        simulation.run_for(20 * SECOND)?;
+        let before = measure_rounds(&mut simulation, &correct, 10 * SECOND)?;
+        simulation.start_flood(Flood::FalseReports, u64::MAX);
+        simulation.run_for(2 * SECOND)?;
+        let during = measure_rounds(&mut simulation, &correct, 10 * SECOND)?;
+        assert!(
+            during.max_latency_ms <= before.max_latency_ms + 25,
+            "global_merge {global_merge}: {before:?}, then {during:?}"
+        );
     }
     Ok(())
 }
