@@ -25,8 +25,26 @@ age of the unconfirmed block for a slow network. A view that was prepared prompt
 crosses it. Every validator receives the same at the same times, so the block becomes final, although the links that are up at any instant need not connect t
 validators. So P5 counts the links of the whole outage together.
 
-**Not covered.** The rule binds correct validators. A Byzantine one that receives t commit votes can assemble the certificate, and a Byzantine proposer can
-confirm without a proof. Excluding that takes the third round.
+**Open: Byzantine validators.** The rule binds correct validators. A Byzantine one that receives t commit votes can assemble the certificate, and a Byzantine
+proposer can confirm without a proof. `byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links` shows the first, and is expected to fail.
+
+| Byzantine validators | Can a protocol exclude it? |
+|---|---|
+| Two or more that share their keys | No. Take n = 7. In the first run, 5 and 6 have crashed and 0 to 4 are correct and connected, so blocks must become final. In the second, 3 and 4 are Byzantine, 4 is cut off too, and 3 runs both of them. Validators 0 to 2 receive the same at the same times, so the same blocks become final, although only four validators reach each other |
+| One | Not at the present latency. In the first run, all is well but one validator R has crashed, with n = 5. In the second, the links to the proposer fail as it proposes, and R is Byzantine and only receives. The other three receive the same in both runs until an answer of the proposer to their prepare votes could arrive, three hops after the proposal. They send their commit votes after two, and R adds its own |
+
+So one Byzantine validator can be excluded, and that was not built. Every commit vote would wait for a third round of votes, which sign the prepare proof so that a
+validator that only sends cannot cast them. That is one more wide-area hop, and one more signature and certificate check at every validator, for every block.
+
+| Cheaper, and rejected on paper | Why |
+|---|---|
+| Commit votes wait for the proposer's confirmation | The same hop, and a Byzantine proposer confirms without a proof |
+| Aggregators hold the prepare proof back until the confirmation | Likewise, and a Byzantine aggregator does not |
+| A voter's own nonce in the block as its round trip | The nonce precedes the proposal, and so may precede the outage |
+
+**The survey counted too few answers,** as a review by a model suspected. It took only the signers of `Fact::Voter`, which a validator with few links or slow syncs
+omits although it votes. Beside a proposer that withheld its confirmation, a block then waited for its child: 10.1 s at an interval of 10 s. Any t answers now count, which gives 4.7 s,
+and costs a check of the states in a result with fewer than t voters. The test is `survey_confirms_a_block_with_answers_that_do_not_count_in_the_margin`.
 
 **Tests.** `block_that_is_proposed_over_one_way_links_does_not_become_final` and the two tests after it, in `crates/sim/tests/simulator/readiness.rs`.
 Half of the random partitions of the seeds have one-way links.

@@ -42,6 +42,8 @@ pub enum Account {
     Unneeded,
     /// Gathering, signing and verifying for surveys.
     Surveys,
+    /// Likewise for the surveys that each term reserves, which only a few peers can cause.
+    PeriodicSurveys,
     /// The checks of invalid shares, whose cost grows with `share_width`. A refused peer's shares are dropped.
     InvalidShares,
     /// Transactions that were held, final or dropped before a block took them. A refused peer's are dropped unread.
@@ -54,7 +56,7 @@ impl Account {
         match self {
             Self::Invalid => 32,
             Self::Requests => 16,
-            Self::Surveys | Self::InvalidShares => 2,
+            Self::Surveys | Self::PeriodicSurveys | Self::InvalidShares => 2,
             Self::Transfers | Self::Unneeded | Self::Transactions => 1,
         }
     }
@@ -98,7 +100,7 @@ impl Ledger {
 #[derive(Default)]
 pub struct Budget {
     /// By account.
-    ledgers: [Ledger; 7],
+    ledgers: [Ledger; 8],
     /// The highest heights of each peer's shares and of its merge requests.
     highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }

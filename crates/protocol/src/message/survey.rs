@@ -66,7 +66,7 @@ pub struct AnswerGroup {
 }
 
 /// The validators for which the recipient of a call answers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
     Validator,
     Shard,
@@ -90,6 +90,8 @@ pub struct SurveyOptions {
     pub rotation: u32,
     /// The requester's timeout for one round trip within a shard.
     pub timeout_us: u64,
+    /// The term whose reserved work a call claims. The origin sets it, and a gatherer clears a claim that it rejects.
+    pub term: Option<u32>,
 }
 
 /// The hashes that lead from `nonce` to the root of a survey or a block.

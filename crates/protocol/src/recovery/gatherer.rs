@@ -9,6 +9,7 @@ use tiercert_types::ValidatorIndex;
 use super::{
     environment::Environment,
     gathering::{Caller, Gathering},
+    periodic::find_own_term,
     tree::{Level, get_flat_origin, get_period_us, select_origin},
 };
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
 const MIN_INTERVAL_US: u64 = 500_000;
 /// The duration of a slow survey, in timeouts for a round trip.
 const PAUSE_TIMEOUT_COUNT: u64 = 4;
-/// The most gatherings for callers, for each region. The oldest one then gives way.
+/// The most gatherings for callers, for each region. The oldest one then gives way, if possible one without a term.
 const MAX_GATHERINGS_PER_REGION: usize = 16;
 
 pub struct Gatherer {
@@ -128,6 +129,7 @@ impl Gatherer {
                     && now_us >= self.next_flat_at_us
                 {
                     self.next_flat_at_us = now_us + period_us / 2;
+                    let options = SurveyOptions { term: None, ..options };
                     self.begin_gathering(Level::Flat, None, options, environment, outbox);
                 }
             }
@@ -144,7 +146,9 @@ impl Gatherer {
     ) {
         if self.gatherings.len()
             >= MAX_GATHERINGS_PER_REGION * environment.context.config.topology.region_count
-            && let Some(oldest) = self.gatherings.iter().position(|gathering| gathering.caller.is_some())
+            && let Some(oldest) = (0..self.gatherings.len())
+                .filter(|&index| self.gatherings[index].caller.is_some())
+                .min_by_key(|&index| self.gatherings[index].options.term.is_some())
         {
             self.gatherings.remove(oldest);
         }
@@ -160,6 +164,7 @@ impl Gatherer {
         let is_busy = self.is_gathering(Level::Cluster);
         if let Some(options) = self.requested.take_if(|_| !is_busy && outbox.timers.poll(due_at_us)) {
             self.next_tree_at_us = environment.context.get_deadline_us(MIN_INTERVAL_US);
+            let options = SurveyOptions { term: find_own_term(environment.context), ..options };
             self.begin_gathering(Level::Cluster, None, options, environment, outbox);
         }
     }

@@ -49,7 +49,7 @@ pub struct Gathering {
     pub level: Level,
     /// `None` at the origin.
     pub caller: Option<Caller>,
-    options: SurveyOptions,
+    pub options: SurveyOptions,
     contributors: Vec<Contributor>,
     stage: Stage,
     stage_started_at_us: u64,

@@ -10,6 +10,7 @@ mod gatherer;
 mod gathering;
 mod groups;
 mod halt_warning;
+mod periodic;
 mod pings;
 mod prepare_votes;
 mod requester;
@@ -30,8 +31,8 @@ pub use self::{
     witnesses::{list_witnesses, send_evidence},
 };
 use self::{
-    clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning, pings::Pings,
-    prepare_votes::PrepareVotes, requester::Requester, tree::Level,
+    clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning,
+    periodic::PeriodicCalls, pings::Pings, prepare_votes::PrepareVotes, requester::Requester, tree::Level,
 };
 use crate::{
     budget::{Account, Budget, get_message_cost_us},
@@ -52,7 +53,10 @@ const ANSWER_US: u64 = 400;
 pub struct Surveys {
     signer: Signer,
     verifier: Verifier,
+    /// Issue the nonces for calls without a term, and with one.
     key: NonceKey,
+    periodic_key: NonceKey,
+    periodic_calls: PeriodicCalls,
     gatherer: Gatherer,
     requester: Requester,
     pings: Pings,
@@ -61,6 +65,8 @@ pub struct Surveys {
     /// The sender of the latest result and the price of its checks, which is charged before the next step. A correct
     /// gatherer passes on any groups unverified, so it pays only for those that were checked.
     unpaid_checks: Option<(ValidatorIndex, u64)>,
+    /// The account that pays for them.
+    check_account: Account,
 }
 
 impl Surveys {
@@ -73,9 +79,12 @@ impl Surveys {
             gatherer: Gatherer::new(rng.random()),
             requester: Requester::new(config, rng.random()),
             pings: Pings::new(config, NonceKey(rng.random())),
+            periodic_key: NonceKey(rng.random()),
+            periodic_calls: PeriodicCalls::default(),
             halt_warning: HaltWarning::default(),
             prepare_votes: PrepareVotes::default(),
             unpaid_checks: None,
+            check_account: Account::Surveys,
         }
     }
 
@@ -91,7 +100,7 @@ impl Surveys {
 
     /// The issue time of the latest own nonce that t validators have answered.
     pub fn get_quorum_time_us(&self) -> Option<u64> {
-        self.requester.voters.quorum_at_us
+        self.requester.quorum_at_us
     }
 
     /// See [`Requester::recent_view`].
@@ -138,35 +147,60 @@ impl Surveys {
     }
 
     /// Charges `sender` for the work that `step` causes here and in the subsets. Returns whether it is within budget.
+    /// Removes from `step` what exceeds the reservation of a [periodic] survey.
     pub fn admit_step(
         &mut self,
         sender: ValidatorIndex,
-        step: &SurveyStep,
+        step: &mut SurveyStep,
         budget: &mut Budget,
         context: &Context,
     ) -> bool {
+        let now_us = context.now.monotonic_us;
+        let check_account = std::mem::replace(&mut self.check_account, Account::Surveys);
         if let Some((peer, cost_us)) =
             self.unpaid_checks.take().filter(|(peer, _)| *peer != context.config.index)
         {
-            budget.charge_work(Account::Surveys, peer, cost_us, context.now.monotonic_us);
+            budget.charge_work(check_account, peer, cost_us, now_us);
         }
-        let is_own = |path: &NoncePath| self.key.get_issue_time_us(&path.nonce).is_some();
-        let cost_us = match step {
+        if let SurveyStep::Call { scope, options, .. } = step {
+            options.term.take_if(|term| !self.periodic_calls.reserve_call(sender, *scope, *term, context));
+        }
+        let (account, cost_us) = match step {
             _ if sender == context.config.index => return true,
-            // One caller passes on the surveys of all regions.
-            SurveyStep::Call { scope: Scope::Shard | Scope::Region, .. } => {
-                CALL_US / context.config.topology.region_count as u64
+            SurveyStep::Call { scope, options, .. } => (
+                if options.term.is_some() { Account::PeriodicSurveys } else { Account::Surveys },
+                match scope {
+                    Scope::Validator => 2 * get_message_cost_us(0),
+                    // One caller passes on the surveys of all regions.
+                    Scope::Shard | Scope::Region => CALL_US / context.config.topology.region_count as u64,
+                },
+            ),
+            SurveyStep::Challenge { path, .. } if let Some((account, _)) = self.find_nonce(path) => {
+                (account, ANSWER_US)
             }
-            SurveyStep::Challenge { path, .. } if is_own(path) => ANSWER_US,
-            SurveyStep::Call { scope: Scope::Validator, .. } => 2 * get_message_cost_us(0),
-            SurveyStep::Result { path, .. } if is_own(path) => get_message_cost_us(0),
+            SurveyStep::Result { path, groups } if let Some((account, _)) = self.find_nonce(path) => {
+                // The reservation covers one check, since a faulty caller can make a result take 18.
+                if account == Account::PeriodicSurveys && budget.is_refused(Account::Surveys, sender, now_us)
+                {
+                    groups.retain(|group| group.fact == Fact::Voter);
+                    self.check_account = account;
+                }
+                (account, get_message_cost_us(0))
+            }
             _ => return true,
         };
-        let is_admitted = !budget.is_refused(Account::Surveys, sender, context.now.monotonic_us);
+        let is_admitted = !budget.is_refused(account, sender, now_us);
         if is_admitted {
-            budget.charge_work(Account::Surveys, sender, cost_us, context.now.monotonic_us);
+            budget.charge_work(account, sender, cost_us, now_us);
         }
         is_admitted
+    }
+
+    /// Returns the account of the survey and the issue time, if this process issued the nonce of `path`.
+    fn find_nonce(&self, path: &NoncePath) -> Option<(Account, u64)> {
+        [(Account::Surveys, self.key), (Account::PeriodicSurveys, self.periodic_key)]
+            .into_iter()
+            .find_map(|(account, key)| Some((account, key.get_issue_time_us(&path.nonce)?)))
     }
 
     /// `condition` is that of this validator, and `is_voter` whether it signs [`Fact::Voter`] if it is not behind.
@@ -178,16 +212,23 @@ impl Surveys {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let Self { signer, verifier, key, gatherer, requester, pings, prepare_votes, .. } = self;
+        let issued_at_us = match &step {
+            SurveyStep::Challenge { path, .. } | SurveyStep::Result { path, .. } => {
+                self.find_nonce(path).map(|(_, issued_at_us)| issued_at_us)
+            }
+            _ => None,
+        };
+        let Self { signer, verifier, gatherer, requester, pings, prepare_votes, .. } = self;
         let (config, now) = (&context.config, context.now);
         let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
         match step {
             SurveyStep::Request { kind, options } => {
                 gatherer.handle_request(kind, options, environment, outbox)
             }
-            SurveyStep::Call { id, scope: Scope::Validator, .. } => {
+            SurveyStep::Call { id, scope: Scope::Validator, options } => {
                 gatherer.record_call(environment);
                 requester.record_call(context);
+                let key = if options.term.is_some() { self.periodic_key } else { self.key };
                 let nonce = key.issue_nonce(now.monotonic_us);
                 environment.send_step([sender], SurveyStep::Nonce { id, nonce }, outbox);
             }
@@ -203,7 +244,7 @@ impl Surveys {
             SurveyStep::Challenge { id, path, min_view } => {
                 if let Some(gathering) = gatherer.find_by_path(sender, &path) {
                     gathering.handle_challenge(&path, min_view, environment, outbox);
-                } else if key.get_issue_time_us(&path.nonce).is_some() {
+                } else if issued_at_us.is_some() {
                     let mut facts = vec![
                         Fact::State { highest_view: environment.get_highest_view().max(min_view), condition },
                         Fact::Clock { wall_us: now.wall_us.next_multiple_of(CLOCK_RESOLUTION_US) },
@@ -236,7 +277,7 @@ impl Surveys {
             SurveyStep::Result { path, groups } => {
                 if let Some(gathering) = gatherer.find_by_path(sender, &path) {
                     gathering.handle_result(&path, &groups, environment, outbox);
-                } else if let Some(issued_at_us) = key.get_issue_time_us(&path.nonce) {
+                } else if let Some(issued_at_us) = issued_at_us {
                     let first_count = verifier.get_check_count();
                     requester.handle_result((path.compute_root(), issued_at_us), groups, environment);
                     self.unpaid_checks =

@@ -1,5 +1,7 @@
 //! Decides whether this validator needs a survey, and verifies as much of each result as it needs.
 
+use std::cell::LazyCell;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, Recovery, RecoveryEvent};
@@ -40,6 +42,8 @@ pub struct Requester {
     restart_started_at_us: u64,
     pub voters: Voters,
     pub lists_quorum: bool,
+    /// The issue time of the latest nonce that t validators have answered.
+    pub quorum_at_us: Option<u64>,
     /// No block of this view or a later one was prepared before this monotonic time.
     pub recent_view: Option<(View, u64)>,
     urgency: Urgency,
@@ -60,6 +64,7 @@ impl Requester {
             restart_started_at_us: 0,
             voters: Voters::new(config.validator_count),
             lists_quorum: false,
+            quorum_at_us: None,
             recent_view: None,
             urgency: Urgency::Required,
             requests: Requests::default(),
@@ -117,6 +122,9 @@ impl Requester {
             && are_valid(voters)
         {
             self.voters.insert_result(&group.aggregate.signers, issued_at_us, environment.context);
+            if group.aggregate.signers.count() >= config.threshold {
+                self.quorum_at_us = self.quorum_at_us.max(Some(issued_at_us));
+            }
         }
 
         // A minority of clocks that are behind does not make this one wrong.
@@ -137,7 +145,12 @@ impl Requester {
             |group: &AnswerGroup| matches!(group.fact, Fact::State { condition: Condition::Recovering, .. });
         let can_serve_restart = issued_at_us >= self.restart_started_at_us
             && (self.lists_quorum || !states.iter().all(is_recovering));
-        if let Some(restart) = self.restart.as_mut().filter(|_| can_serve_restart && are_valid(states)) {
+        let are_states_valid = LazyCell::new(|| are_valid(states));
+        // A validator can vote without signing `Fact::Voter`. Any answer shows a round trip.
+        if self.lists_quorum && self.quorum_at_us < Some(issued_at_us) && *are_states_valid {
+            self.quorum_at_us = Some(issued_at_us);
+        }
+        if let Some(restart) = self.restart.as_mut().filter(|_| can_serve_restart && *are_states_valid) {
             let to_state_group = |group: &AnswerGroup| match group.fact {
                 Fact::State { highest_view, condition } => Some(StateGroup {
                     highest_view,

@@ -99,7 +99,8 @@ impl Requests {
             }
             (term as u32, 1, urgency == Urgency::Overdue && term.is_multiple_of(FLAT_TERM_PERIOD))
         };
-        let options = SurveyOptions { rotation, timeout_us: timeout_us * u64::from(timeout_factor) };
+        let options =
+            SurveyOptions { rotation, timeout_us: timeout_us * u64::from(timeout_factor), term: None };
         let shard = Subset::Shard(context.config.shard);
         let forwarders =
             shard.select_candidates(FORWARDER_COUNT * rotation as usize, FORWARDER_COUNT, context);

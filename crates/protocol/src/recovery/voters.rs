@@ -18,18 +18,11 @@ pub struct Voters {
     signers: Bitmap,
     /// The issue time of the latest nonce that was answered.
     surveyed_at_us: Option<u64>,
-    /// Likewise for the answers of t validators.
-    pub quorum_at_us: Option<u64>,
 }
 
 impl Voters {
     pub fn new(validator_count: usize) -> Self {
-        Self {
-            results: VecDeque::new(),
-            signers: Bitmap::new(validator_count),
-            surveyed_at_us: None,
-            quorum_at_us: None,
-        }
+        Self { results: VecDeque::new(), signers: Bitmap::new(validator_count), surveyed_at_us: None }
     }
 
     pub fn get_signers(&self) -> &Bitmap {
@@ -58,9 +51,6 @@ impl Voters {
         }
         self.signers.union_with(signers);
         self.surveyed_at_us = self.surveyed_at_us.max(Some(issued_at_us));
-        if signers.count() >= context.config.threshold {
-            self.quorum_at_us = self.quorum_at_us.max(Some(issued_at_us));
-        }
     }
 
     pub fn poll(&mut self, context: &Context, timers: &mut Timers) {

@@ -210,9 +210,9 @@ impl Validator {
                 send_evidence((sender, nonce), overlay.iter_verified_votes(), chain, outbox)
             }
             Message::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
-            Message::Survey { step, certificates } => {
+            Message::Survey { mut step, certificates } => {
                 certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-                if !self.surveys.admit_step(sender, &step, &mut self.budget, &self.context) {
+                if !self.surveys.admit_step(sender, &mut step, &mut self.budget, &self.context) {
                     return;
                 }
                 let condition = (self.get_condition(), self.is_voter());

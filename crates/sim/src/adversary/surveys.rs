@@ -31,8 +31,11 @@ fn draw_facts(min_view: View, rng: &mut impl Rng) -> [Fact; 2] {
 
 /// A message that makes its recipient begin or join a survey.
 pub fn draw_survey_message(rng: &mut impl Rng) -> Message {
-    let options =
-        SurveyOptions { rotation: rng.random(), timeout_us: rng.random::<u64>() >> rng.random_range(0..64) };
+    let options = SurveyOptions {
+        rotation: rng.random(),
+        timeout_us: rng.random::<u64>() >> rng.random_range(0..64),
+        term: None,
+    };
     let index = rng.random_range(0..3);
     let step = match rng.random() {
         true => SurveyStep::Request {

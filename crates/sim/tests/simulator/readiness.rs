@@ -1,7 +1,10 @@
 //! A `ready` validator's answers are current. The checker judges its heights, its index and its clock.
 
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use tiercert_protocol::{BlockId, Message};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
-use tiercert_types::{Height, Level, State};
+use tiercert_types::{Bitmap, Certificate, Height, Level, State, Statement};
 
 use crate::support::*;
 
@@ -190,5 +193,57 @@ fn proposers_that_withhold_their_confirmations_delay_finality_by_at_most_one_sur
         let rounds = measure_rounds(&mut simulation, &correct, 40 * interval_us)?;
         assert!(rounds.max_latency_ms <= max_latency_ms, "interval {block_interval_ms}: {rounds:?}");
     }
+    Ok(())
+}
+
+/// A known issue: `journal/bug-k4-final-without-quorum.md`. Three of five validators reach each other. The next proposer
+/// can only send, and the Byzantine validator can only receive. It adds its vote to the commit votes that reach it.
+#[test]
+#[should_panic(expected = "a block of the outage has a certificate")]
+fn byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links() {
+    let start_before_proposal = |byzantine: &[ProcessId]| {
+        let (regions, delays_ms) = ((0..5).collect(), vec![vec![10; 5]; 5]);
+        let mut simulation =
+            start_cluster(Config { regions, delays_ms, ..build_config(5, byzantine) }).unwrap();
+        simulation.run_for(300 * MILLISECOND).unwrap();
+        simulation
+    };
+    let sender = get_diagnostics(&start_before_proposal(&[]), 0).roles.proposers[0] as usize;
+    let receiver = (sender + 1) % 5;
+    let mut simulation = start_before_proposal(&[receiver]);
+    let (all, height) = (list_others(&simulation, &[]), simulation.get_height(receiver, Level::Preliminary));
+    drop_traffic(&mut simulation, &all, &[sender], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[receiver], &all, &Traffic::ALL);
+    let votes = Rc::new(RefCell::new(BTreeMap::new()));
+    let sink = votes.clone();
+    simulation.observer = Some(Box::new(move |_, _, recipients, message| {
+        if let Message::Votes(Certificate { statement: statement @ Statement::Commit { .. }, aggregate }) =
+            message
+            && recipients.contains(&to_index(receiver))
+        {
+            let own_vote = || Bitmap::from_indices(5, [to_index(receiver)]);
+            sink.borrow_mut().entry(*statement).or_insert_with(own_vote).union_with(&aggregate.signers);
+        }
+    }));
+    simulation.run_for(10 * SECOND).unwrap();
+    for (statement, signers) in votes.take() {
+        let is_new = BlockId::from_statement(&statement).is_some_and(|id| id.height > height);
+        assert!(!is_new || signers.count() < 4, "a block of the outage has a certificate: {signers:?}");
+    }
+}
+
+/// Exactly t validators answer surveys. One of them gets no reply to its probes, so it votes but does not count in the
+/// quorum margin. The Byzantine validator sends nothing but its proposals.
+#[test]
+fn survey_confirms_a_block_with_answers_that_do_not_count_in_the_margin() -> TestResult {
+    let interval_us = 10 * SECOND;
+    let mut simulation = Simulation::new(Config { block_interval_ms: 10_000, ..build_config(4, &[3]) });
+    wait_until_ready(&mut simulation, &ALL[..3], 3 * interval_us)?;
+    let withheld = Traffic::ALL.into_iter().filter(|&traffic| traffic != Traffic::Proposals);
+    drop_traffic(&mut simulation, &[3], &ALL, &Vec::from_iter(withheld));
+    drop_traffic(&mut simulation, &[1], &[0], &[Traffic::Other]);
+    simulation.run_for(3 * interval_us)?;
+    let rounds = measure_rounds(&mut simulation, &ALL[..3], 12 * interval_us)?;
+    assert!(rounds.max_latency_ms <= 8000, "a block waited for its child: {rounds:?}");
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use tiercert_protocol::{
     AnswerGroup, BlockId, Fact, Message, NoncePath, RequestKind, Scope, SurveyOptions, SurveyStep,
 };
-use tiercert_sim::{MILLISECOND, ProcessId, SECOND};
+use tiercert_sim::{Config, MILLISECOND, SECOND};
 use tiercert_types::{Aggregate, Bitmap, Hash, View};
 
 use crate::support::*;
@@ -89,9 +89,12 @@ fn clock_response_with_an_unknown_nonce_causes_no_survey() -> TestResult {
 }
 
 /// For 30 s, each of `byzantine` runs surveys through every correct validator, and ends each with a forged result of the
-/// largest size.
-fn assert_nobody_down_in_survey_flood(validator_count: usize, byzantine: &[ProcessId]) -> TestResult {
-    let mut simulation = start_cluster(build_config(validator_count, byzantine))?;
+/// largest size. With `claims_term`, each call claims the work that is reserved for the present term.
+fn assert_nobody_down_in_survey_flood(config: Config, scope: Scope, claims_term: bool) -> TestResult {
+    let byzantine = &Vec::from_iter(config.byzantine.iter().map(|index| index.as_usize()));
+    let validator_count = config.regions.len();
+    let period_us = (3300 + 5 * validator_count as u64) * MILLISECOND;
+    let mut simulation = start_cluster(config)?;
     let correct = list_others(&simulation, byzantine);
     let steps = record_messages(&mut simulation, |sender, message| match message {
         Message::Survey {
@@ -103,11 +106,14 @@ fn assert_nobody_down_in_survey_flood(validator_count: usize, byzantine: &[Proce
     let aggregate = Aggregate { signers: Bitmap::full(validator_count), signature: Default::default() };
     let facts = (0..16).map(|wall_us| Fact::Clock { wall_us }).chain([Fact::Voter]);
     let groups = Vec::from_iter(facts.map(|fact| AnswerGroup { fact, aggregate: aggregate.clone() }));
-    let (mut calls, options) = (Vec::new(), SurveyOptions::default());
+    let mut calls = Vec::new();
     for _ in 0..600 {
+        let wall_us = simulation.get_genesis().get_slot_time_ms(0) * MILLISECOND + simulation.get_time_us();
+        let term = claims_term.then_some((wall_us / period_us) as u32);
+        let options = SurveyOptions { term, ..SurveyOptions::default() };
         for &process in &correct {
             for caller in byzantine.iter().copied().map(to_index) {
-                let step = SurveyStep::Call { id: calls.len() as u64, scope: Scope::Shard, options };
+                let step = SurveyStep::Call { id: calls.len() as u64, scope, options };
                 simulation.inject_message(caller, process, wrap_step(step));
                 calls.push((caller, NoncePath::default()));
             }
@@ -139,13 +145,30 @@ fn assert_nobody_down_in_survey_flood(validator_count: usize, byzantine: &[Proce
 
 #[test]
 fn forged_surveys_of_one_validator_list_no_correct_one_as_down() -> TestResult {
-    assert_nobody_down_in_survey_flood(4, &[3])?;
-    assert_nobody_down_in_survey_flood(31, &[1])
+    assert_nobody_down_in_survey_flood(build_config(4, &[3]), Scope::Shard, false)?;
+    assert_nobody_down_in_survey_flood(build_config(31, &[1]), Scope::Shard, false)
 }
 
-/// A known issue: `journal/bug-gatherer-pays-for-forged-surveys.md`.
 #[test]
-#[should_panic(expected = "correct validators are down")]
-fn forged_surveys_of_f_validators_list_no_correct_one_as_down() {
-    assert_nobody_down_in_survey_flood(31, &Vec::from_iter((1..31).step_by(3))).unwrap();
+fn forged_surveys_of_f_validators_list_no_correct_one_as_down() -> TestResult {
+    let config = build_config(31, &Vec::from_iter((1..31).step_by(3)));
+    assert_nobody_down_in_survey_flood(config, Scope::Shard, false)
+}
+
+/// Each region has two shards, and a third of each region is Byzantine.
+fn build_sharded_config() -> Config {
+    let mut config = build_config(31, &Vec::from_iter((1..31).step_by(3)));
+    config.parameters.shard_size = 6;
+    config
+}
+
+#[test]
+fn forged_surveys_of_whole_regions_list_no_correct_validator_as_down() -> TestResult {
+    assert_nobody_down_in_survey_flood(build_sharded_config(), Scope::Region, false)
+}
+
+#[test]
+fn forged_surveys_that_claim_the_term_list_no_correct_validator_as_down() -> TestResult {
+    assert_nobody_down_in_survey_flood(build_sharded_config(), Scope::Shard, true)?;
+    assert_nobody_down_in_survey_flood(build_sharded_config(), Scope::Region, true)
 }
