@@ -155,7 +155,7 @@ fn register_health(registry: &mut Registry, api: &ApiState, status: &Status) {
         build_validator_flags(&status.down_validators),
     );
     let margin = ConstGauge::new(status.quorum_margin.unwrap_or_default());
-    registry.register("quorum_margin", "The number of validators that are up, minus the threshold", margin);
+    registry.register("quorum_margin", "The number of further failures that finality survives", margin);
     let wait_ms = api.ledger.genesis.genesis_time_ms.saturating_sub(api.ledger.clock.get_time_ms());
     for (name, help, milliseconds) in [
         (

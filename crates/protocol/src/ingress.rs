@@ -128,7 +128,10 @@ impl Ingress<'_> {
             Message::Activity(votes) => {
                 is_set(&votes.aggregate.signers) && BlockId::from_statement(&votes.statement).is_some()
             }
-            Message::ProbeReply { delays_us, .. } => delays_us.len() == topology.region_count,
+            Message::ProbeReply { delays_us, unreached_peers, .. } => {
+                delays_us.len() == topology.region_count
+                    && unreached_peers.iter().all(|peer| peer.as_usize() < *validator_count)
+            }
             Message::Share { share, .. } => share.0.len() == *share_width,
             Message::CheckedShares { shares, .. } => shares
                 .iter()
@@ -250,7 +253,9 @@ impl Ingress<'_> {
             Message::Activity(votes) => Message::Activity(votes),
 
             Message::Probe { sent_at_us } => Message::Probe { sent_at_us },
-            Message::ProbeReply { sent_at_us, delays_us } => Message::ProbeReply { sent_at_us, delays_us },
+            Message::ProbeReply { sent_at_us, delays_us, unreached_peers } => {
+                Message::ProbeReply { sent_at_us, delays_us, unreached_peers }
+            }
             Message::Share { block_id, share, attempt, is_direct } => {
                 Message::Share { block_id, share, attempt, is_direct }
             }

@@ -288,10 +288,11 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     Probe {
         sent_at_us: u64,
     },
-    /// Also has the responder's delay to each region.
+    /// Also has the responder's delay to each region, and in a small set the peers that do not answer its probes.
     ProbeReply {
         sent_at_us: u64,
         delays_us: Vec<u32>,
+        unreached_peers: Vec<ValidatorIndex>,
     },
     /// To a checker, or with `is_direct` to a fallback merger that checks it too.
     Share {
@@ -544,8 +545,11 @@ mod tests {
             Vec::new(),
         ));
         let stripe = Message::from_stripe(proposal, 0, bytes.into());
-        let reply: Message =
-            Message::ProbeReply { sent_at_us: 0, delays_us: vec![0; MAX_OVERHEAD_BYTES / 4] };
+        let reply: Message = Message::ProbeReply {
+            sent_at_us: 0,
+            delays_us: vec![0; MAX_OVERHEAD_BYTES / 4],
+            unreached_peers: Vec::new(),
+        };
         assert!(Message::decode(&stripe.encode()).is_ok() && Message::decode(&reply.encode()).is_err());
     }
 }

@@ -9,7 +9,7 @@ use tiercert_types::{Bitmap, Health, Height, NotReadyReason, ValidatorIndex, dev
 use crate::{
     chain::Chain,
     freshness::Freshness,
-    overlay::context::Context,
+    overlay::{context::Context, links::Links},
     recovery::{ClusterClock, Surveys},
     time::Timers,
 };
@@ -107,7 +107,7 @@ impl Readiness {
     pub fn update(
         &mut self,
         (is_voting, is_voter): (bool, bool),
-        (surveys, freshness): (&Surveys, &Freshness),
+        (surveys, freshness, links): (&Surveys, &Freshness, &Links),
         chain: &Chain,
         context: &Context,
         timers: &mut Timers,
@@ -122,7 +122,7 @@ impl Readiness {
             (is_voting, clock.get_error_us(context.now) / 1000);
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
-        self.update_up_validators(reason, (surveys.get_voters(), is_voter), chain, context);
+        self.update_up_validators(reason, (surveys.get_voters(), is_voter), links, chain, context);
         if reason.is_none() && self.health.quorum_margin == 0 && context.config.get_fault_bound() > 0 {
             self.report_zero_margin(context.now.monotonic_us);
         }
@@ -174,6 +174,7 @@ impl Readiness {
         &mut self,
         reason: Option<NotReadyReason>,
         (voters, is_voter): (&Bitmap, bool),
+        links: &Links,
         chain: &Chain,
         context: &Context,
     ) {
@@ -184,12 +185,13 @@ impl Readiness {
             up_validators.remove(config.index)
         };
         let mut margin = up_validators.count() as i64 - config.threshold as i64;
+        margin = margin.min(links.compute_max_margin(&up_validators, context));
         // The latest block of a ready validator shows a quorum, even if the surveys have omitted some of it.
-        if margin < 0
-            && reason.is_none()
-            && let Some(proof) = tree.get_prepare_proof(tree.get_latest_block().header.get_view())
-        {
-            up_validators.union_with(&proof.aggregate.signers);
+        if margin < 0 && reason.is_none() {
+            let proof = tree.get_prepare_proof(tree.get_latest_block().header.get_view()).cloned();
+            if let Some(votes) = proof.or_else(|| chain.iter_preliminary().next_back()) {
+                up_validators.union_with(&votes.aggregate.signers);
+            }
             margin = 0;
         }
         if (&up_validators, margin) != (&self.up_validators, self.health.quorum_margin) {

@@ -569,7 +569,7 @@ impl Validator {
         }
         self.readiness.update(
             (self.is_voting(), self.is_voter()),
-            (&self.surveys, &self.freshness),
+            (&self.surveys, &self.freshness, &self.overlay.links),
             &self.chain,
             &self.context,
             &mut self.outbox.timers,

@@ -74,7 +74,8 @@ pub struct Health {
     pub is_voting: bool,
     pub vote_log: VoteLogState,
     pub down_validators: Vec<ValidatorIndex>,
-    /// The number of validators that can cast a prepare vote, minus t. It is negative without a quorum.
+    /// The number of validators that can cast a prepare vote, minus t, or less if links between them have failed.
+    /// It is negative without a quorum.
     pub quorum_margin: i64,
     /// Positive if the local clock is ahead, and 0 within the tolerance.
     pub clock_error_ms: i64,
@@ -108,7 +109,8 @@ pub struct Status {
     /// The indices of the validators that this one considers down.
     #[serde(default)]
     pub down_validators: Vec<u32>,
-    /// The number of validators that can cast a prepare vote, minus t. It is negative without a quorum.
+    /// The number of validators that can cast a prepare vote, minus t, or less if links between them have failed.
+    /// It is negative without a quorum.
     pub quorum_margin: Option<i64>,
     /// Positive if the validator's clock is ahead, and 0 within the tolerance.
     #[serde(default)]

@@ -2,11 +2,14 @@
 //!
 //! In a small set it must reach a quorum directly. Any two quorums share more than f validators, so no f failures
 //! separate two validators that count. In a large set it must reach most of a random sample of the active validators.
+//!
+//! Votes are not relayed along arbitrary paths, so progress is certain only while one validator reaches a quorum directly.
+//! In a small set, each reply therefore names the peers that its sender does not reach, which limits the margin.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{Bitmap, ValidatorIndex};
 
 use super::{context::Context, outbox::Outbox};
 use crate::message::Message;
@@ -18,6 +21,22 @@ const ATTEMPT_COUNT: u64 = 2;
 const ROUND_HEDGE_COUNT: u64 = 6;
 /// Between the rounds of consecutive validators, so that their handshakes do not coincide.
 const STAGGER_US: u64 = 5_000;
+/// A peer that misses this many consecutive rounds is reported as unreached.
+const UNREACHED_ROUND_COUNT: u32 = 2;
+
+fn is_sampled(context: &Context) -> bool {
+    context.config.validator_count > SAMPLE_SIZE + 1
+}
+
+/// What is known of one peer in a small set.
+#[derive(Default)]
+struct Peer {
+    missed_round_count: u32,
+    /// From its latest reply.
+    unreached_peers: BTreeSet<ValidatorIndex>,
+    /// After its return, the replies of others may be older than that until this time.
+    presumed_until_us: u64,
+}
 
 struct Round {
     term: u64,
@@ -36,6 +55,7 @@ struct Round {
 pub struct Links {
     round: Option<Round>,
     is_isolated: bool,
+    peers: BTreeMap<ValidatorIndex, Peer>,
 }
 
 impl Links {
@@ -44,10 +64,43 @@ impl Links {
         self.is_isolated
     }
 
+    pub fn list_unreached_peers(&self) -> Vec<ValidatorIndex> {
+        let unreached =
+            self.peers.iter().filter(|(_, peer)| peer.missed_round_count >= UNREACHED_ROUND_COUNT);
+        unreached.map(|(&index, _)| index).collect()
+    }
+
+    /// Returns the most failures among `up_validators` after which one of them still reaches t of them, itself included.
+    /// That is at least 0, since other links may suffice for the present quorum.
+    pub fn compute_max_margin(&self, up_validators: &Bitmap, context: &Context) -> i64 {
+        let (config, unreached) = (&context.config, self.list_unreached_peers());
+        let spare_count = up_validators.count() as i64 - config.threshold as i64;
+        if is_sampled(context) {
+            return spare_count.max(0);
+        }
+        let is_lost = |index: &&ValidatorIndex| {
+            up_validators.contains(**index)
+                && self.peers.get(index).is_none_or(|peer| peer.presumed_until_us <= context.now.monotonic_us)
+        };
+        let count_lost_peers = |index| match self.peers.get(&index) {
+            Some(peer) => peer.unreached_peers.iter().filter(is_lost).count(),
+            None if index == config.index => unreached.iter().filter(is_lost).count(),
+            None => 0,
+        };
+        // The reply of an unreached peer is outdated.
+        let known = up_validators.iter_validators().filter(|index| !unreached.contains(index));
+        let mut lost_counts = Vec::from_iter(known.map(count_lost_peers));
+        lost_counts.sort_unstable();
+        // The failures may take the validators with the fewest lost peers, and peers that the next one reaches.
+        let margins =
+            (0..).zip(lost_counts).map(|(rank, lost_count)| (spare_count - lost_count as i64).min(rank));
+        margins.fold(0, i64::max)
+    }
+
     fn build_round(&self, term: u64, context: &Context) -> Round {
         let (config, roles, now_us) =
             (&context.config, context.get_current_roles(), context.now.monotonic_us);
-        let is_sampled = config.validator_count > SAMPLE_SIZE + 1;
+        let is_sampled = is_sampled(context);
         // This order interleaves the regions.
         let mut peers = config.topology.proposer_order.clone();
         peers.rotate_left(context.create_rng(0).random_range(0..config.validator_count));
@@ -65,7 +118,20 @@ impl Links {
     }
 
     /// Takes the reply of `peer` to the probe of `sent_at_us`.
-    pub fn handle_reply(&mut self, peer: ValidatorIndex, sent_at_us: u64) {
+    pub fn handle_reply(
+        &mut self,
+        peer: ValidatorIndex,
+        sent_at_us: u64,
+        unreached_peers: Vec<ValidatorIndex>,
+        context: &Context,
+    ) {
+        if !is_sampled(context) && peer != context.config.index {
+            let state = self.peers.entry(peer).or_default();
+            state.unreached_peers = unreached_peers.into_iter().collect();
+            if std::mem::take(&mut state.missed_round_count) > 0 {
+                state.presumed_until_us = context.get_deadline_us(2 * context.timeouts.survey_period_us);
+            }
+        }
         if let Some(round) = &mut self.round
             && sent_at_us >= round.started_at_us
             && round.missing.remove(&peer)
@@ -89,7 +155,11 @@ impl Links {
                 && (round.required_count == 0 || round.attempt_count > ATTEMPT_COUNT)
                 && outbox.timers.poll(round.started_at_us + ROUND_HEDGE_COUNT * timeouts.hedge_us)
         }) {
-            self.round = Some(self.build_round(term, context));
+            let ended = self.round.replace(self.build_round(term, context)).filter(|_| !is_sampled(context));
+            for peer in ended.into_iter().flat_map(|round| round.missing) {
+                let count = &mut self.peers.entry(peer).or_default().missed_round_count;
+                *count = count.saturating_add(1);
+            }
         }
         if let Some(round) = &mut self.round
             && round.required_count > 0

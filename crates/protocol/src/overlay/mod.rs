@@ -17,7 +17,7 @@ pub mod context;
 mod delays;
 pub mod failures;
 pub mod goal;
-mod links;
+pub mod links;
 pub mod outbox;
 mod own_votes;
 mod prober;
@@ -253,7 +253,6 @@ impl Overlay {
         sent_at_us: u64,
         context: &Context,
     ) -> Option<u64> {
-        self.links.handle_reply(peer, sent_at_us);
         self.connections.prober.handle_reply(peer, sent_at_us, context)
     }
 

@@ -147,9 +147,14 @@ impl Validator {
             Message::Handover => overlay.handle_handover(sender, chain),
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],
-                Message::ProbeReply { sent_at_us, delays_us: context.delays.get_own_row_us() },
+                Message::ProbeReply {
+                    sent_at_us,
+                    delays_us: context.delays.get_own_row_us(),
+                    unreached_peers: overlay.links.list_unreached_peers(),
+                },
             ),
-            Message::ProbeReply { sent_at_us, delays_us } => {
+            Message::ProbeReply { sent_at_us, delays_us, unreached_peers } => {
+                overlay.links.handle_reply(sender, sent_at_us, unreached_peers, context);
                 if let Some(round_trip_us) = overlay.handle_probe_reply(sender, sent_at_us, context) {
                     context.delays.record_round_trip(
                         self.config.topology.get_region(sender),

@@ -266,9 +266,15 @@ impl Adversary {
                     .falsify_message(sender, message, &self.keys, &mut self.rng)
                     .map_or(Interception::Deliver, Interception::Replace)
             }
-            Message::ProbeReply { sent_at_us, delays_us } if self.tactics.falsifies_delays => {
+            Message::ProbeReply { sent_at_us, delays_us, unreached_peers }
+                if self.tactics.falsifies_delays =>
+            {
                 let delays_us = self.draw_delays_us(delays_us.len());
-                Interception::Replace(Message::ProbeReply { sent_at_us: *sent_at_us, delays_us })
+                Interception::Replace(Message::ProbeReply {
+                    sent_at_us: *sent_at_us,
+                    delays_us,
+                    unreached_peers: unreached_peers.clone(),
+                })
             }
             _ if self.rng.random_bool(self.tactics.mutation_probability) => {
                 Interception::Replace(self.mutate(message))

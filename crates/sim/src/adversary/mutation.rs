@@ -110,7 +110,11 @@ pub fn generate_message(
         16 => Message::Probe { sent_at_us: 0 },
         17 if attempt.is_multiple_of(2) => Message::SpaceClaim,
         17 => Message::Probe { sent_at_us: view },
-        18 => Message::ProbeReply { sent_at_us: view, delays_us: vec![attempt; rng.random_range(0..4)] },
+        18 => Message::ProbeReply {
+            sent_at_us: view,
+            delays_us: vec![attempt; rng.random_range(0..4)],
+            unreached_peers: vec![ValidatorIndex(attempt)],
+        },
         _ if attempt.is_multiple_of(2) => Message::Nonce { nonce: block_hash, hop },
         _ => Message::RecoveryRequest { nonce: view },
     }

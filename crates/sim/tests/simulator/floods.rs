@@ -116,7 +116,11 @@ fn large_messages_of_a_peer_are_dropped_unread_after_100_mb_of_unneeded_ones() -
     }
     // The sender of a malformed message is blamed if that is read.
     for (sender, delay_count, expected) in [(1, 20_000, &[][..]), (4, 20_000, &[4]), (1, 20, &[1, 4])] {
-        let malformed = Message::ProbeReply { sent_at_us: 0, delays_us: vec![0; delay_count] };
+        let malformed = Message::ProbeReply {
+            sent_at_us: 0,
+            delays_us: vec![0; delay_count],
+            unreached_peers: Vec::new(),
+        };
         simulation.inject_message(to_index(sender), 0, malformed);
         simulation.run_for(0)?;
         assert_eq!(get_diagnostics(&simulation, 0).statistics.blamed, expected);

@@ -1,6 +1,8 @@
 //! `quorum_margin` and `down_validators` follow who can cast a prepare vote.
 
-use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Level, get_fault_bound};
 
 use crate::support::*;
@@ -202,4 +204,85 @@ fn validator_whose_clock_is_900_ms_behind_is_down() -> TestResult {
     simulation.run_for(2 * SECOND)?;
     assert_down(&mut simulation, &[3])?;
     wait_until_ready(&mut simulation, &[3], 0).map(drop)
+}
+
+/// Cuts `links`, and crashes as many of `candidates` as the highest margin allows. Returns that margin.
+fn require_progress_within_margin(
+    config: Config,
+    links: &[(ProcessId, ProcessId)],
+    candidates: &[ProcessId],
+) -> Result<i64, Violation> {
+    let mut simulation = start_cluster(config)?;
+    for &(first, second) in links {
+        drop_traffic(&mut simulation, &[first], &[second], &Traffic::ALL);
+        drop_traffic(&mut simulation, &[second], &[first], &Traffic::ALL);
+    }
+    simulation.run_for(get_detection_us(&simulation) * 5 / 3)?;
+    let get_margin = |process| simulation.get_validator(process).unwrap().get_health().quorum_margin;
+    let margin = (0..simulation.processes.len()).map(get_margin).fold(0, i64::max);
+    if margin > 0 {
+        candidates[..margin as usize].iter().for_each(|&process| simulation.crash(process));
+        simulation.run_for(5 * SECOND)?;
+        let height = simulation.get_chain().len() as u64 + 1;
+        simulation.wait_until("a new saved block", 120 * SECOND, |simulation| {
+            candidates.iter().any(|&process| simulation.get_height(process, Level::Saved).0 > height)
+        })?;
+    }
+    Ok(margin)
+}
+
+/// Each validator reaches a quorum, but without validators 5 and 6 the others form only a ring.
+#[test]
+fn margin_allows_no_failure_of_the_last_validator_that_reaches_a_quorum() -> TestResult {
+    let (links, candidates) = ([(0, 2), (0, 3), (1, 3), (1, 4), (2, 4)], [6, 5, 4, 3, 2, 1, 0]);
+    let config = Config { regions: vec![0, 1, 2, 0, 1, 2, 0], ..Config::new(7) };
+    assert_eq!(require_progress_within_margin(config.clone(), &links, &candidates)?, 1);
+    assert_eq!(require_progress_within_margin(config, &links[2..], &candidates)?, 2);
+    Ok(())
+}
+
+/// The validators with the most links fail.
+#[test]
+fn finality_survives_the_margin_with_random_cut_links() {
+    let mut positive_count = 0;
+    for seed in 0..42 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let validator_count = [4, 5, 7, 7, 10, 13, 16][seed as usize % 7];
+        let regions = (0..validator_count)
+            .map(|index| if index < 3 { index } else { rng.random_range(0..3) })
+            .collect();
+        let mut candidates = Vec::from_iter(0..validator_count);
+        candidates.shuffle(&mut rng);
+        let (probability, members) = (
+            rng.random_range(0.1..0.6),
+            &candidates[rng.random_range(0..=get_fault_bound(validator_count))..],
+        );
+        let pairs = members.iter().flat_map(|&first| members.iter().map(move |&second| (first, second)));
+        let links =
+            Vec::from_iter(pairs.filter(|(first, second)| first < second && rng.random_bool(probability)));
+        candidates.sort_by_key(|&process| {
+            links.iter().filter(|link| link.0 == process || link.1 == process).count()
+        });
+        let config = Config { seed, regions, ..Config::new(validator_count) };
+        let margin = require_progress_within_margin(config, &links, &candidates)
+            .unwrap_or_else(|violation| panic!("seed {seed}, links {links:?}: {violation}"));
+        positive_count += usize::from(margin > 0);
+    }
+    assert!(positive_count >= 14, "the margin was positive in only {positive_count} runs");
+}
+
+/// Validator 6 misses the surveys, and learns of each block's finality before its prepare proof.
+#[test]
+fn ready_validator_without_a_prepare_proof_has_no_negative_margin() -> TestResult {
+    let (mut simulation, mut ready_count) = (start_cluster(Config::new(7))?, 0);
+    drop_traffic(&mut simulation, &Vec::from_iter(0..6), &[6], &[Traffic::PrepareProofs, Traffic::Recovery]);
+    simulation.run_for(get_detection_us(&simulation))?;
+    for _ in 0..1000 {
+        simulation.run_for(10 * MILLISECOND)?;
+        let health = simulation.get_validator(6).unwrap().get_health();
+        ready_count += usize::from(health.not_ready_reason.is_none());
+        assert!(health.not_ready_reason.is_some() || health.quorum_margin >= 0, "{health:?}");
+    }
+    assert!(ready_count > 500, "validator 6 was ready in only {ready_count} samples");
+    Ok(())
 }

@@ -1,0 +1,21 @@
+# The margin allowed a stop that halted finality
+
+**Found by** an independent test of the core, by a model. Of seven validators, five had only the links of a ring among them. The margin was 2, and stopping the other two halted finality.
+
+**Cause.** The [link test](bug-margin-ignores-links.md) keeps the survivors connected, but [that is not enough](bug-line-of-validators-halts.md): progress is certain only if one of them reaches a quorum directly.
+
+**Fix.** With up to 16 validators, each reply to a probe names the peers that have missed its sender's last two rounds. The margin is at most the largest m for which m+1 counted validators each
+reach t+m counted ones, themselves included. One of those survives any m failures, with a quorum. For two periods after a peer's return, older reports about it are ignored, so it counts as soon as before.
+
+| Rejected on paper | Why |
+|---|---|
+| Counting only a validator that reaches all peers, or only a clique | One cut link would lower the margin, although finality survives |
+| Each validator judges only its own links | The operator may stop that very validator |
+| Signing the unreached peers in the survey | Different sets do not aggregate. A faulty validator can claim to vote anyway |
+
+**Tests.** `margin_allows_no_failure_of_the_last_validator_that_reaches_a_quorum` and `finality_survives_the_margin_with_random_cut_links` in `crates/sim/tests/simulator/margin.rs`. On 600 seeds
+of the latter, 6 halted before and none does now. It requires a saved block within 120 s, and not that validators stay ready.
+
+**Not covered.** With more than 16 validators nobody probes all peers. Links that fail so widely that no validator keeps a direct quorum can still go unnoticed there.
+
+**Cost.** 4 bytes in a reply, and 4 for each unreached peer. The margin can be too low where the regular routes happen to avoid the failed links.
