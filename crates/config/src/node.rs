@@ -162,6 +162,12 @@ impl NodeConfig {
         let last_index = genesis.validators.len() as u32 - 1;
         check_range("index", self.index, 0..=last_index)?;
         check_range("the port of listen_address", self.listen_address.port(), 1..=u16::MAX)?;
+        let [floor_path, data_path] =
+            [self.floor_file.as_ref(), Some(&self.data_dir)].map(|path| std::path::absolute(path?).ok());
+        if floor_path.zip(data_path).is_some_and(|(floor_path, data_path)| floor_path.starts_with(data_path))
+        {
+            return Err("floor_file must be outside data_dir".into());
+        }
         let (peer_ip, api_ip) = (self.listen_address.ip(), self.api.address.ip());
         let is_same_ip = peer_ip == api_ip || peer_ip.is_unspecified() || api_ip.is_unspecified();
         if is_same_ip && self.listen_address.port() == self.api.address.port() {

@@ -21,6 +21,13 @@ pub enum Error {
          out of the data directory, on at most f validators at a time: peers then replace its content"
     )]
     UnreadableSegment { path: PathBuf, cause: io::Error },
+    #[error("{path} is not a floor file, and would be overwritten: set `floor_file` to another path")]
+    ForeignFloorFile { path: PathBuf },
+    #[error(
+        "{cause}. If the error is permanent, set `floor_file` to another path, and run `tiercert mark-restored` unless the \
+         data directory is known to be current"
+    )]
+    UnreadableFloorFile { cause: String },
     #[error("the data directory {path} is locked by another process")]
     Locked { path: PathBuf },
     #[error("the data directory {path} was deleted, moved or replaced while it was in use")]

@@ -69,12 +69,13 @@ impl Writer {
         writer
     }
 
-    /// Has each [`Self::sync`] keep the log's floor in the file at `path`, outside the data directory. Returns whether
+    /// Has each [`Self::sync`] keep the log's position in the file at `path`, outside the data directory. Returns whether
     /// that file shows that the validator has used a later log. This one is then durably marked as a copy.
     pub fn attach_floor_file(&mut self, path: PathBuf) -> Result<bool> {
         let floor_file = self.floor_file.insert(FloorFile::read(path, self.appender.header.identity)?);
         let state = &mut self.checkpoint.state;
-        let is_outdated = !state.is_lost && floor_file.exceeds_floor(state.floor);
+        let is_outdated =
+            !state.is_lost && floor_file.exceeds_position((state.floor, self.appender.header.number));
         if is_outdated && !state.is_copy {
             state.is_copy = true;
             self.start_segment()?;
@@ -100,7 +101,7 @@ impl Writer {
             let state = &writer.checkpoint.state;
             if let Some(floor_file) = writer.floor_file.as_mut().filter(|_| !state.is_lost && !state.is_copy)
             {
-                floor_file.store_floor(state.floor);
+                floor_file.store_position((state.floor, writer.appender.header.number));
             }
             Ok(())
         })

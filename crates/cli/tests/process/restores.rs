@@ -174,3 +174,18 @@ fn remounted_disk_is_recognized_without_a_writable_floor_file() {
     assert!(cluster.read_log(0).contains("set `floor_file` to a writable path"));
     assert_eq!(state, Some(VoteLogState::Copy), "the old log passes for current");
 }
+
+#[test]
+fn wrong_or_unreadable_floor_file_stops_the_start_and_is_not_written() {
+    let mut cluster = TestCluster::start(4);
+    cluster.processes.kill(&[0]);
+    let config_path = cluster.processes.get_layout().validators[&0].config.clone();
+    let (config, key_path) =
+        (fs::read_to_string(&config_path).unwrap(), config_path.with_file_name("vote.key"));
+    let key = fs::read(&key_path).unwrap();
+    for (floor_file, exit_code) in [("vote.key/floor", 1), ("vote.key", 2), ("data/lock", 2)] {
+        fs::write(&config_path, format!("floor_file = \"{floor_file}\"\n{config}")).unwrap();
+        cluster.workspace.spawn(&format_command(&cluster, "node", 0)).assert_exit(exit_code, "floor_file");
+    }
+    assert_eq!(fs::read(key_path).unwrap(), key);
+}

@@ -182,3 +182,25 @@ fn invalid_or_foreign_floor_file_outdates_no_log() {
         assert!(!run_with_floor_file(parent.path(), "disk", &[]));
     }
 }
+
+/// A start that resumes its log votes before it records a floor.
+#[test]
+fn rollback_to_before_a_start_without_a_new_floor_is_outdated() {
+    let log = TestLog::create_with_heights(usize::MAX, 2);
+    let parent = tempfile::tempdir_in(log.directory.path().parent().unwrap()).unwrap();
+    let start_validator = || {
+        let (mut writer, ..) = log.open();
+        let is_outdated = writer.attach_floor_file(parent.path().join("floor")).unwrap();
+        writer.start_segment().and_then(|()| writer.sync()).unwrap();
+        is_outdated
+    };
+    assert!(!start_validator());
+    // A hard link keeps the file's identity, as a snapshot does.
+    fs::hard_link(log.get_path(ACTIVE), parent.path().join(ACTIVE)).unwrap();
+    assert!(!start_validator());
+    log.remove_file("0000000002.log");
+    fs::rename(parent.path().join(ACTIVE), log.get_path(ACTIVE)).unwrap();
+    assert!(!log.open().2.is_copy);
+    assert!(start_validator());
+    assert!(log.open().2.is_copy);
+}
