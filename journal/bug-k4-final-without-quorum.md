@@ -23,10 +23,14 @@ age of the unconfirmed block for a slow network. A view that was prepared prompt
 
 **What no protocol can do.** Take a healthy run up to the first finality of a block. In a second run, each link is up only while one of those messages
 crosses it. Every validator receives the same at the same times, so the block becomes final, although the links that are up at any instant need not connect t
-validators. So P5 counts the links of the whole outage together.
+validators. So a round trip through t validators counts even if its links work at different times. An independent test of the core, by a model, saw 7 blocks in 20 s from four
+validators in two pairs that changed each second. `rotating_partition_finalizes_no_block` is expected to fail.
 
 **Open: Byzantine validators.** The rule binds correct validators. A Byzantine one that receives t commit votes can assemble the certificate, and a Byzantine
 proposer can confirm without a proof. `byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links` shows the first, and is expected to fail.
+
+Without Byzantine votes from outside the group that reaches each other, that is at most one block of an outage. Take a second one, and the correct commit voter z that the fewest
+validators reach. Each correct preparer in its proof has heard t preparers of the parent, which include a correct commit voter. All who reach that one reach z, so they are the same, and z reaches the preparer.
 
 | Byzantine validators | Can a protocol exclude it? |
 |---|---|

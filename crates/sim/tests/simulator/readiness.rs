@@ -247,3 +247,19 @@ fn survey_confirms_a_block_with_answers_that_do_not_count_in_the_margin() -> Tes
     assert!(rounds.max_latency_ms <= 8000, "a block waited for its child: {rounds:?}");
     Ok(())
 }
+
+/// A known issue that no protocol can remove: `journal/bug-k4-final-without-quorum.md`. Four validators form two pairs
+/// at every instant, and the pairs change each second.
+#[test]
+#[should_panic(expected = "blocks became final without a quorum at any instant")]
+fn rotating_partition_finalizes_no_block() {
+    let mut simulation = start_cluster(Config::new(4)).unwrap();
+    simulation.run_for(400 * MILLISECOND).unwrap();
+    let slot = simulation.get_time_us() / MILLISECOND / simulation.config.block_interval_ms;
+    for partner in (1..4).cycle().take(60) {
+        simulation.partition(&[0, partner], false, SECOND);
+        simulation.run_for(SECOND).unwrap();
+    }
+    let block_count = simulation.get_chain().iter().filter(|block| block.header.slot > slot).count();
+    assert!(block_count == 0, "{block_count} blocks became final without a quorum at any instant");
+}
