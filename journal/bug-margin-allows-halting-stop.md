@@ -16,6 +16,8 @@ reach t+m counted ones, themselves included. One of those survives any m failure
 **Tests.** `margin_allows_no_failure_of_the_last_validator_that_reaches_a_quorum` and `finality_survives_the_margin_with_random_cut_links` in `crates/sim/tests/simulator/margin.rs`. On 600 seeds
 of the latter, 6 halted before and none does now. It requires a saved block within 120 s, and not that validators stay ready.
 
-**Not covered.** With more than 16 validators nobody probes all peers. Links that fail so widely that no validator keeps a direct quorum can still go unnoticed there.
+**Open.** With more than 16 validators nobody probes all peers, so links that fail so widely that a stop leaves no direct quorum can go unnoticed. Of 27 such rings of 17 to 22
+validators, 7 halted within their margin. `finality_survives_the_margin_with_cut_links_in_a_large_set` is expected to fail. No fix was built: the exact rule takes probes between all
+pairs, and an estimate from the reply of one sampled peer would let any faulty one lower the margin.
 
 **Cost.** 4 bytes in a reply, and 4 for each unreached peer. The margin can be too low where the regular routes happen to avoid the failed links.

@@ -286,3 +286,23 @@ fn ready_validator_without_a_prepare_proof_has_no_negative_margin() -> TestResul
     assert!(ready_count > 500, "validator 6 was ready in only {ready_count} samples");
     Ok(())
 }
+
+/// A known issue: `journal/bug-margin-allows-halting-stop.md`. The first t validators form a ring, in which each reaches
+/// only those within `max_distance`. The last f reach all, and fail.
+#[test]
+#[should_panic(expected = "a new saved block")]
+fn finality_survives_the_margin_with_cut_links_in_a_large_set() {
+    for (validator_count, max_distance) in [(17, 3), (19, 3), (22, 3), (22, 4)] {
+        let threshold = validator_count - get_fault_bound(validator_count);
+        let pairs =
+            (0..threshold).flat_map(|first| (first + 1..threshold).map(move |second| (first, second)));
+        let links = Vec::from_iter(
+            pairs.filter(|(first, second)| (second - first).min(threshold + first - second) > max_distance),
+        );
+        let config = Config {
+            regions: (0..validator_count).map(|index| index % 3).collect(),
+            ..Config::new(validator_count)
+        };
+        require_progress_within_margin(config, &links, &Vec::from_iter((0..validator_count).rev())).unwrap();
+    }
+}
