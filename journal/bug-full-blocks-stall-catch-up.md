@@ -15,10 +15,9 @@ the block to TCP. Stored blocks have their own limit on a path, which holds two 
 
 **Tried in vain.** The [faster growth of the rate](bug-delay-step-starves-catch-up.md) does not help the case below: 60 and 88 s against 66 and 84 s.
 
-**Tests.** `concurrent_stored_blocks_of_the_largest_size_all_arrive`, `two_full_stored_blocks_and_a_live_one_share_a_path`, and two in `reassembly.rs`.
+**Tests.** `concurrent_stored_blocks_of_the_largest_size_all_arrive`, `two_full_stored_blocks_and_a_live_one_share_a_path`, `a_refused_stored_block_goes_over_tcp`, and two in `reassembly.rs`.
 Only these show the stall. The finder's script was lost, and 14 new runs with large blocks on real processes all caught up without the fix, with pauses of up to 14 s.
 
 **Cost.** A path's unacknowledged batches may take twice the memory, within the same total. A block that moved to TCP keeps its reservation until it arrives, or for 30 s or more.
 
-**Still slow.** In the simulator, about 200 MB of full blocks over 100 Mbit/s take four to five times what the link needs, with pauses of up to 29 s. Requests cannot be cancelled, so
-some blocks arrive twice.
+The pauses that remained came from [repeated requests](bug-hedges-delay-full-blocks.md).

@@ -24,3 +24,15 @@ A share of the link for stored blocks would not help, since the live blocks alon
 A region with under a tenth of the validators limits no block, and may still not catch up.
 With 1% loss, TCP carries less than the smallest limit of 128 KiB a block. On real processes under the ordinary load, the validator then gained 101 heights in 175 s,
 while the chain added 350. No fix was tried. `region_catches_up_at_the_ordinary_load_with_udp_blocked_and_heavy_loss` is an expected failure.
+
+**Why both tests stay open.** With cubic's decrease to 70%, a connection carries about 1.68 segments / sqrt(loss) in a round trip. The tests have segments of 1,428 bytes,
+two peers at 160 ms and two at 300 ms.
+
+| Test | The four connections | The test needs, without any redundancy |
+|---|---|---|
+| Peak load, 0.1% loss | 1.45 MB/s, once slow start has ended | 52 MB in 20 s, and 2.6 MB/s of new blocks: 5.2 MB/s, or 2.9 with the smallest blocks |
+| Ordinary load, 2% loss | 0.33 MB/s | 5 MB in 120 s, and 0.25 MB/s of new blocks: 0.29 MB/s |
+
+The first exceeds the capacity. The second needs 90% of it, while live stripes carry parity and cannot choose their connection, and the sizing asks for five times the payload rate.
+Simulated at 2% loss, the 5 MB take 36 s without new blocks, and half the ordinary load already prevents the catch-up: stored blocks wait behind stripes for over a minute.
+A fix needs several connections for each peer, or a congestion control that ignores random loss. Neither was built.

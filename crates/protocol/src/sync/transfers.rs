@@ -2,6 +2,7 @@
 //!
 //! An overdue request stays open, and its heights are also requested from another peer. Only two peers that are
 //! both slow, and acknowledge their requests, show a slow link and postpone that. See `journal/catch-up-hedging.md`.
+//! Nothing shows a block that has partly arrived, so a large one gets more time: `journal/bug-hedges-delay-full-blocks.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +29,11 @@ const SLOW_HOST_PULL_COUNT: u64 = 16;
 /// blocks, and grow only while their answers take less than `MAX_ANSWER_PULL_COUNT` times `pull_us`.
 const INITIAL_BATCH_LENGTH: usize = 4;
 const MAX_ANSWER_PULL_COUNT: u64 = 2 * SLOW_HOST_PULL_COUNT;
+/// The rate at which a large block is expected, at 1 MB/s. It includes the growth of the transport's rate on an unused path.
+const TRANSFER_US_PER_BYTE: u64 = 1;
+/// This many acknowledged requests without progress suggest that the blocks have become large, and not that all their peers
+/// are faulty.
+const MIN_STALLED_REQUEST_COUNT: usize = 3;
 const MAX_TIMEOUT_US: u64 = 60_000_000;
 const MAX_BACKOFF_LEVEL: u32 = 16;
 
@@ -41,6 +47,10 @@ struct Request {
     sent_at_us: u64,
     is_acknowledged: bool,
     is_overdue: bool,
+    /// The `backoff_level` of all requests when this one was sent.
+    backoff_level: u32,
+    /// Whether it is the first request of this catch-up to a peer of another region.
+    is_path_unused: bool,
     /// When the request was sent, or its last block arrived.
     progress_at_us: u64,
 }
@@ -100,10 +110,14 @@ pub struct Transfers {
     durations: BlockDurations,
     /// The timeouts since the last completed request.
     timeout_count: u32,
-    /// The acknowledged requests that were given up since then.
+    /// The acknowledged requests that were given up since then. Concurrent ones count once.
     backoff_level: u32,
     /// The peers that have sent no needed block since a request to them became overdue.
     overdue_peers: BTreeSet<ValidatorIndex>,
+    /// The peers of other regions that have had a request.
+    used_remote_peers: BTreeSet<ValidatorIndex>,
+    /// Whether `MIN_STALLED_REQUEST_COUNT` requests had no progress at the last poll.
+    is_stalled: bool,
 }
 
 impl Transfers {
@@ -120,6 +134,7 @@ impl Transfers {
         (self.timeout_count, self.backoff_level) = (0, 0);
         (self.batch_length, self.was_host_slow) = (None, false);
         self.overdue_peers.clear();
+        self.used_remote_peers.clear();
     }
 
     /// Whether `height` is in a request that is not overdue.
@@ -197,6 +212,21 @@ impl Transfers {
         }
     }
 
+    /// The time that earlier blocks allow for `request`, up to its next block.
+    fn get_expected_us(&self, request: &Request, context: &Context) -> u64 {
+        3 * (context.timeouts.pull_us + self.durations.get_common_us() * (request.received_count + 1))
+    }
+
+    /// The time that the size of one block adds to `request`. A single peer gets it only once, so that it cannot keep every
+    /// answer that slow.
+    fn get_transfer_us(&self, request: &Request, context: &Context) -> u64 {
+        let block_bytes = match self.is_stalled {
+            true => context.config.parameters.max_block_bytes,
+            false => self.block_bytes.filter(|_| request.is_path_unused).unwrap_or(0),
+        };
+        block_bytes as u64 * TRANSFER_US_PER_BYTE
+    }
+
     /// The times at which `request` becomes overdue, and at which it is given up.
     ///
     /// The first counts from its start, so that a peer cannot postpone it by sending each block just in time.
@@ -204,8 +234,9 @@ impl Transfers {
         let timeouts = context.timeouts;
         let min_us = 3 * timeouts.pull_us;
         let max_us = min_us.max(MAX_TIMEOUT_US);
-        let expected_us = min_us + 3 * self.durations.get_common_us() * (request.received_count + 1);
+        let expected_us = self.get_expected_us(request, context);
         let (overdue_at_us, timeout_us) = if request.is_acknowledged {
+            let expected_us = expected_us.max(min_us + self.get_transfer_us(request, context));
             let timeout_us = (min_us + 3 * self.durations.get_latest_us()) << self.backoff_level.div_ceil(2);
             ((request.sent_at_us + expected_us).min(request.progress_at_us + max_us), timeout_us.min(max_us))
         } else {
@@ -225,6 +256,13 @@ impl Transfers {
             let busy_us = (3 * (context.timeouts.pull_us + late.duration_us)).min(MAX_TIMEOUT_US);
             !timers.poll(late.arrived_at_us + busy_us)
         });
+        let stalled_requests = self.requests.iter().filter(|request| {
+            request.is_acknowledged
+                && request.progress_at_us + 2 * context.timeouts.pull_us <= timers.now.monotonic_us
+        });
+        // After as many timeouts, the answers are more likely lost than large.
+        self.is_stalled = stalled_requests.count() >= MIN_STALLED_REQUEST_COUNT
+            && (self.timeout_count as usize) < MIN_STALLED_REQUEST_COUNT;
         for mut request in std::mem::take(&mut self.requests) {
             let mut heights = request.heights.start().iter_through(*request.heights.end());
             let is_truncated = request.received_bytes >= MAX_ANSWER_BYTES;
@@ -247,13 +285,15 @@ impl Transfers {
                 (request.is_overdue, self.timeout_count) = (true, self.timeout_count.saturating_add(1));
                 self.overdue_peers.insert(request.peer);
                 if request.is_acknowledged {
-                    let elapsed_us = timers.now.monotonic_us - request.sent_at_us;
+                    // The time for a large block would lengthen all later deadlines if it counted.
+                    let elapsed_us = (timers.now.monotonic_us - request.sent_at_us)
+                        .min(self.get_expected_us(&request, context));
                     self.durations.record_duration(request.peer, elapsed_us / (request.received_count + 2));
                 }
             }
             if !request.is_overdue || !timers.poll(end_us) {
                 self.requests.push(request);
-            } else if request.is_acknowledged {
+            } else if request.is_acknowledged && request.backoff_level >= self.backoff_level {
                 self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
             }
         }
@@ -347,6 +387,8 @@ impl Transfers {
             sent_at_us: context.now.monotonic_us,
             is_acknowledged: false,
             is_overdue: false,
+            backoff_level: self.backoff_level,
+            is_path_unused: !context.config.is_region_member(peer) && self.used_remote_peers.insert(peer),
             progress_at_us: context.now.monotonic_us,
         };
         outbox.timers.poll(self.get_deadlines_us(&request, context).0);

@@ -1,5 +1,7 @@
 //! A validator that is far behind a cluster under load.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::Message;
@@ -7,7 +9,7 @@ use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Level, State, development::Faults};
 
 use crate::{
-    load::{MEDIUM_BYTES, Run, Sender},
+    load::{LARGE_BYTES, MEDIUM_BYTES, Run, Sender},
     packets::start_on_links,
     support::*,
     trials::{Trial, run_trials},
@@ -16,6 +18,7 @@ use crate::{
 const MAX_BLOCK_BYTES: usize = 256 << 10;
 const PAYLOAD_BYTES: usize = 20_000;
 const LINK_BYTES_PER_SECOND: u64 = 6_000_000;
+const QUEUE_POLICY: ExcessPolicy = ExcessPolicy::Queue(Duration::from_millis(50));
 
 /// Submits 2 MB a second.
 fn run_with_load(simulation: &mut Simulation, duration_us: u64) -> TestResult {
@@ -100,6 +103,23 @@ fn catch_up_resumes_at_once_after_its_requests_were_lost() -> TestResult {
     check_catch_up_after(|simulation| drop_traffic(simulation, &[0], &[1, 2, 3, 4, 5, 6], &Traffic::ALL))
 }
 
+/// Every peer acknowledges its requests meanwhile, as on a slow link, so the timeouts grow.
+#[test]
+fn catch_up_resumes_within_about_the_time_that_its_answers_were_lost() {
+    run_trials(16, |trial| {
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..Config::new(4) })?;
+        simulation.crash(0);
+        simulation.run_for(20 * SECOND)?;
+        let loss_us = trial.rng.random_range(8 * SECOND..40 * SECOND);
+        simulation.drop_traffic(&[1, 2, 3], &[0], &[Traffic::Blocks], loss_us);
+        simulation.start(0);
+        simulation.run_for(loss_us)?;
+        let elapsed_us = wait_until_ready(&mut simulation, &[0], 100 * SECOND)?;
+        trial.record_figure("time until ready, in percent of the loss", 100 * elapsed_us / loss_us, 120);
+        Ok(())
+    });
+}
+
 #[test]
 fn peer_that_acknowledges_and_sends_no_block_does_not_hold_back_the_catch_up() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
@@ -136,8 +156,7 @@ fn check_catch_up_on_links(
     run_trials(4, |trial| {
         let config = Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) };
         let path = Path { loss_probability, ..Path::default() };
-        let policy = ExcessPolicy::Queue(std::time::Duration::from_millis(50));
-        let mut run = start_on_links(trial, config, &[1000, 1000, mbit_s], path, policy)?;
+        let mut run = start_on_links(trial, config, &[1000, 1000, mbit_s], path, QUEUE_POLICY)?;
         let senders = [Sender::new(0..LAGGING, load_bytes_per_second, MEDIUM_BYTES)];
         run.simulation.crash(LAGGING);
         assert!(run.apply_load(&senders, 20)? > load_bytes_per_second * 4 / 5);
@@ -151,6 +170,80 @@ fn check_catch_up_on_links(
             elapsed_s += 1;
         }
         run.trial.record_figure("time to catch up (s)", elapsed_s, limit_s);
+        Ok(())
+    });
+}
+
+/// Returns a run whose last validator, the only one of its region, is down. `mbit_s` is its link.
+fn start_without_region(
+    trial: &mut Trial,
+    validator_count: usize,
+    mbit_s: u64,
+) -> Result<Run<'_>, Violation> {
+    let regions = Vec::from_iter((0..validator_count).map(|index| 2 * index / (validator_count - 1)));
+    let config = Config { regions, ..Config::new(validator_count) };
+    let path = Path { loss_probability: 0.001, ..Path::default() };
+    let mut run = start_on_links(trial, config, &[1000, 1000, mbit_s], path, QUEUE_POLICY)?;
+    run.simulation.crash(validator_count - 1);
+    Ok(run)
+}
+
+/// Continues the ordinary load until `process` is ready, and records that time and the longest one without a new height.
+fn record_catch_up(run: &mut Run, process: usize, limit_s: u64, pause_limit_s: u64) -> TestResult {
+    let senders = [Sender::new(0..process, 250_000, MEDIUM_BYTES)];
+    let (mut elapsed_s, mut pause_s) = (0, 0);
+    while elapsed_s <= limit_s && run.simulation.get_state(process) != Some(State::Ready) {
+        let height = run.simulation.get_height(process, Level::Full);
+        run.apply_load(&senders, 1)?;
+        elapsed_s += 1;
+        pause_s = if run.simulation.get_height(process, Level::Full) > height { 0 } else { pause_s + 1 };
+        run.trial.record_figure("longest pause (s)", pause_s, pause_limit_s);
+    }
+    run.trial.record_figure("time to catch up (s)", elapsed_s, limit_s);
+    Ok(())
+}
+
+/// Without the outage, the whole catch-up takes 7 s.
+#[test]
+fn second_of_total_loss_delays_a_catch_up_by_seconds() {
+    run_trials(4, |trial| {
+        let mut run = start_without_region(trial, 5, 1000)?;
+        run.apply_load(&[Sender::new(0..4, 2_600_000, MEDIUM_BYTES)], 20)?;
+        run.simulation.start(4);
+        run.simulation.run_for(run.trial.rng.random_range(SECOND / 2..2 * SECOND))?;
+        for (loss_probability, duration_us) in [(1.0, SECOND), (0.001, 0)] {
+            let paths = &mut run.simulation.network.packet_network.as_mut().unwrap().links.topology.paths;
+            for (from, to) in [(0, 2), (1, 2), (2, 0), (2, 1)] {
+                paths[from][to].loss_probability = loss_probability;
+            }
+            run.simulation.run_for(duration_us)?;
+        }
+        record_catch_up(&mut run, 4, 12, 4)
+    });
+}
+
+/// The link needs 20 s for these 200 MB and their parity, and the first block takes 6 s on its unused path.
+#[test]
+fn catch_up_with_full_blocks_does_not_pause_at_100_mbit_s() {
+    run_trials(4, |trial| {
+        let mut run = start_without_region(trial, 13, 100)?;
+        // Packets would only make the history slow to simulate.
+        let mut network = run.simulation.network.packet_network.take().unwrap();
+        let senders = Vec::from_iter((0..12).map(|entry| Sender::new([entry], 16_000_000 / 12, LARGE_BYTES)));
+        assert!(run.apply_load(&senders, 13)? > 12_000_000);
+        run.simulation.run_for(2 * SECOND)?;
+        network.run_until(Duration::from_micros(run.simulation.get_time_us()));
+        network.arrivals.clear();
+        run.simulation.network.packet_network = Some(network);
+        let missing_bytes: usize = run.simulation.get_chain().iter().map(|block| block.body.len()).sum();
+        let answers = record_messages(&mut run.simulation, |_, message| match message {
+            Message::Final { block, .. } => Some(block.body.len()),
+            _ => None,
+        });
+        run.simulation.start(12);
+        record_catch_up(&mut run, 12, 50, 8)?;
+        let sent_percent = 100 * answers.borrow().iter().sum::<usize>() / missing_bytes;
+        run.trial.record_figure("bytes sent for 100 missing ones", sent_percent as u64, 135);
         Ok(())
     });
 }
