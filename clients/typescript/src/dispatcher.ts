@@ -1,7 +1,7 @@
 // Makes the `fetch` of Node.js resolve names through `lookUpName`.
 
 import type { LookupOptions } from "node:dns";
-import { lookUpName } from "./lookup.js";
+import { lookUpName, retainName } from "./lookup.js";
 
 /** The parts of undici's `Agent` and of its options that matter here. */
 interface Agent {
@@ -37,13 +37,29 @@ function copyAgent(agent: Agent): Agent | undefined {
   ]);
 }
 
-/** Returns the options of `fetch` that select a copy of the global dispatcher with the shared lookup, if there is one. */
-export function getDispatcherOptions(): object {
+function getGlobalDispatcher(version: 1 | 2): Agent | undefined {
+  return Reflect.get(globalThis, Symbol.for(`undici.globalDispatcher.${version}`));
+}
+
+/** Since undici 8, the dispatcher of version 1 wraps that of version 2, and the `fetch` of every version accepts it. */
+function copyDispatcher(dispatcher: Agent): Agent | undefined {
+  const wrapped = dispatcher.constructor.name === "Dispatcher1Wrapper" && getGlobalDispatcher(2);
+  if (!wrapped) return copyAgent(dispatcher);
+  const copy = copyAgent(wrapped);
+  return copy && Reflect.construct(dispatcher.constructor, [copy]);
+}
+
+/** Calls `fetch` with a copy of the global dispatcher that has the shared lookup, if there is one. */
+export function fetchWithSharedLookup(url: string, options: RequestInit): Promise<Response> {
   // Node.js creates the global dispatcher when a class of `fetch` is first used.
   void Response;
-  const agent: Agent | undefined = Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.1"));
-  if (!agent || !globalThis.process?.getBuiltinModule) return {};
-  if (!agents.has(agent)) agents.set(agent, copyAgent(agent));
-  const dispatcher = agents.get(agent);
-  return dispatcher ? { dispatcher } : {};
+  const dispatcher = getGlobalDispatcher(1);
+  if (!dispatcher || !globalThis.process?.getBuiltinModule) return fetch(url, options);
+  if (!agents.has(dispatcher)) agents.set(dispatcher, copyDispatcher(dispatcher));
+  // It is not enumerable, so a wrapper of `fetch` that copies the options into its own keeps its dispatcher.
+  const descriptor = { value: agents.get(dispatcher), writable: true };
+  return retainName(
+    new URL(url).hostname,
+    fetch(url, Object.defineProperty(options, "dispatcher", descriptor)),
+  );
 }

@@ -1,7 +1,7 @@
 // Requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
 import { Attempt, TimeoutError } from "./attempt.js";
-import { getDispatcherOptions } from "./dispatcher.js";
+import { fetchWithSharedLookup } from "./dispatcher.js";
 import { check } from "./encoding.js";
 import type { Timing } from "./timing.js";
 
@@ -156,8 +156,7 @@ export class Endpoint {
     headers: Record<string, string>,
     body?: string,
   ): Promise<Response> {
-    const response = await fetch(this.url + path, {
-      ...getDispatcherOptions(),
+    const response = await fetchWithSharedLookup(this.url + path, {
       method: body === undefined ? "GET" : "POST",
       headers: { ...this.#headers, ...headers },
       // With "error", a garbage collection disconnects `signal` from the request in Node.js 20 and 22.

@@ -69,6 +69,19 @@ function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>)
 /** By name and options, in order of first use: the latest addresses, and the running lookup. */
 const names = new Map<string, { latest?: LookupResult; pending?: Promise<LookupResult> | undefined }>();
 
+/** By name, the number of requests that have no response yet. */
+const requestCounts = new Map<string, number>();
+
+/** Keeps a queued lookup of `hostname` from being dropped until `response` has settled. */
+export function retainName(hostname: string, response: Promise<Response>): Promise<Response> {
+  requestCounts.set(hostname, (requestCounts.get(hostname) ?? 0) + 1);
+  return response.finally(() => {
+    const count = (requestCounts.get(hostname) ?? 0) - 1;
+    if (count > 0) requestCounts.set(hostname, count);
+    else requestCounts.delete(hostname);
+  });
+}
+
 /** Resolves `hostname` for a new connection. */
 export function lookUpName(dns: Dns, hostname: string, options: LookupOptions): Promise<LookupResult> {
   const key = JSON.stringify([hostname, options]);
@@ -76,9 +89,12 @@ export function lookUpName(dns: Dns, hostname: string, options: LookupOptions): 
   names.set(key, entry);
   if (names.size > MAX_NAME_COUNT) names.delete(names.keys().next().value as string);
   entry.pending ??= new Promise((resolve) => {
+    let isQueued = false;
     scheduleLookup(dns, hostname, async () => {
       const result = await new Promise<LookupResult>((finish) => {
-        dns.lookup(hostname, options, (...values) => finish(values));
+        // A lookup delays the exit of the process.
+        if (isQueued && !requestCounts.has(hostname)) finish([new Error(`no request needs ${hostname}`)]);
+        else dns.lookup(hostname, options, (...values) => finish(values));
       });
       const [error] = result;
       if (!error) entry.latest = result;
@@ -86,6 +102,7 @@ export function lookUpName(dns: Dns, hostname: string, options: LookupOptions): 
       entry.pending = undefined;
       resolve(entry.latest ?? result);
     });
+    isQueued = true;
   });
   const { latest, pending } = entry;
   if (!latest) return pending;

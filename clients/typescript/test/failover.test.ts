@@ -433,17 +433,63 @@ test("a lookup that outlasts one request serves the next", TEST_OPTIONS, async (
   assert.equal(await endpoint.fetchJson("/"), "answer");
 });
 
+/** Returns the keys and the values of both versions, and restores them after the test. */
+function saveGlobalDispatchers(context: TestContext) {
+  void Response;
+  const keys = [1, 2].map((version) => Symbol.for(`undici.globalDispatcher.${version}`)) as [symbol, symbol];
+  const dispatchers = keys.map((key) => Reflect.get(globalThis, key));
+  context.after(() => keys.map((key, index) => Reflect.set(globalThis, key, dispatchers[index])));
+  return [keys, dispatchers] as const;
+}
+
 test("requests keep the options of the global dispatcher", TEST_OPTIONS, async (context) => {
   const url = await startServer(context, (request, response) =>
     serveJson(request.socket.remoteAddress)(request, response),
   );
-  await (await fetch(url)).text();
-  const key = Symbol.for("undici.globalDispatcher.1");
-  const agent = Reflect.get(globalThis, key);
-  context.after(() => Reflect.set(globalThis, key, agent));
-  Reflect.set(globalThis, key, new agent.constructor({ localAddress: "127.0.0.2" }));
+  const [keys, [first, second]] = saveGlobalDispatchers(context);
+  const isWrapped = first.constructor.name !== "Agent";
+  const agent = new (isWrapped ? second : first).constructor({ localAddress: "127.0.0.2" });
+  Reflect.set(globalThis, keys[0], isWrapped ? new first.constructor(agent) : agent);
+  Reflect.set(globalThis, keys[1], agent);
   const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, {}));
   assert.equal(await endpoint.fetchJson("/"), "127.0.0.2");
+});
+
+test("a queued lookup that no request waits for is dropped", TEST_OPTIONS, async (context) => {
+  const silentCallbacks = mockNameServers(context);
+  const timing = computeTiming(vectors.genesis, { requestTimeoutMs: 100 });
+  for (const hostname of ["silent-3.test", "silent-4.test"])
+    await assert.rejects(new Endpoint(`http://${hostname}`, 0, timing).fetchJson("/"), /no response/);
+  await endLookups(silentCallbacks as (() => void)[]);
+  assert.equal(silentCallbacks.splice(0).length, 1);
+});
+
+test("the wrapped dispatcher of undici 8 also shares lookups", TEST_OPTIONS, async (context) => {
+  const silentCallbacks = mockNameServers(context);
+  const [keys, dispatchers] = saveGlobalDispatchers(context);
+  class Dispatcher1Wrapper {
+    constructor(private readonly agent: { dispatch: (...parameters: unknown[]) => unknown }) {}
+    dispatch(...parameters: unknown[]) {
+      return this.agent.dispatch(...parameters);
+    }
+  }
+  if (dispatchers[0].constructor.name === "Agent") {
+    Reflect.set(globalThis, keys[1], dispatchers[0]);
+    Reflect.set(globalThis, keys[0], new Dispatcher1Wrapper(dispatchers[0]));
+  }
+  const endpoint = new Endpoint(
+    "http://silent-5.test",
+    0,
+    computeTiming(vectors.genesis, { requestTimeoutMs: 100 }),
+  );
+  await Promise.allSettled([1, 2, 3].map(() => endpoint.fetchJson("/")));
+  assert.equal(silentCallbacks.length, 1);
+});
+
+test("a wrapper of fetch keeps its own dispatcher", TEST_OPTIONS, async (context) => {
+  const fetchMock = context.mock.method(globalThis, "fetch", async () => new Response("1"));
+  await new Endpoint("http://proxied.test", 0, computeTiming(vectors.genesis, {})).fetchJson("/");
+  assert.equal({ dispatcher: "proxy", ...fetchMock.mock.calls[0]?.arguments[1] }.dispatcher, "proxy");
 });
 
 /** Sends `chunkCount` times 256 KiB of spaces before each block. All its responses together send one chunk in 200 ms. */
