@@ -5,16 +5,20 @@
 **Cause.** `h2` 0.4.21 charges each small DATA frame but the last to a budget of the connection, and refunds it when the frame is read. Nobody reads the frames of a stream that it has reset.
 
 **Fix.** The frame filter notes the resets that the library writes, and marks later DATA frames of those streams as the last, which is free. It holds a stream's first
-small frame back for one poll, so that the library has decided. An unread body lives until its response ends, and CONNECT resets its stream.
+small frame back for one poll, so that the library has decided. While a body is unfinished, the connection writes its resets before it reads. An unread body is
+discarded until its response ends, and CONNECT resets its stream.
 
 | Tried | Why not |
 |---|---|
 | The filter alone | The delay of one poll made oversized uploads leak instead |
+| Keeping the unread body, without the early write | A second independent test found that a response without a body still leaked, and that the kept frames held the connection's window |
 | Join small frames | Held bytes take the connection's window, so slow uploads would stall all others |
 | A larger budget | `hyper` has no setting but the window, which also bounds the memory |
 
-**Cost.** One more poll for a request whose first frame is small and not its last. CONNECT gets a reset, not an error response.
+**Cost.** Each poll of a connection runs twice while a body is unfinished, and a small first frame waits for one more. CONNECT gets a reset, not an error response.
+
+That test also saw that a refused HEAD request got a body over HTTP/2. It gets none now: `a_refused_head_request_gets_no_body`.
 
 **Limit.** A frame still leaks if it arrives between a reset and its write, which is long only while the socket is full.
 
-**Tests.** `any_number_of_uploads_to_invalid_urls_*` in `crates/api/tests/server/shared_connections.rs`, and the two after it, which fail with the filter alone.
+**Tests.** `any_number_of_uploads_to_invalid_urls_*` in `crates/api/tests/server/shared_connections.rs`, and the three after it, which failed with the earlier attempts.

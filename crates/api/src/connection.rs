@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use axum::{
     Router,
     body::Body,
-    http::{HeaderValue, Request, Version, header},
+    http::{HeaderValue, Method, Request, Version, header},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::{
     net::TcpStream,
+    task::JoinSet,
     time::{Instant, sleep},
 };
 use tower::ServiceExt;
@@ -274,6 +275,7 @@ pub(crate) async fn handle_request(
     let api = connection.api.clone();
     let (kind, version) = (RequestKind::from_request(&request), request.version());
     let is_liveness_check = request.uri().path() == "/health/live";
+    let is_head = request.method() == Method::HEAD;
     let (parts, mut body) = request.into_parts();
     let admission = async {
         match connection.admit_request().await {
@@ -294,8 +296,9 @@ pub(crate) async fn handle_request(
         guard.is_reset = true;
     }
     // The library would charge each small frame that arrives between the drop of a body and the end of its response
-    // to the connection for good.
-    let unread_body = Some(body).filter(|_| guard.is_reset && version == Version::HTTP_2);
+    // to the connection for good. So a task discards them, and is aborted with the response.
+    let discarding_task = (guard.is_reset && version == Version::HTTP_2)
+        .then(|| JoinSet::from_iter([async move { while let Some(Ok(_)) = body.frame().await {} }]));
     let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;
     // A supervisor would restart a validator that refuses this.
@@ -311,11 +314,15 @@ pub(crate) async fn handle_request(
         api.error_counts[error.get_code() as usize].inc();
     }
     let mut response = kind.adapt_response(response);
+    // Only the router and the HTTP/1 library omit that body themselves.
+    if is_head && version == Version::HTTP_2 {
+        *response.body_mut() = Body::empty();
+    }
     if must_close {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     let track_frame = move |frame: hyper::body::Frame<Bytes>| {
-        let _unread_body = &unread_body;
+        let _discarding_task = &discarding_task;
         frame.map_data(|chunk| exchange.track_chunk(chunk))
     };
     let response = response.map(|body| Body::new(body.map_frame(track_frame)));

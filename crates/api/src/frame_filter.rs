@@ -95,6 +95,10 @@ impl FrameFilter {
         self.input.capacity() + self.output.capacity() + block_bytes
     }
 
+    pub fn has_open_bodies(&self) -> bool {
+        !self.open_bodies.is_empty()
+    }
+
     /// Call it for each reset that the library writes.
     pub fn record_reset(&mut self, stream_id: u32) {
         self.open_bodies.remove(&stream_id);

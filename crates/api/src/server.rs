@@ -181,7 +181,10 @@ impl Server {
             });
             let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
             let serving = poll_fn(|context| {
-                let result = serving.as_mut().poll(context);
+                let mut result = shared.ended_requests.write_resets(|| serving.as_mut().poll(context));
+                if result.is_pending() {
+                    result = serving.as_mut().poll(context);
+                }
                 shared.ended_requests.finish_poll();
                 result
             });

@@ -85,6 +85,9 @@ struct RequestCounts {
     is_flushed: bool,
     /// Set by a read of HTTP/2 frames. The requests then take their frames before more are read.
     must_yield: bool,
+    /// Whether an HTTP/2 request's body was unfinished at the latest read.
+    has_open_bodies: bool,
+    is_writing_only: bool,
 }
 
 impl EndedRequests {
@@ -97,6 +100,18 @@ impl EndedRequests {
         let mut counts = self.0.lock();
         counts.open_count -= 1;
         counts.unwritten_count += usize::from(!is_reset);
+    }
+
+    /// While a body is unfinished, runs `poll` without reads. The library otherwise reads before it writes, and the
+    /// [`FrameFilter`] would not yet know of the streams that were reset since the last poll.
+    pub fn write_resets<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        if !self.0.lock().has_open_bodies {
+            return Poll::Pending;
+        }
+        self.0.lock().is_writing_only = true;
+        let result = poll();
+        self.0.lock().is_writing_only = false;
+        result
     }
 
     /// Call it after each poll of the connection, which writes until nothing is queued or the socket is full.
@@ -184,6 +199,10 @@ impl AsyncRead for MeteredSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        // Another poll follows at once.
+        if self.ended.0.lock().is_writing_only {
+            return Poll::Pending;
+        }
         if self.ended.0.lock().must_yield || self.account.memory.is_exhausted() {
             context.waker().wake_by_ref();
             return Poll::Pending;
@@ -201,7 +220,8 @@ impl AsyncRead for MeteredSocket {
         self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..], drop);
         let table_bytes = self.frames.stream_count * STREAM_BYTES + self.queued_frame_count * FRAME_BYTES;
         self.tables.raise_to(table_bytes);
-        self.ended.0.lock().must_yield = true;
+        let mut counts = self.ended.0.lock();
+        (counts.must_yield, counts.has_open_bodies) = (true, self.filter.has_open_bodies());
         Poll::Ready(Ok(()))
     }
 }

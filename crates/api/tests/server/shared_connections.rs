@@ -260,10 +260,39 @@ async fn any_number_of_uploads_to_invalid_urls_leaves_the_connection_open() {
 
 #[tokio::test]
 async fn any_number_of_oversized_uploads_leaves_the_connection_open() {
-    let mut headers = build_headers("POST", "/v1/transactions", 0, 0);
-    // A literal with the name at index 28 of HPACK's static table, `content-length`.
-    headers.2.extend(b"\x0f\x0d\x09100000000");
-    exchange_refused_uploads(headers).await;
+    // The responses to the last two have no body.
+    for method in ["POST", "OPTIONS", "HEAD"] {
+        exchange_refused_uploads(build_oversized_upload(method)).await;
+    }
+}
+
+fn build_oversized_upload(method: &str) -> Frame {
+    let mut headers = build_headers(method, "/v1/transactions", 0, 0);
+    // Literals for `content-length`, whose name is at index 28 of HPACK's static table, and for a preflight.
+    headers.2.extend(b"\x0f\x0d\x09100000000\0\x06origin\x01a\0\x1daccess-control-request-method\x03GET");
+    headers
+}
+
+#[tokio::test]
+async fn an_upload_whose_refusal_is_unread_does_not_hold_the_connection_window() {
+    let mut frames = vec![build_oversized_upload("POST")];
+    // Twice the window, so the server must return credit, or it closes the connection.
+    frames.extend(vec![(DATA, 0, vec![b' '; 16_384]); 128]);
+    let request = encode_frame(&build_headers("GET", "/v1/status", 0, END_STREAM), 3);
+    let validator = Validator::start_with_limits(Limits { io_timeout_ms: 600_000, ..Limits::default() });
+    let mut socket = send_raw(&validator, "").await;
+    exchange_bytes(&mut socket, &encode_connection(0, &[]), 1, WINDOW_UPDATE).await;
+    // The server's stream window applies once its settings are acknowledged.
+    let mut bytes = encode_frame(&(SETTINGS, 1, vec![]), 0);
+    bytes.extend(frames.iter().flat_map(|frame| encode_frame(frame, 1)).chain(request));
+    exchange_bytes(&mut socket, &bytes, 2, HEADERS).await;
+}
+
+#[tokio::test]
+async fn a_refused_head_request_gets_no_body() {
+    // The stream has no window for a body, so its reset shows that the response has ended without one.
+    let validator = Validator::start_with_limits(Limits { io_timeout_ms: 600_000, ..Limits::default() });
+    exchange_frames(&validator, 1, &[build_oversized_upload("HEAD")], RST_STREAM).await;
 }
 
 #[tokio::test]
