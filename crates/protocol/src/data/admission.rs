@@ -19,6 +19,10 @@ const BACKLOG_US: u64 = 4_000_000;
 const BACKLOG_LIFETIME_US: u64 = 15_000_000;
 /// Until blocks have measured a burst, their predicted rate counts for this fraction of the lifetime.
 const PREDICTED_LIFETIME_DIVISOR: u64 = 10;
+/// Whatever the lifetime is, the second bound spans at most this percentage of the window's time at the measured rate, and
+/// the next one at the predicted rate. Other validators can take most of the blocks at any moment.
+const MAX_MEASURED_PERCENT: u64 = 200;
+const MAX_PREDICTED_PERCENT: u64 = 150;
 /// The reserve for light clients is this fraction of the window.
 const RESERVE_DIVISOR: usize = 8;
 
@@ -108,7 +112,7 @@ pub struct Window {
     /// The part that needs no claim to unused space.
     pub unclaimed_bytes: usize,
     /// What the blocks take from this validator in half of the lifetime, at their measured rate, or in a tenth of it
-    /// at the predicted one.
+    /// at the predicted one, up to [`MAX_MEASURED_PERCENT`] and [`MAX_PREDICTED_PERCENT`].
     pub drained_bytes: usize,
 }
 
@@ -143,12 +147,16 @@ pub fn compute_window(
     let block_count = (lifetime_us / 2 / period_us).max(1) as usize;
     let max_claimed_bytes = max_bytes * block_count / config.topology.shards.len();
     let total_bytes = scale_to_horizon(own_bytes).max(scale_to_horizon(claimed_bytes).min(max_claimed_bytes));
-    let predicted_bytes =
-        total_bytes as u64 * (lifetime_us / PREDICTED_LIFETIME_DIVISOR) / horizon_us.max(period_us);
+    let predicted_bytes = (total_bytes as u64 * (lifetime_us / PREDICTED_LIFETIME_DIVISOR)
+        / horizon_us.max(period_us))
+    .min(total_bytes as u64 * MAX_PREDICTED_PERCENT / 100);
+    let measured_bytes = usage
+        .predict_local_bytes(lifetime_us / 2, size)
+        .min(usage.predict_local_bytes(horizon_us * MAX_MEASURED_PERCENT / 100, 0));
     Window {
         total_bytes,
         unclaimed_bytes: scale_to_horizon(own_bytes),
-        drained_bytes: usage.predict_local_bytes(lifetime_us / 2, size).max(predicted_bytes as usize),
+        drained_bytes: measured_bytes.max(predicted_bytes as usize),
     }
 }
 

@@ -88,6 +88,13 @@ struct Sample {
     capacity_bytes: u64,
 }
 
+impl Sample {
+    /// Whether the block was large enough to show a bound of the capacity.
+    fn is_bounded(&self) -> bool {
+        self.capacity_bytes < self.delivery.body_bytes * MAX_GROWTH
+    }
+}
+
 /// The duration of a view with a full block: just under a slot, and more once votes alone are slow.
 fn get_target_us(timeouts: &Timeouts, vote_round_us: u64) -> u64 {
     let Timeouts { block_interval_us, delay_us, body_us, .. } = *timeouts;
@@ -163,22 +170,22 @@ impl Capacity {
         (self.get_limit() * if is_rising && is_full { 3 } else { 2 } / 2).min(self.get_max_bytes() as usize)
     }
 
-    /// The limit that full blocks would reach. Blocks far below the limit understate the rate.
+    /// The limit that full blocks would reach. Blocks far below the limit understate the rate, if they show no bound.
     pub fn predict_limit(&self) -> usize {
         let limit = self.get_limit() as u64;
         let tested_bytes = (limit / 4).max(limit.min(self.min_bytes) / 2);
         let is_tested =
             self.samples.iter().take(RECENT_COUNT).any(|sample| sample.delivery.body_bytes >= tested_bytes);
-        (if is_tested { limit } else { 2 * limit.max(2 * self.get_assumed_bytes()) })
+        let growth = if self.samples.front().is_some_and(Sample::is_bounded) { 1 } else { 2 };
+        (if is_tested { limit } else { (growth * limit).max(4 * self.get_assumed_bytes()) })
             .min(self.get_max_bytes()) as usize
     }
 
     /// Likewise for a burst at many validators, where an overestimate costs more. It exceeds the limit only if the
     /// latest blocks were too small to show any bound.
     pub fn predict_shared_limit(&self) -> usize {
-        let is_bounded = |sample: &Sample| sample.capacity_bytes < sample.delivery.body_bytes * MAX_GROWTH;
         let bounded_count =
-            self.samples.iter().take(RECENT_COUNT).filter(|sample| is_bounded(sample)).count();
+            self.samples.iter().take(RECENT_COUNT).filter(|sample| sample.is_bounded()).count();
         if bounded_count == RECENT_COUNT { self.get_limit() } else { self.predict_limit() }
     }
 

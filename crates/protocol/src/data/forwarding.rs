@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{Hash, ValidatorIndex};
 
 use super::{
     batching::{Batcher, BlockRate},
@@ -15,7 +15,13 @@ use crate::{
     message::Hop,
     overlay::{backoff::Backoff, context::Context, failures::Failure, outbox::Outbox, roles::LARGE_SET_SIZE},
     time::{Time, Timers},
+    timeouts::Timeouts,
 };
+
+/// The flow control allows at least this many full blocks.
+const MIN_OUTSTANDING_BLOCK_COUNT: u64 = 3;
+/// A batch beyond its bound has this fraction of the usual size.
+const EXCESS_BATCH_DIVISOR: usize = 4;
 
 /// The attempt in which the entry validator is the forwarder itself, which no peer can prevent. Faulty proposers can make
 /// all validators repeat at once, and those of a large set would then open too many connections to each proposer.
@@ -32,12 +38,54 @@ pub fn select_forwarder(shard: usize, attempt: usize, context: &Context) -> Opti
     usable.cycle().nth(rank).filter(|_| attempt != get_direct_attempt(config))
 }
 
+/// Keeps a backlog at the entry validator. At the forwarder it would time out, and its repetitions would take the links
+/// from the blocks that drain it.
+#[derive(Default)]
+struct FlowControl {
+    /// At least the bytes that were sent, and that neither are in a block nor have timed out.
+    outstanding_bytes: usize,
+    /// The latest block at the last exact count.
+    counted_hash: Option<Hash>,
+    /// The latest time on the inclusion clock at which a batch was held back.
+    blocked_at_us: u64,
+}
+
+impl FlowControl {
+    /// Returns the size of the next batch, while less is outstanding than full blocks take in the time to inclusion.
+    /// Beyond that each block allows one small batch, so that a light client never waits for the backlog of others.
+    fn take_batch_bytes(
+        &mut self,
+        (rate, clock_us): (BlockRate, u64),
+        (pool, pending_ids): (&Pool, &PendingIds),
+        timeouts: &Timeouts,
+    ) -> Option<usize> {
+        let block_count =
+            (timeouts.inclusion_us / timeouts.block_interval_us).max(MIN_OUTSTANDING_BLOCK_COUNT);
+        let max_bytes = rate.limit * block_count as usize;
+        if self.outstanding_bytes >= max_bytes {
+            if self.counted_hash.replace(pending_ids.block_hash) == Some(pending_ids.block_hash) {
+                self.blocked_at_us = clock_us;
+                return None;
+            }
+            let outstanding = pool
+                .iter()
+                .filter(|(_, entry)| entry.forwarder.is_some() && !pending_ids.contains(&entry.id));
+            self.outstanding_bytes = outstanding.map(|(_, entry)| entry.transaction.get_encoded_size()).sum();
+        }
+        Some(
+            rate.get_batch_bytes()
+                / if self.outstanding_bytes < max_bytes { 1 } else { EXCESS_BATCH_DIVISOR },
+        )
+    }
+}
+
 #[derive(Default)]
 pub struct Forwarding {
     unsent: BTreeSet<EntryId>,
     /// The forwarders that have been used, with their failure state at that time.
     forwarders: BTreeMap<ValidatorIndex, Option<Failure>>,
     batcher: Batcher,
+    flow_control: FlowControl,
     /// The monotonic time from which the entries are scanned again.
     scan_at_us: u64,
 }
@@ -78,6 +126,9 @@ impl Forwarding {
                 {
                     entry.forwarder = None;
                     self.unsent.insert(entry_id);
+                    let outstanding_bytes = &mut self.flow_control.outstanding_bytes;
+                    *outstanding_bytes =
+                        outstanding_bytes.saturating_sub(entry.transaction.get_encoded_size());
                 }
             });
         }
@@ -88,8 +139,8 @@ impl Forwarding {
     /// A transaction that waits for `slack_us` misses no block. Returns the entries whose forwarder is this validator.
     pub fn send_due(
         &mut self,
-        (rate, slack_us): (BlockRate, u64),
-        pool: &mut Pool,
+        (rate, slack_us, clock_us): (BlockRate, u64, u64),
+        (pool, pending_ids): (&mut Pool, &PendingIds),
         context: &Context,
         outbox: &mut Outbox,
     ) -> Vec<EntryId> {
@@ -99,12 +150,23 @@ impl Forwarding {
         if !self.batcher.poll(&mut outbox.timers) {
             return Vec::new();
         }
+        let Some(batch_bytes) =
+            self.flow_control.take_batch_bytes((rate, clock_us), (pool, pending_ids), &context.timeouts)
+        else {
+            return Vec::new();
+        };
         self.unsent.retain(|&entry_id| pool.get_entry(entry_id).is_some());
         let (mut forwarders, mut batches) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for entry_id in pool.select(&self.unsent, rate.get_batch_bytes()) {
+        for entry_id in pool.select(&self.unsent, batch_bytes) {
             self.unsent.remove(&entry_id);
             let Some(entry) = pool.get_entry_mut(entry_id) else { continue };
             let attempt = entry.backoff.get_attempt_count() as usize;
+            let FlowControl { outstanding_bytes, blocked_at_us, .. } = &mut self.flow_control;
+            *outstanding_bytes += entry.transaction.get_encoded_size();
+            // The wait for the flow control is no part of the timeout.
+            if attempt == 0 && entry.received_at_us < *blocked_at_us {
+                entry.backoff.reschedule(*blocked_at_us + context.timeouts.get_transaction_us());
+            }
             let forwarder = *forwarders.entry(attempt).or_insert_with(|| {
                 select_forwarder(context.config.shard, attempt, context).unwrap_or(context.config.index)
             });

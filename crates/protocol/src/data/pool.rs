@@ -108,14 +108,18 @@ struct Candidate<'a> {
 }
 
 /// Interleaves the groups of the `candidates` at `indices` in proportion to their weights, and keeps the order within each.
+///
+/// A candidate ranks by the bytes that precede it in its group and up to `max_own_bytes` of its own. So that many bytes
+/// of small candidates precede a large one, which in turn waits for no more than that from any group.
 fn interleave_groups<Key: Eq + std::hash::Hash>(
     (candidates, indices): (&[Candidate], &mut [usize]),
     get_group: impl Fn(&Candidate) -> Key,
     get_weight: impl Fn(&Key) -> usize,
+    max_own_bytes: usize,
 ) {
     // The seed is new for each table, so no sender can choose flows that collide.
     let mut groups = HashMap::<Key, (usize, usize), IdHasher>::default();
-    // The bytes that precede a candidate in its group, its size, its expiry and its index. One integer sorts fastest.
+    // The rank of a candidate, its size, its expiry and its index. One integer sorts fastest.
     // Without the expiry, a block that holds one transaction would always take that of the nearest sender.
     let min_expiry_ms = candidates.iter().map(|candidate| candidate.expires_at_ms).min().unwrap_or(0);
     let mut keys = Vec::from_iter(indices.iter().map(|&index| {
@@ -123,8 +127,9 @@ fn interleave_groups<Key: Eq + std::hash::Hash>(
         let (bytes, weight) =
             groups.entry(get_group(candidate)).or_insert_with_key(|key| (0, get_weight(key)));
         let offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
+        let rank = offset + candidate.size.min(max_own_bytes);
         let expiry_ms = (candidate.expires_at_ms - min_expiry_ms).min(u32::MAX.into());
-        (offset as u128) << 96 | (candidate.size as u128) << 64 | u128::from(expiry_ms) << 32 | index as u128
+        (rank as u128) << 96 | (candidate.size as u128) << 64 | u128::from(expiry_ms) << 32 | index as u128
     }));
     keys.sort_unstable();
     indices.iter_mut().zip(keys).for_each(|(index, key)| *index = key as u32 as usize);
@@ -151,11 +156,14 @@ pub fn select_entries<'a>(
     let (candidates, mut used_bytes) = (Vec::from_iter(candidates), 0);
     let mut indices = Vec::from_iter(0..candidates.len());
     if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
-        interleave_groups((&candidates, &mut indices), |candidate| (candidate.sender, candidate.flow), |_| 1);
+        let get_flow = |candidate: &Candidate| (candidate.sender, candidate.flow);
+        let flow_count = HashSet::<_, IdHasher>::from_iter(candidates.iter().map(get_flow)).len();
+        interleave_groups((&candidates, &mut indices), get_flow, |_| 1, limit / 2 / flow_count);
         interleave_groups(
             (&candidates, &mut indices),
             |candidate| candidate.sender,
             |&sender| get_weight(sender),
+            0,
         );
         let mut shared_bytes = 0;
         let is_shared = |&&index: &&usize| {
@@ -425,6 +433,16 @@ mod tests {
         (0..20).chain([5000, 10_000, 15_000]).for_each(|number| _ = pool.insert(build_entry(1, number)));
         (2000..2010).for_each(|number| _ = pool.insert(build_entry(2, number)));
         assert_eq!(select_numbers(&pool, 12 * 112)[..6], [0, 2000, 2001, 5000, 2002, 10_000]);
+    }
+
+    #[test]
+    fn large_transaction_waits_for_one_equal_part_of_small_ones() {
+        let mut pool = Pool::new(ValidatorIndex(0), usize::MAX);
+        let mut large = build_entry(1, 5000);
+        large.transaction.payload = vec![0; 10_000].into();
+        pool.insert(large);
+        (0..20).for_each(|number| _ = pool.insert(build_entry(1, number)));
+        assert_eq!(select_numbers(&pool, 12 * 112), [0, 1, 2, 5000]);
     }
 
     #[test]

@@ -328,7 +328,8 @@ impl Transactions {
 
         let clock_us = usage.get_inclusion_clock_us(now_us);
         forwarding.queue_repetitions(clock_us, (pool, &pending_ids), context, &mut outbox.timers);
-        for entry_id in forwarding.send_due((rate, forecast.get_slack_us(context)), pool, context, outbox) {
+        let timing = (rate, forecast.get_slack_us(context), clock_us);
+        for entry_id in forwarding.send_due(timing, (pool, &pending_ids), context, outbox) {
             pool.get_entry_mut(entry_id).into_iter().for_each(|entry| offers.add((entry_id, entry)));
         }
         // The next proposer seals at once if this view is skipped, so it must have the transactions by then.

@@ -293,6 +293,16 @@ fn bursts_with_the_default_lifetime_do_not_expire_at_10_mbit_s() {
     check_successive_bursts(10, 60_000);
 }
 
+#[test]
+fn bursts_with_the_default_lifetime_do_not_expire_at_5_mbit_s() {
+    check_successive_bursts(5, 60_000);
+}
+
+#[test]
+fn bursts_with_the_longest_lifetime_do_not_expire_at_5_mbit_s() {
+    check_successive_bursts(5, 120_000);
+}
+
 /// Each of `counts` is the burst of one client at an idle validator, in transactions of 4,000 bytes.
 fn check_accepted_bursts(counts: &[usize], lifetime_ms: u64) {
     run_trials(get_seed_count() / 2, |trial| {
@@ -363,7 +373,6 @@ fn start_of_an_overload_lets_no_transaction_with_a_lifetime_of_6_s_expire() {
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn overload_that_moves_to_other_validators_lets_no_transaction_expire() {
     run_trials(get_seed_count(), |trial| {
         let mut run = Run { max_latency_ms: 62_000, ..Run::start(trial, Config::new(4), Some(20))? };

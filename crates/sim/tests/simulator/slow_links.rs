@@ -1,8 +1,11 @@
 //! Loads on slow links with short queues, at packet level.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, SECOND, Violation};
@@ -45,8 +48,13 @@ fn measure_peak_load_on_links_of_100_mbit_s() {
     check_fitting_load(Config::new(48), 2_620_000);
 }
 
-/// The overload of `sender` follows a tenth of it.
-fn run_overload(trial: &mut Trial, config: Config, mbit_s: &[u64], sender: &Sender) -> Result<(), Violation> {
+/// The overload of `sender` follows a tenth of it. Returns the number of refusals by validators that are not ready.
+fn run_overload(
+    trial: &mut Trial,
+    config: Config,
+    mbit_s: &[u64],
+    sender: &Sender,
+) -> Result<u64, Violation> {
     let mut run = start_run(trial, config, mbit_s)?;
     let light =
         Sender::new(sender.entries.clone(), sender.bytes_per_second / 10, sender.payload_bytes.clone());
@@ -55,11 +63,11 @@ fn run_overload(trial: &mut Trial, config: Config, mbit_s: &[u64], sender: &Send
     run.check_finality(&sender.entries)?;
     let unready_count = run.finish()?[0].unready_count;
     run.trial.record_figure("refusals by validators that are not ready", unready_count, 0);
-    Ok(())
+    Ok(unready_count)
 }
 
 fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
-    run_trials(get_seed_count() / 2, |trial| run_overload(trial, config.clone(), mbit_s, &sender));
+    run_trials(get_seed_count() / 2, |trial| run_overload(trial, config.clone(), mbit_s, &sender).map(drop));
 }
 
 #[test]
@@ -72,13 +80,18 @@ fn first_full_blocks_do_not_stall_links_of_5_mbit_s() {
     check_overload(Config::new(13), &[5; 3], Sender::new(0..13, 250_000, SMALL_BYTES));
 }
 
-/// A known issue: `journal/bug-noisy-samples-set-block-limit.md`. This seed of the test above misses.
+/// A known issue: `journal/bug-noisy-samples-set-block-limit.md`. About one in 50 seeds of the test above misses, and any
+/// change of the timing moves them, so this searches for the first one.
 #[test]
-#[should_panic(expected = "misses in 1 seeds")]
+#[should_panic(expected = "misses in 512 seeds")]
 fn first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s() {
-    run_trials(1, |trial| {
-        trial.rng = SeedableRng::seed_from_u64(23);
-        run_overload(trial, Config::new(13), &[5; 3], &Sender::new(0..13, 250_000, SMALL_BYTES))
+    let (sender, has_missed) = (Sender::new(0..13, 250_000, SMALL_BYTES), AtomicBool::new(false));
+    run_trials(512, |trial| {
+        if !has_missed.load(Ordering::Relaxed) && run_overload(trial, Config::new(13), &[5; 3], &sender)? > 0
+        {
+            has_missed.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     });
 }
 
