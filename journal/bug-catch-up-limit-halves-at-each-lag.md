@@ -13,4 +13,17 @@ Two runs on an overloaded machine had refusals, as had a control without the fir
 
 **Cost.** A region that falls behind again asks for smaller blocks 12 slots later.
 
-**Open.** A sample still includes the wait for a slow disk, which therefore limits the blocks, also for a while after it has recovered.
+## A slow disk did the same
+
+**Found by** an independent test of the core protocol, by a model. With syncs of 3 s on a region's only validator, the others refused most of the peak load,
+and part of it for 40 s after the disk had recovered.
+
+**Cause.** A sample included the wait for the disk.
+
+**Fix.** It starts anew while syncs take over 500 ms, at which a validator already tells its peers not to count on its votes.
+
+**Cost.** Such a validator stays behind for as long as the load exceeds what it writes, as in 0.3.0. If a quorum then needs it, finality waits for its catch-up.
+
+**Test.** `slow_syncs_of_one_validator_cause_no_refusal_at_the_others` in `crates/sim/tests/simulator/admission.rs` had up to 5,423 refusals, and has none in 8 seeds.
+
+**Not reproduced.** A restart of a region of two validators at the peak load gave 429 for 60 s on a busy machine. One simulated run on links of 1 Gbit/s had none.

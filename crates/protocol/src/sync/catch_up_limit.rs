@@ -83,6 +83,10 @@ impl CatchUpLimit {
                 is_too_slow: false,
                 max_body_bytes: 0,
             });
+            // With such a disk this validator is of no use to a quorum, however small the blocks are.
+            if context.timeouts.is_disk_too_slow() {
+                lag.sample_start = position;
+            }
             lag.record_position(position, period_us);
             lag.max_body_bytes = lag.max_body_bytes.max(chain.get_tree().get_root().body.len());
             (lag.is_too_slow && position.time_us < lag.progress.time_us + STALL_SLOTS * period_us)

@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 use tiercert_sim::{Config, MILLISECOND, Violation};
+use tiercert_types::Level;
 
 use crate::{
     load::*,
@@ -382,6 +383,59 @@ fn overload_that_moves_to_other_validators_lets_no_transaction_expire() {
             run.simulation.run_for(5 * MILLISECOND)?;
         }
         run.apply_load(&[Sender::new(1..4, 2_500_000, 16_000..=16_000)], 60)?;
+        run.finish().map(drop)
+    });
+}
+
+/// The pause starts a catch-up, which the syncs then slow down. That validator is the only one of its region.
+#[test]
+fn slow_syncs_of_one_validator_cause_no_refusal_at_the_others() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run::start(trial, build_four_regions(4), Some(1000))?;
+        let senders = [Sender::new(0..3, 2_620_000, MEDIUM_BYTES)];
+        run.apply_load(&senders, 5)?;
+        run.simulation.pause(3);
+        run.apply_load(&senders, 10)?;
+        run.simulation.resume(3);
+        for max_sync_ms in [6000, 4] {
+            run.simulation.processes[3].max_sync_us = max_sync_ms * MILLISECOND;
+            run.apply_load(&senders, 25)?;
+        }
+        let [height, slow_height] = [0, 3].map(|process| run.simulation.get_height(process, Level::Full));
+        run.trial.record_figure("heights behind after the recovery", height.distance_from(slow_height), 2);
+        run.finish_without_refusal(3000)
+    });
+}
+
+/// A known issue: `journal/bug-slow-disks-prolong-rounds.md`.
+#[test]
+#[should_panic(expected = "misses in 2 seeds")]
+fn overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
+    run_trials(2, |trial| {
+        let config = build_regions(4, vec![vec![0]]).with_hosts(4, 4);
+        let mut run = Run::start(trial, config, None)?;
+        run.simulation.hosts[2].disk_bytes_per_us = 1;
+        run.simulation.crash(3);
+        let senders = [Sender::new(0..2, 7_000_000, 30_000..=30_000)];
+        run.apply_load(&senders, 15)?;
+        run.start_us = run.simulation.get_time_us();
+        run.apply_load(&senders, 20)?;
+        run.check_finality(&senders[0].entries)
+    });
+}
+
+/// A known issue: `journal/bug-accepted-large-expire.md`. The lifetime has 12 blocks, and each holds one transaction.
+#[test]
+#[should_panic(expected = "misses in 1 seeds")]
+fn one_large_transaction_at_each_validator_does_not_expire_in_the_smallest_blocks() {
+    run_trials(1, |trial| {
+        let mut config = Config { block_interval_ms: 5000, ..Config::new(16) };
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run { max_latency_ms: 62_000, ..Run::start(trial, config, None)? };
+        for entry in 0..16 {
+            run.submit(0, &Sender { lifetime_ms: 60_000, ..Sender::new([entry], 0, SMALL_BYTES) }, 65_536);
+        }
+        run.simulation.run_for(60_000 * MILLISECOND)?;
         run.finish().map(drop)
     });
 }
