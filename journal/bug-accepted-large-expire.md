@@ -12,3 +12,7 @@ nearest sender. Among equal candidates, the one that expires first is now chosen
 **Cost.** An idle validator accepts a smaller burst if there are many shards and the lifetime is short: by the formula, 1 MB instead of 3.3 MB with 4,000 validators and 15 s.
 
 **Test.** `largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks` in `crates/sim/tests/simulator/admission.rs`.
+
+**Open.** An independent test of the clients, by a model, sent one such transaction to each of 16 validators, with blocks every 5 s. All were accepted, and 3 expired.
+A validator with an empty backlog cannot tell that from a single submission, so the only rule that prevents it refuses every such transaction on an idle cluster. That was not applied.
+`one_large_transaction_at_each_validator_does_not_expire_in_the_smallest_blocks` is expected to fail.

@@ -30,4 +30,8 @@ limit on the p99, and in all the harness reported its emulator as the bottleneck
 **Open.** At the start of an overload, a block can exceed the links' capacity and stall for seconds. At 40 Mbit/s, transactions with a lifetime of 6 s then expire in 12 of 64 seeds
 (`start_of_an_overload_lets_no_transaction_with_a_lifetime_of_6_s_expire`), and with 15 s in 1 of 32. The restored window probably makes the former more frequent, which was not measured.
 
+**Tried, and not kept.** [Flow control](bug-successive-bursts-expire.md) leaves 11 of those 64 seeds. The first block of 100 KB raises the limit to up to 1.1 MB, where 0.8 MB fit, and the window follows it.
+If a limit above that of an idle validator counts only for the time to inclusion at lifetimes below 15 s, nothing expires in the 64 seeds. But the start of the peak load with a lifetime of 5 s then
+gets up to 72 refusals on links of 100 Mbit/s or 1 Gbit/s, which is this bug again. Counting delivered blocks in full as well left 6 of 64 seeds.
+
 **Test.** `idle_validator_accepts_its_whole_window_with_a_lifetime_of_6_s` and `second_client_is_served_after_a_burst_has_filled_the_window` in `crates/sim/tests/simulator/admission.rs`.

@@ -4,7 +4,7 @@
 
 **Cause.** A few dozen heavy clients kept the backlog at an undocumented second bound, a multiple of the window, which then refused everybody.
 
-**Fix.** The second bound is what the blocks really take from this validator in half of the transaction's lifetime. Only clients below an equal part
+**Fix.** The second bound is what the blocks really take from this validator in half of the transaction's lifetime, [up to 8 s](bug-moving-overload-expires.md). Only clients below an equal part
 of the window use it. That measurement lags a burst, and a falling estimate can leave the backlog above both bounds. So light clients also have a reserve
 with its own account.
 

@@ -1,12 +1,32 @@
-# Accepted transactions expired when an overload moved to other validators (open)
+# Accepted transactions expired when an overload moved to other validators
 
 **Found by** an independent test of the operator's tools, by a model. At 20 Mbit/s, 1,000 clients overloaded one validator, and then others overloaded the rest
 with a shorter lifetime. 114 to 312 transactions expired, and none with 2725319.
 
-**Cause.** The [second bound](bug-light-client-refused.md) admitted half of the lifetime, at a rate that was measured while the validator had whole blocks.
+| Cause | Fix |
+|---|---|
+| The [second bound](bug-light-client-refused.md) admitted half of the lifetime, at a rate that was measured while the validator had whole blocks | It spans at most twice the window's time, or 1.5 windows before a measurement |
+| A light client needed that room only because it waited 7 s. Candidates ranked by the bytes before them, so its second transaction followed the first of every heavy client | Their own size counts too, up to an equal part of the shared half |
+| A block far below the limit doubled the predicted limit, also if it had already shown a bound. One of 64 KB raised the window to 9.8 MB, where blocks carry 300 KB | Only a block that shows no bound doubles it |
+| The entry validator [forwarded and repeated its whole backlog](bug-successive-bursts-expire.md) | Flow control |
 
-**Tried.** With 1/n of that bound, transactions expired in 1 of 4 seeds instead of all 4, and at most 72 instead of 145. The tests of light clients and large transactions
-still passed, but with more seeds a light client was refused in 4 of 6, so the change is not applied.
-Without any measured bound, the same 72 expired in the same seed, the only one of 12, so they have another cause, which was not traced. Light clients and large transactions were then refused again.
+Each row of these simulated runs includes the ones above it:
 
-**Test.** `overload_that_moves_to_other_validators_lets_no_transaction_expire` in `crates/sim/tests/simulator/admission.rs`.
+| Change | Seeds with an expiry | Seeds in which a light client is refused | Its p99, median |
+|---|---|---|---|
+| None | 12 of 12 | 0 of 12 | 7.3 s |
+| The bound | 1 of 12 | 8 of 12 | 7.2 s |
+| The ranking | 1 of 24 | 0 of 12 | 2.1 s |
+| The prediction | 0 of 24 | 0 of 8 | 2.1 s |
+| Flow control | 0 of 24 | 0 of 12 | 2.0 s |
+
+**Tried in vain.** With 1/n of the measured bound, a light client was refused in 4 of 6 seeds. Without any measured bound, a large transaction was refused in 1 of 12.
+Ranking by the whole size measured the same, but lets small transactions keep a large one out of the shared half for good.
+
+**Cost.** With lifetimes above 16 s, many clients at one validator get 429 at a smaller backlog. The slowest transaction of the test still waits up to 50 s of its 60 s.
+
+**Open.** If the second overload has a lifetime of 6 s, some of its own transactions expire in 7 of 24 seeds, as [at the start of any overload](bug-admission-refuses-load-that-fits.md).
+With blocks every 2 s and lifetimes of 30 and 15 s, five expired in 1 of 16 seeds of a prototype of these fixes.
+
+**Tests.** `overload_that_moves_to_other_validators_lets_no_transaction_expire` and `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`,
+and `large_transaction_waits_for_one_equal_part_of_small_ones`.

@@ -16,6 +16,6 @@ Applying it on slow links too raised the misses at 5 Mbit/s from 2 to 9 of 64 se
 **Open,** each with an expected failure:
 
 - At 5 Mbit/s the first full blocks have 51 KB, where 35 KB fit. In 2 of 64 seeds the farthest region is then not ready for up to 0.5 s:
-  `first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s`.
+  `first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s` searches up to 512 seeds for one.
 - With f late validators the limit still takes several seconds to reach the load, and transactions are refused meanwhile:
   `slow_proposers_cause_no_refusal_at_the_start_of_a_load`.

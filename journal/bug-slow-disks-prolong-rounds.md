@@ -20,3 +20,8 @@ The real run before the fix used a release build, and the one after it a debug b
 **Cost.** A sixth of the throughput on such disks. The first blocks precede any measurement, and cause rounds of up to 2.6 s.
 
 **Test.** `slow_links::overload_of_slow_disks_keeps_rounds_within_1500_ms`.
+
+**Open.** An independent test of the storage, by a model, overloaded four validators of one region, of which one was down and one wrote 1 MB/s. Rounds took up to 8.6 s throughout,
+because only a proposer's own disk limits its block. No fix was built. The reports of regions do not cover one validator among several, so each validator would have to report its disk,
+and proposers would follow the rate that all but f reach, with those that are down among the f.
+`overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms` in `crates/sim/tests/simulator/admission.rs` is expected to fail.
