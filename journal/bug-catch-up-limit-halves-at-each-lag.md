@@ -20,10 +20,13 @@ and part of it for 40 s after the disk had recovered.
 
 **Cause.** A sample included the wait for the disk.
 
-**Fix.** It starts anew while syncs take over 500 ms, at which a validator already tells its peers not to count on its votes.
+**Fix.** It starts anew while syncs take over 500 ms, at which a validator already does not count itself as a voter.
 
 **Cost.** Such a validator stays behind for as long as the load exceeds what it writes, as in 0.3.0. If a quorum then needs it, finality waits for its catch-up.
 
 **Test.** `slow_syncs_of_one_validator_cause_no_refusal_at_the_others` in `crates/sim/tests/simulator/admission.rs` had up to 5,423 refusals, and has none in 8 seeds.
+
+On real processes the peak load got 1,317 refusals before, and 124 after it, with none once the disk had recovered. Two more runs, on a machine with nine runnable threads for each core, had
+about 1,300 each, which began before the lag. The 124 were not traced.
 
 **Not reproduced.** A restart of a region of two validators at the peak load gave 429 for 60 s on a busy machine. One simulated run on links of 1 Gbit/s had none.
