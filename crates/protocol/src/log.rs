@@ -61,6 +61,11 @@ impl Log {
         self.completed_sync < self.requested_sync
     }
 
+    /// Whether a requested sync waits behind another.
+    pub fn has_queued_sync(&self) -> bool {
+        self.completed_sync + 1 < self.requested_sync
+    }
+
     pub fn is_synced(&self, sync_id: SyncId) -> bool {
         sync_id <= self.completed_sync
     }

@@ -39,6 +39,8 @@ use crate::{
 const RECENT_HEADER_COUNT: usize = 64;
 /// The most certificates of one level in one answer.
 const MAX_ANSWER_COUNT: usize = 16;
+/// The most saved certificates that await a sync. A later one is appended when the first is durable.
+const MAX_UNSYNCED_SAVED_COUNT: usize = 4;
 
 pub struct Chain {
     config: Arc<Config>,
@@ -56,8 +58,8 @@ pub struct Chain {
     recent_headers: BTreeMap<Height, Header>,
     /// The highest saved certificate. It may be above the tip.
     saved: Option<Verified<Certificate>>,
-    /// The appended saved certificate that awaits this sync.
-    unsynced_saved: Option<(SavedCertificate, SyncId)>,
+    /// The appended saved certificates, each with the sync that it awaits. The oldest is first.
+    unsynced_saved: VecDeque<(SavedCertificate, SyncId)>,
     delivered_saved_height: Height,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     pub damage: Damage,
@@ -91,7 +93,7 @@ impl Chain {
             recent_headers: BTreeMap::from([(root.header.get_height(), root.header.clone())]),
             tip: tip.map(|proof| (root, proof)),
             saved,
-            unsynced_saved: None,
+            unsynced_saved: VecDeque::new(),
             delivered_saved_height: state.saved.as_ref().map_or(Height::ZERO, SavedCertificate::get_height),
             transaction_index,
             damage,
@@ -495,23 +497,30 @@ impl Chain {
 
     /// Appends the highest saved certificate once its height is full, and delivers it once that record is durable.
     pub fn deliver_saved(&mut self, log: &mut Log) {
-        if let Some((saved, _)) = self.unsynced_saved.take_if(|(_, sync_id)| log.is_synced(*sync_id)) {
+        while let Some((saved, _)) = self.unsynced_saved.pop_front_if(|(_, sync_id)| log.is_synced(*sync_id))
+        {
             self.delivered_saved_height = saved.get_height();
             self.outputs.push_back(Output::Saved(saved));
         }
         let height = self.get_highest_saved();
-        if self.unsynced_saved.is_none()
+        let appended_height =
+            self.unsynced_saved.back().map_or(self.delivered_saved_height, |(saved, _)| saved.get_height());
+        if self.unsynced_saved.len() < MAX_UNSYNCED_SAVED_COUNT
             && let Some(certificate) = &self.saved
-            && (self.delivered_saved_height + 1..=self.get_full_height()).contains(&height)
+            && (appended_height + 1..=self.get_full_height()).contains(&height)
         {
             let (signers, signature) =
                 (certificate.aggregate.signers.clone(), certificate.aggregate.signature);
             let saved = SavedCertificate { height: height.0, signers, signature };
-            self.unsynced_saved = Some((saved.clone(), log.get_next_sync()));
+            self.unsynced_saved.push_back((saved.clone(), log.get_next_sync()));
             log.append(Record::Saved(saved));
+            // A sync that has not begun serves this request too, at no cost.
+            if log.has_queued_sync() {
+                log.request_sync();
+            }
         }
         // On a busy disk the record shares the sync of a vote.
-        if self.unsynced_saved.is_some() && !log.is_syncing() {
+        if !self.unsynced_saved.is_empty() && !log.is_syncing() {
             log.request_sync();
         }
     }

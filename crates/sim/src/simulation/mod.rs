@@ -114,6 +114,8 @@ pub struct Process {
 
     /// Without hosts, a sync takes between half of this and all of it.
     pub max_sync_us: u64,
+    /// If set, each sync takes this long and none overlap: one serves all requests that waited for the previous one.
+    pub serial_sync_us: Option<u64>,
     pub max_job_us: u64,
 
     pub(crate) faults: Faults,
@@ -164,6 +166,7 @@ impl Simulation {
             clock_offset_us: 0,
 
             max_sync_us: 4 * MILLISECOND,
+            serial_sync_us: None,
             max_job_us: 4 * MILLISECOND,
             faults: Faults::default(),
             disk: Disk::default(),

@@ -43,13 +43,16 @@ impl Simulation {
     fn start_sync(&mut self, process: ProcessId, sync_id: SyncId) {
         self.charge_work(process, Counters { syncs: 1, ..Counters::from_cpu_us(costs::SYNC_US) });
         let byte_count = std::mem::take(&mut self.get_instance(process).unsynced_bytes);
-        let Process { max_sync_us, ref disk, .. } = self.processes[process];
+        let Process { max_sync_us, serial_sync_us, ref disk, .. } = self.processes[process];
         let event = Event::Synced { sync_id, record_count: disk.get_appended_count() };
-        let end_us = match self.get_host_index(process) {
-            Some(host) => self.hosts[host].reserve_disk(self.now_us, byte_count),
-            None => self.now_us + self.rng.random_range(max_sync_us / 2..=max_sync_us),
+        let last_end_us = self.get_instance(process).last_sync_us;
+        let end_us = match (serial_sync_us, self.get_host_index(process)) {
+            (Some(sync_us), _) if last_end_us > self.now_us + sync_us => last_end_us,
+            (Some(sync_us), _) => last_end_us.max(self.now_us) + sync_us,
+            (None, Some(host)) => self.hosts[host].reserve_disk(self.now_us, byte_count),
+            (None, None) => self.now_us + self.rng.random_range(max_sync_us / 2..=max_sync_us),
         };
-        let end_us = end_us.max(self.get_instance(process).last_sync_us);
+        let end_us = end_us.max(last_end_us);
         self.get_instance(process).last_sync_us = end_us;
         self.schedule(end_us, process, event);
     }

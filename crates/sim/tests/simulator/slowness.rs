@@ -1,7 +1,7 @@
 //! Slowness makes no work: on a slow host or disk, a block takes longer and costs about the same.
 
-use tiercert_sim::{Config, Counters, Host, SECOND, Simulation, Usage, Violation};
-use tiercert_types::Level;
+use tiercert_sim::{Config, Counters, Host, MILLISECOND, SECOND, Simulation, Usage, Violation};
+use tiercert_types::{Level, State};
 
 use crate::support::*;
 
@@ -133,4 +133,28 @@ fn host_that_is_10_times_slower_makes_no_work() -> TestResult {
 #[test]
 fn disk_that_is_10_times_slower_makes_no_work() -> TestResult {
     assert_slowdown_makes_no_work((1.0, 10.0), TENFOLD_LIMITS)
+}
+
+/// Checks each validator every 10 ms for a minute, in a cluster without delays.
+fn assert_ready_with_serial_syncs(sync_ms: u64) {
+    let mut simulation = start_cluster(Config { delays_ms: vec![vec![0; 3]; 3], ..Config::new(4) }).unwrap();
+    simulation.processes.iter_mut().for_each(|process| process.serial_sync_us = Some(sync_ms * MILLISECOND));
+    simulation.run_for(10 * SECOND).unwrap();
+    let count_unready = |_| {
+        simulation.run_for(10 * MILLISECOND).unwrap();
+        (0..4).filter(|&process| simulation.get_state(process) != Some(State::Ready)).count()
+    };
+    assert_eq!((0..6000).map(count_unready).sum::<usize>(), 0, "samples are not ready");
+}
+
+#[test]
+fn syncs_of_400_ms_leave_all_validators_ready() {
+    assert_ready_with_serial_syncs(400);
+}
+
+/// A known issue: `journal/bug-slow-syncs-cause-refusals.md`.
+#[test]
+#[should_panic(expected = "samples are not ready")]
+fn syncs_of_500_ms_leave_all_validators_ready() {
+    assert_ready_with_serial_syncs(500);
 }
