@@ -165,6 +165,10 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
     }
     catalog.tip_height = tip_height;
     drop(catalog);
+    if scan.has_lost_frames && tip_height > header.tip_height {
+        let heights = std::iter::once(header.tip_height.0 + 1..tip_height.0 + 1);
+        record_suspects(&reader.0.directory, heights.collect())?;
+    }
 
     // Views increase with heights, so applying the tip discards all that earlier final blocks did.
     let (before_tip, after_tip) = scan.entries.split_at(tip_position);

@@ -273,3 +273,21 @@ fn body_in_a_segment_that_a_backup_has_replaced_is_known_at_the_start() {
         assert_eq!(run_steps(&log, 0), [3, 4].map(Height));
     }
 }
+
+#[test]
+fn final_block_whose_frame_header_is_damaged_is_known_at_the_start() {
+    const FRAME_HEADER_BYTES: usize = 64;
+    const FINAL_TAG: u8 = 8;
+    let log = TestLog::create_with_heights(usize::MAX, 5);
+    // Without `scrub.progress`, a start checks the whole index anyway.
+    let empty_progress = [0; 24];
+    log.write_file(
+        "scrub.progress",
+        &[&crc32fast::hash(&empty_progress).to_le_bytes()[..], &empty_progress].concat(),
+    );
+    let entry = [&[FINAL_TAG][..], &2u64.to_le_bytes()].concat();
+    let is_frame = |header: &[u8]| header[16..].starts_with(&entry) && header.ends_with(&[0xa5; 2]);
+    let index = log.read_file(ACTIVE).chunks_exact(FRAME_HEADER_BYTES).position(is_frame).unwrap();
+    flip_bit(&log, ACTIVE, (index * FRAME_HEADER_BYTES + 20) as u64);
+    assert_eq!(run_steps(&log, 0), [Height(2)]);
+}
