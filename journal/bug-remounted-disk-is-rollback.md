@@ -26,4 +26,4 @@ The test is `remounted_disk_is_recognized_without_a_writable_floor_file`, which 
 
 **Tests.** `remounted_disk_waits_during_a_halt_and_then_recovers` in `restores.rs`, and those of the floor file in `copies.rs`. The unit passes `systemd-analyze verify`, and was not run.
 
-**Cost.** Two more syncs at each start, and a third when the file is created. The service may create files in `/etc/tiercert`, whose five others stay read-only.
+**Cost.** One more sync for each floor, and two when the file is created. The service may create files in `/etc/tiercert`, whose five others stay read-only.

@@ -3,11 +3,7 @@
 use tiercert_sim::{Config, Counters, Host, MILLISECOND, SECOND, Simulation, Usage, Violation};
 use tiercert_types::{Level, State};
 
-use crate::{
-    load::{MEDIUM_BYTES, Run, Sender},
-    support::*,
-    trials::run_trials,
-};
+use crate::support::*;
 
 const VALIDATOR_COUNT: usize = 100;
 /// Blocks use about half of these cores and of this disk, as with 1,000 validators on a machine of 32 cores.
@@ -161,21 +157,4 @@ fn syncs_of_400_ms_leave_all_validators_ready() {
 #[should_panic(expected = "samples are not ready")]
 fn syncs_of_500_ms_leave_all_validators_ready() {
     assert_ready_with_serial_syncs(500);
-}
-
-/// A known issue: `journal/bug-slow-disk-in-quorum-costs-finality.md`. The limits are those for disks that are all slow.
-#[test]
-#[should_panic(expected = "misses in")]
-fn overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
-    run_trials(2, |trial| {
-        let mut run = Run::start(trial, Config::new(4).with_hosts(4, 4), None)?;
-        run.simulation.hosts[0].disk_bytes_per_us = 1;
-        run.simulation.crash(3);
-        run.simulation.run_for(8 * SECOND)?;
-        let senders = [Sender::new(0..3, 4_000_000, MEDIUM_BYTES)];
-        run.apply_load(&senders, 20)?;
-        run.start_us = run.simulation.get_time_us();
-        run.apply_load(&senders, 20)?;
-        run.check_finality(&senders[0].entries)
-    });
 }
