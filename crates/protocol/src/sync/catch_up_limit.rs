@@ -11,8 +11,8 @@ use crate::{
     overlay::{context::Context, outbox::Outbox},
 };
 
-/// The catch-up is compared with the chain over this many slots, which outlast the start of its transfers.
-const SAMPLE_SLOTS: u64 = 12;
+/// The catch-up is compared with the chain over this many slots, of which the start of its transfers takes up to half.
+const SAMPLE_SLOTS: u64 = 20;
 /// After this many slots without a poll, the process was paused, and the sample starts anew.
 const PAUSE_SLOTS: u64 = 4;
 /// A catch-up is too slow below this percentage of the heights that the chain adds.

@@ -248,6 +248,24 @@ fn catch_up_with_full_blocks_does_not_pause_at_100_mbit_s() {
     });
 }
 
+/// The documented link for the peak load. The first seconds of the catch-up are slow, and the rest is not.
+#[test]
+fn restart_at_the_peak_load_does_not_limit_the_blocks() {
+    run_trials(4, |trial| {
+        let mut run = start_without_region(trial, 5, 100)?;
+        let senders = [Sender::new(0..4, 2_500_000, MEDIUM_BYTES)];
+        let reports = record_messages(&mut run.simulation, |_, message| {
+            matches!(message, Message::CatchUpLimit { .. }).then_some(())
+        });
+        run.apply_load(&senders, 20)?;
+        run.simulation.start(4);
+        run.apply_load(&senders, 20)?;
+        assert_eq!(run.simulation.get_state(4), Some(State::Ready));
+        run.trial.record_figure("reports of a limit", reports.borrow().len() as u64, 0);
+        Ok(())
+    });
+}
+
 /// With this loss, TCP carries less than the chain adds.
 #[test]
 fn region_catches_up_at_the_peak_load_despite_packet_loss() {
