@@ -20,7 +20,7 @@ Simulated with 13 validators, as the median and the worst of 4 seeds:
 | That, and 16 MiB more for blocks that wait for a lower height | 32 s, 41 s | 70 s, 86 s | 137% |
 | That time, and 5 s more until any request is overdue. Rejected, since one faulty peer gets them too | 5.7 s, 5.9 s | 37 s, 38 s | 104% |
 | Only the rule for three requests | 5.4 s, 5.6 s | 39 s, 39 s | 120% |
-| As committed | 5.7 s, 5.9 s | 38 s, 39 s | 116% |
+| Both rules, before the corrections below | 5.7 s, 5.9 s | 38 s, 39 s | 116% |
 
 The rule for first requests matters if the full blocks follow a minute of empty ones: the worst total is 50 s with it, and 66 s without.
 

@@ -22,3 +22,4 @@ That is what the simulator shows. The finder's runs were not repeated.
 and the [change of the deadlines](bug-hedges-delay-full-blocks.md).
 
 **Open.** One slow sample is enough, so a long catch-up on a link with little to spare can still ask: 1 of 4 seeds after an absence of 80 s, at 2.5 MB/s on 100 Mbit/s.
+So does one that loses its answers for some seconds: `one_slow_sample_of_a_catch_up_does_not_limit_the_blocks` is an expected failure. No fix was tried.

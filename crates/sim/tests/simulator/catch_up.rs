@@ -248,9 +248,8 @@ fn catch_up_with_full_blocks_does_not_pause_at_100_mbit_s() {
     });
 }
 
-/// The documented link for the peak load. The first seconds of the catch-up are slow, and the rest is not.
-#[test]
-fn restart_at_the_peak_load_does_not_limit_the_blocks() {
+/// Restarts a validator on the documented link for the peak load. `outage_s` of lost blocks follow.
+fn check_restart_without_limit(outage_s: u64) {
     run_trials(4, |trial| {
         let mut run = start_without_region(trial, 5, 100)?;
         let senders = [Sender::new(0..4, 2_500_000, MEDIUM_BYTES)];
@@ -259,11 +258,25 @@ fn restart_at_the_peak_load_does_not_limit_the_blocks() {
         });
         run.apply_load(&senders, 20)?;
         run.simulation.start(4);
-        run.apply_load(&senders, 20)?;
+        run.simulation.drop_traffic(&[0, 1, 2, 3], &[4], &[Traffic::Blocks], outage_s * SECOND);
+        run.apply_load(&senders, 20 + 3 * outage_s)?;
         assert_eq!(run.simulation.get_state(4), Some(State::Ready));
         run.trial.record_figure("reports of a limit", reports.borrow().len() as u64, 0);
         Ok(())
     });
+}
+
+/// The first seconds of the catch-up are slow, and the rest is not.
+#[test]
+fn restart_at_the_peak_load_does_not_limit_the_blocks() {
+    check_restart_without_limit(0);
+}
+
+/// A known issue: `journal/bug-restart-triggers-catch-up-limit.md`.
+#[test]
+#[should_panic(expected = "misses in")]
+fn one_slow_sample_of_a_catch_up_does_not_limit_the_blocks() {
+    check_restart_without_limit(6);
 }
 
 /// With this loss, TCP carries less than the chain adds.
