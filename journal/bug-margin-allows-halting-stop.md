@@ -4,8 +4,11 @@
 
 **Cause.** The [link test](bug-margin-ignores-links.md) keeps the survivors connected, but [that is not enough](bug-line-of-validators-halts.md): progress is certain only if one of them reaches a quorum directly.
 
-**Fix.** With up to 16 validators, each reply to a probe names the peers that have missed its sender's last two rounds. The margin is at most the largest m for which m+1 counted validators each
-reach t+m counted ones, themselves included. One of those survives any m failures, with a quorum. For two periods after a peer's return, older reports about it are ignored, so it counts as soon as before.
+**Fix.** With up to 16 validators, each reply to a probe names the peers that have missed its sender's last two rounds, or that it has never heard. The margin is at most the largest m for which m+1 counted validators each
+reach t+m counted ones, themselves included. One of those survives any m failures, with a quorum. For two periods after a peer's return, its own reply overrides older reports about it, so it counts as soon as before.
+
+The first version took a link for working until two rounds had failed, and ignored all reports about a peer that had returned. Another independent test, by a model, showed that a restart then raised the
+margin to 2 again for some seconds, which is when an upgrade reads it. `restart_does_not_raise_the_margin_above_what_the_links_allow` shows that.
 
 | Rejected on paper | Why |
 |---|---|

@@ -31,11 +31,13 @@ fn is_sampled(context: &Context) -> bool {
 /// What is known of one peer in a small set.
 #[derive(Default)]
 struct Peer {
+    /// Whether this process has had any message from it, which takes a handshake in both directions.
+    is_heard: bool,
     missed_round_count: u32,
     /// From its latest reply.
-    unreached_peers: BTreeSet<ValidatorIndex>,
-    /// After its return, the replies of others may be older than that until this time.
-    presumed_until_us: u64,
+    unreached_peers: Option<BTreeSet<ValidatorIndex>>,
+    /// Until this time the replies of others may precede its start or its return, so its own shows their links to it.
+    returned_until_us: u64,
 }
 
 struct Round {
@@ -64,32 +66,54 @@ impl Links {
         self.is_isolated
     }
 
-    pub fn list_unreached_peers(&self) -> Vec<ValidatorIndex> {
-        let unreached =
-            self.peers.iter().filter(|(_, peer)| peer.missed_round_count >= UNREACHED_ROUND_COUNT);
-        unreached.map(|(&index, _)| index).collect()
+    pub fn record_message(&mut self, sender: ValidatorIndex, context: &Context) {
+        if !is_sampled(context) {
+            self.peers.entry(sender).or_default().is_heard = true;
+        }
+    }
+
+    fn is_reached(&self, index: ValidatorIndex, context: &Context) -> bool {
+        let is_reached = |peer: &Peer| peer.is_heard && peer.missed_round_count < UNREACHED_ROUND_COUNT;
+        index == context.config.index || self.peers.get(&index).is_some_and(is_reached)
+    }
+
+    pub fn list_unreached_peers(&self, context: &Context) -> Vec<ValidatorIndex> {
+        let validator_count = if is_sampled(context) { 0 } else { context.config.validator_count };
+        ValidatorIndex::iter_all(validator_count).filter(|&index| !self.is_reached(index, context)).collect()
+    }
+
+    /// The peers that `reporter` does not reach. The reply of an unreached peer is outdated.
+    fn get_report(&self, reporter: ValidatorIndex, context: &Context) -> Option<&BTreeSet<ValidatorIndex>> {
+        self.peers.get(&reporter)?.unreached_peers.as_ref().filter(|_| self.is_reached(reporter, context))
+    }
+
+    /// The number of `up_validators` that `validator` is not known to reach.
+    fn count_lost_peers(
+        &self,
+        validator: ValidatorIndex,
+        up_validators: &Bitmap,
+        context: &Context,
+    ) -> usize {
+        if validator == context.config.index {
+            return up_validators.iter_validators().filter(|&peer| !self.is_reached(peer, context)).count();
+        }
+        let Some(unreached) = self.get_report(validator, context) else { return up_validators.count() };
+        let has_returned = |peer| {
+            self.peers.get(&peer).is_some_and(|state| context.now.monotonic_us < state.returned_until_us)
+                && self.get_report(peer, context).is_some_and(|report| !report.contains(&validator))
+        };
+        unreached.iter().filter(|&&peer| up_validators.contains(peer) && !has_returned(peer)).count()
     }
 
     /// Returns the most failures among `up_validators` after which one of them still reaches t of them, itself included.
     /// That is at least 0, since other links may suffice for the present quorum.
     pub fn compute_max_margin(&self, up_validators: &Bitmap, context: &Context) -> i64 {
-        let (config, unreached) = (&context.config, self.list_unreached_peers());
-        let spare_count = up_validators.count() as i64 - config.threshold as i64;
+        let spare_count = up_validators.count() as i64 - context.config.threshold as i64;
         if is_sampled(context) {
             return spare_count.max(0);
         }
-        let is_lost = |index: &&ValidatorIndex| {
-            up_validators.contains(**index)
-                && self.peers.get(index).is_none_or(|peer| peer.presumed_until_us <= context.now.monotonic_us)
-        };
-        let count_lost_peers = |index| match self.peers.get(&index) {
-            Some(peer) => peer.unreached_peers.iter().filter(is_lost).count(),
-            None if index == config.index => unreached.iter().filter(is_lost).count(),
-            None => 0,
-        };
-        // The reply of an unreached peer is outdated.
-        let known = up_validators.iter_validators().filter(|index| !unreached.contains(index));
-        let mut lost_counts = Vec::from_iter(known.map(count_lost_peers));
+        let count_lost_peers = |validator| self.count_lost_peers(validator, up_validators, context);
+        let mut lost_counts = Vec::from_iter(up_validators.iter_validators().map(count_lost_peers));
         lost_counts.sort_unstable();
         // The failures may take the validators with the fewest lost peers, and peers that the next one reaches.
         let margins =
@@ -127,9 +151,9 @@ impl Links {
     ) {
         if !is_sampled(context) && peer != context.config.index {
             let state = self.peers.entry(peer).or_default();
-            state.unreached_peers = unreached_peers.into_iter().collect();
-            if std::mem::take(&mut state.missed_round_count) > 0 {
-                state.presumed_until_us = context.get_deadline_us(2 * context.timeouts.survey_period_us);
+            let is_first = state.unreached_peers.replace(unreached_peers.into_iter().collect()).is_none();
+            if std::mem::take(&mut state.missed_round_count) > 0 || is_first {
+                state.returned_until_us = context.get_deadline_us(2 * context.timeouts.survey_period_us);
             }
         }
         if let Some(round) = &mut self.round

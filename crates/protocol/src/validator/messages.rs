@@ -21,6 +21,7 @@ impl Validator {
         let (was_down, revision, results) =
             (context.failures.is_down(sender), chain.get_revision(), &mut self.overlay.results);
         context.observe_message(sender);
+        self.overlay.links.record_message(sender, context);
         if Message::has_transactions_tag(bytes)
             && budget.is_refused(Account::Transactions, sender, context.now.monotonic_us)
         {
@@ -150,7 +151,7 @@ impl Validator {
                 Message::ProbeReply {
                     sent_at_us,
                     delays_us: context.delays.get_own_row_us(),
-                    unreached_peers: overlay.links.list_unreached_peers(),
+                    unreached_peers: overlay.links.list_unreached_peers(context),
                 },
             ),
             Message::ProbeReply { sent_at_us, delays_us, unreached_peers } => {

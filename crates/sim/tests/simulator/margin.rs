@@ -306,3 +306,46 @@ fn finality_survives_the_margin_with_cut_links_in_a_large_set() {
         require_progress_within_margin(config, &links, &Vec::from_iter((0..validator_count).rev())).unwrap();
     }
 }
+
+/// In the first graph a new process could pass for one that reaches all. In the second, only its link to the restarted
+/// validator keeps validator 4 from reaching all.
+#[test]
+fn restart_does_not_raise_the_margin_above_what_the_links_allow() -> TestResult {
+    let graphs = [&[(0, 2), (0, 3), (1, 3), (1, 4), (2, 4)][..], &[(0, 4), (1, 3), (2, 3)]];
+    for (links, downtime_ms) in
+        graphs.into_iter().flat_map(|links| [0, 1500, 5000, 15_000].map(|ms| (links, ms)))
+    {
+        let mut simulation = start_cluster(Config { regions: vec![0, 1, 2, 0, 1, 2, 0], ..Config::new(7) })?;
+        links.iter().try_for_each(|&(first, second)| cut_links(&mut simulation, &[first], &[second]))?;
+        simulation.run_for(get_detection_us(&simulation))?;
+        simulation.crash(0);
+        simulation.run_for(downtime_ms * MILLISECOND)?;
+        simulation.start(0);
+        for _ in 0..400 {
+            simulation.run_for(50 * MILLISECOND)?;
+            for process in 0..7 {
+                let margin = simulation.get_validator(process).unwrap().get_health().quorum_margin;
+                assert!(
+                    margin <= 1,
+                    "links {links:?}, downtime_ms {downtime_ms}: process {process} has margin {margin}"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn margin_returns_one_survey_period_after_a_validator() -> TestResult {
+    for downtime_ms in (12_000..15_400).step_by(400) {
+        let mut simulation = start_cluster(Config::new(4))?;
+        simulation.crash(0);
+        simulation.run_for(downtime_ms * MILLISECOND)?;
+        simulation.start(0);
+        wait_until_ready(&mut simulation, &[0], 10 * SECOND)?;
+        simulation.wait_until("a margin of 1", get_detection_us(&simulation) / 3 + SECOND, |simulation| {
+            (0..4).all(|process| simulation.get_validator(process).unwrap().get_health().quorum_margin == 1)
+        })?;
+    }
+    Ok(())
+}
