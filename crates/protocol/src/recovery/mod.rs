@@ -5,6 +5,7 @@
 
 mod answers;
 mod clock;
+mod deferred;
 mod environment;
 mod gatherer;
 mod gathering;

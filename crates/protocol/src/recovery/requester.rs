@@ -10,6 +10,7 @@ use tiercert_types::{Bitmap, Hash, Height, View};
 use super::{
     answers::{StateGroup, get_credible_count},
     clock::{ClusterClock, Reading},
+    deferred::{DeferredResults, SurveyResult},
     environment::Environment,
     requests::{Requests, Urgency},
     restart::Restart,
@@ -48,6 +49,9 @@ pub struct Requester {
     pub recent_view: Option<(View, u64)>,
     urgency: Urgency,
     requests: Requests,
+    /// Whether blocks are being prepared, and the earlier results are recent enough.
+    can_defer: bool,
+    deferred: DeferredResults,
     /// See [`Requester::is_starting`].
     is_starting: bool,
     first_height: Option<Height>,
@@ -68,6 +72,8 @@ impl Requester {
             recent_view: None,
             urgency: Urgency::Required,
             requests: Requests::default(),
+            can_defer: false,
+            deferred: DeferredResults::default(),
             is_starting: true,
             first_height: None,
             phase: Phase::Querying,
@@ -90,16 +96,21 @@ impl Requester {
         self.requests.record_call(context.now.monotonic_us);
     }
 
-    /// Takes the result with `root`, which covers this validator's nonce of `issued_at_us`. Gatherers pass a result
+    /// Takes the result of `survey`: a root, and the issue time of the own nonce that it covers. Gatherers pass a result
     /// on unverified, so nobody is blamed for an invalid one.
-    pub fn handle_result(
-        &mut self,
-        (root, issued_at_us): (Hash, u64),
-        mut groups: Vec<AnswerGroup>,
-        environment: Environment,
-    ) {
+    pub fn handle_result(&mut self, survey: (Hash, u64), groups: Vec<AnswerGroup>, environment: Environment) {
+        self.requests.record_result(environment.context.now.monotonic_us);
+        let result = match self.can_defer {
+            true => self.deferred.defer_result((survey, groups), environment.context),
+            false => Some((survey, groups)),
+        };
+        if let Some(result) = result {
+            self.verify_result(result, environment);
+        }
+    }
+
+    fn verify_result(&mut self, ((root, issued_at_us), mut groups): SurveyResult, environment: Environment) {
         let (config, now) = (&environment.context.config, environment.context.now);
-        self.requests.record_result(now.monotonic_us);
         let are_valid = |groups: &[AnswerGroup]| {
             groups.iter().all(|AnswerGroup { fact, aggregate }| {
                 environment.verifier.aggregate_answers(&root, fact, &[aggregate]).aggregate.is_some()
@@ -218,6 +229,14 @@ impl Requester {
         } else {
             Urgency::Periodic
         };
+        self.can_defer = urgency == Urgency::Periodic && cluster.has_recent_progress;
+        let results = self.deferred.poll(self.can_defer, context, &mut outbox.timers);
+        if !results.is_empty() {
+            // They may change `urgency`, so the next pass makes the requests.
+            results.into_iter().for_each(|result| self.verify_result(result, environment));
+            outbox.timers.start(0);
+            return None;
+        }
         if std::mem::replace(&mut self.urgency, urgency) != urgency && urgency == Urgency::Required {
             self.requests = Requests::default();
         }

@@ -30,6 +30,7 @@ mod pending_depth;
 mod readiness;
 mod restart;
 mod roles;
+mod round_interference;
 mod seeds;
 mod shared_links;
 mod signed_input;
