@@ -22,6 +22,8 @@ pub const HANDOVER_US: u64 = 8_000_000;
 const MAX_SYNC_COUNT: u64 = 8;
 /// On a shared disk, one sync may take this many times as long as the next.
 const MAX_SYNC_RATIO: u64 = 16;
+/// With longer syncs, readiness has no time to spare for a delayed saved certificate.
+const MAX_SHARED_SYNC_US: u64 = 200_000;
 
 /// On a busy host every hop waits for a core, as long as this validator's timers are late. `hedge_us` and `local_us`
 /// allow for this many such waits. See `journal/simulated-hosts.md`.
@@ -206,6 +208,14 @@ impl Timeouts {
             .map(u64::from)
             .chain([self.syncing_us])
             .any(|sync_us| sync_us > max_sync_us)
+    }
+
+    /// For how long a saved certificate may wait for the sync of a vote: up to 150 ms, and little on a fast disk.
+    pub fn get_shared_sync_wait_us(&self) -> u64 {
+        match self.sync_samples.get_high_us() {
+            sync_us @ ..=MAX_SHARED_SYNC_US => (MAX_SYNC_COUNT * sync_us).min(self.delay_us),
+            _ => 0,
+        }
     }
 
     /// Whether this validator's own disk may explain a delay.

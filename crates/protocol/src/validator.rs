@@ -426,7 +426,7 @@ impl Validator {
             traces.record_height(height, |trace| &mut trace.full_us, now);
         }
         let previous_height = chain.get_saved_height();
-        chain.deliver_saved(log);
+        chain.deliver_saved(log, self.context.timeouts.get_shared_sync_wait_us(), &mut self.outbox.timers);
         for height in (previous_height + 1).iter_through(chain.get_saved_height()).rev().take(TRACE_COUNT) {
             traces.record_height(height, |trace| &mut trace.saved_us, now);
         }

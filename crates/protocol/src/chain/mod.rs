@@ -34,6 +34,7 @@ use crate::{
     log::Log,
     message::{FullProof, Message, Progress, VerifiedMessage},
     schedule::{CONNECT_AHEAD_VIEWS, Parent, build_genesis_block},
+    time::Timers,
 };
 
 const RECENT_HEADER_COUNT: usize = 64;
@@ -60,6 +61,8 @@ pub struct Chain {
     saved: Option<Verified<Certificate>>,
     /// The appended saved certificates, each with the sync that it awaits. The oldest is first.
     unsynced_saved: VecDeque<(SavedCertificate, SyncId)>,
+    /// Until then they get no sync of their own, behind which the next prepare vote would wait.
+    saved_sync_at_us: u64,
     delivered_saved_height: Height,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     pub damage: Damage,
@@ -94,6 +97,7 @@ impl Chain {
             tip: tip.map(|proof| (root, proof)),
             saved,
             unsynced_saved: VecDeque::new(),
+            saved_sync_at_us: 0,
             delivered_saved_height: state.saved.as_ref().map_or(Height::ZERO, SavedCertificate::get_height),
             transaction_index,
             damage,
@@ -496,7 +500,8 @@ impl Chain {
     }
 
     /// Appends the highest saved certificate once its height is full, and delivers it once that record is durable.
-    pub fn deliver_saved(&mut self, log: &mut Log) {
+    /// If the next slot begins within `max_wait_us`, the record waits that long for the sync of a vote.
+    pub fn deliver_saved(&mut self, log: &mut Log, max_wait_us: u64, timers: &mut Timers) {
         while let Some((saved, _)) = self.unsynced_saved.pop_front_if(|(_, sync_id)| log.is_synced(*sync_id))
         {
             self.delivered_saved_height = saved.get_height();
@@ -512,6 +517,12 @@ impl Chain {
             let (signers, signature) =
                 (certificate.aggregate.signers.clone(), certificate.aggregate.signature);
             let saved = SavedCertificate { height: height.0, signers, signature };
+            if self.unsynced_saved.is_empty() {
+                let slot_ms = self.config.slots.get_time_ms(self.tree.get_root().header.slot + 1);
+                let deadline_us = timers.now.monotonic_us + max_wait_us;
+                let is_vote_near = timers.now.to_monotonic_us(slot_ms) <= deadline_us;
+                self.saved_sync_at_us = if is_vote_near { deadline_us } else { 0 };
+            }
             self.unsynced_saved.push_back((saved.clone(), log.get_next_sync()));
             log.append(Record::Saved(saved));
             // A sync that has not begun serves this request too, at no cost.
@@ -520,7 +531,7 @@ impl Chain {
             }
         }
         // On a busy disk the record shares the sync of a vote.
-        if !self.unsynced_saved.is_empty() && !log.is_syncing() {
+        if !self.unsynced_saved.is_empty() && !log.is_syncing() && timers.poll(self.saved_sync_at_us) {
             log.request_sync();
         }
     }

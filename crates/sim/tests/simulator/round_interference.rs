@@ -24,7 +24,8 @@ fn few_validators_verify_a_periodic_survey_at_the_same_time() -> TestResult {
     Ok(())
 }
 
-/// With syncs of 20 to 40 ms, the saved certificate arrives shortly before the next block.
+/// With syncs of 20 to 40 ms, the saved certificate often arrives shortly before the next block. Without sharing, a block
+/// takes 4 syncs.
 #[test]
 fn saved_certificate_shares_the_sync_of_the_next_prepare_vote() -> TestResult {
     let mut simulation = start_cluster(Config::new(60))?;
@@ -34,6 +35,6 @@ fn saved_certificate_shares_the_sync_of_the_next_prepare_vote() -> TestResult {
     simulation.run_for(20 * SECOND)?;
     let usage = simulation.take_usage();
     let sync_count = usage.compute_mean(usage.total.syncs);
-    assert!(usage.block_count == 40 && sync_count <= 3.5, "{sync_count} syncs for each block\n{usage}");
+    assert!(usage.block_count == 40 && sync_count <= 3.7, "{sync_count} syncs for each block\n{usage}");
     Ok(())
 }
