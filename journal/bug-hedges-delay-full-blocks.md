@@ -31,9 +31,12 @@ That exposed an older fault: each of several concurrent requests raised the back
 passed only by chance. They now count once. After lost answers, the wait is at most 88% of their duration in 16 seeds, against 135%:
 `catch_up_resumes_within_about_the_time_that_its_answers_were_lost`.
 
+The rule for three requests at first applied to all peers. An independent test of the core protocol, by a model, killed the three others of a validator's region during its
+catch-up, which then paused for 8.5 s, against 2 to 5 s before. The rule now excludes the own region and unreachable peers: `failure_of_the_own_region_does_not_pause_a_catch_up`.
+
 **Not built.** The size in the acknowledgement, or the transport's count of received bytes. A single faulty peer could inflate either.
 
 **Test.** `catch_up_with_full_blocks_does_not_pause_at_100_mbit_s`.
 
-**Cost.** Three peers that are asked together, acknowledge and send nothing delay a catch-up by 8.4 s instead of 0.5 s, at the default `max_block_bytes`.
+**Cost.** Three reachable peers of other regions that are asked together, acknowledge and send nothing delay a catch-up by 8.4 s instead of 0.5 s, at the default `max_block_bytes`.
 The first block still takes 5 s, and the catch-up twice what the link needs, since only the next height is requested while two full blocks wait.

@@ -31,7 +31,7 @@ const INITIAL_BATCH_LENGTH: usize = 4;
 const MAX_ANSWER_PULL_COUNT: u64 = 2 * SLOW_HOST_PULL_COUNT;
 /// The rate at which a large block is expected, at 1 MB/s. It includes the growth of the transport's rate on an unused path.
 const TRANSFER_US_PER_BYTE: u64 = 1;
-/// This many acknowledged requests without progress suggest that the blocks have become large, and not that all their peers
+/// This many requests to other regions without progress suggest that the blocks have become large, and not that all their peers
 /// are faulty.
 const MIN_STALLED_REQUEST_COUNT: usize = 3;
 const MAX_TIMEOUT_US: u64 = 60_000_000;
@@ -58,6 +58,14 @@ struct Request {
 impl Request {
     fn covers(&self, peer: ValidatorIndex, height: Height) -> bool {
         self.peer == peer && self.heights.contains(&height)
+    }
+
+    /// Whether a block may be on its way from another region, where the transport's rate grows slowly. Peers of this region
+    /// send at once, and tend to fail together.
+    fn awaits_remote_block(&self, context: &Context) -> bool {
+        self.is_acknowledged
+            && !context.config.is_region_member(self.peer)
+            && !context.failures.is_unreachable(self.peer)
     }
 
     fn record_progress(&mut self, now_us: u64) {
@@ -221,6 +229,7 @@ impl Transfers {
     /// answer that slow.
     fn get_transfer_us(&self, request: &Request, context: &Context) -> u64 {
         let block_bytes = match self.is_stalled {
+            _ if !request.awaits_remote_block(context) => 0,
             true => context.config.parameters.max_block_bytes,
             false => self.block_bytes.filter(|_| request.is_path_unused).unwrap_or(0),
         };
@@ -257,7 +266,7 @@ impl Transfers {
             !timers.poll(late.arrived_at_us + busy_us)
         });
         let stalled_requests = self.requests.iter().filter(|request| {
-            request.is_acknowledged
+            request.awaits_remote_block(context)
                 && request.progress_at_us + 2 * context.timeouts.pull_us <= timers.now.monotonic_us
         });
         // After as many timeouts, the answers are more likely lost than large.

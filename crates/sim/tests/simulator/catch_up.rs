@@ -120,6 +120,25 @@ fn catch_up_resumes_within_about_the_time_that_its_answers_were_lost() {
     });
 }
 
+/// The three peers that are asked first acknowledge, and then fail.
+#[test]
+fn failure_of_the_own_region_does_not_pause_a_catch_up() {
+    run_trials(4, |trial| {
+        let regions = vec![0, 0, 0, 1, 1, 1, 2, 2, 2, 2];
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), regions, ..Config::new(10) })?;
+        simulation.crash(9);
+        simulation.run_for(60 * SECOND)?;
+        let height = simulation.get_height(0, Level::Full);
+        drop_traffic(&mut simulation, &[6, 7, 8], &[9], &[Traffic::Blocks]);
+        simulation.start(9);
+        let elapsed_us = simulation.wait_until("the catch-up has ended", 30 * SECOND, |simulation| {
+            simulation.get_height(9, Level::Full) >= height
+        })?;
+        trial.record_figure("time to catch up (ms)", elapsed_us / MILLISECOND, 5000);
+        Ok(())
+    });
+}
+
 #[test]
 fn peer_that_acknowledges_and_sends_no_block_does_not_hold_back_the_catch_up() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
