@@ -6,7 +6,7 @@ with a shorter lifetime. 114 to 312 transactions expired, and none with 2725319.
 | Cause | Fix |
 |---|---|
 | The [second bound](bug-light-client-refused.md) admitted half of the lifetime, at a rate that was measured while the validator had whole blocks | It spans at most twice the window's time, or 1.5 windows before a measurement |
-| A light client needed that room only because it waited 7 s. Candidates ranked by the bytes before them, so its second transaction followed the first of every heavy client | Their own size counts too, up to an equal part of the shared half |
+| A light client needed that room only because it waited 7 s. Candidates ranked by the bytes before them, so its second transaction followed the first of every heavy client | Their own size counts too, up to a part of the shared half |
 | A block far below the limit doubled the predicted limit, also if it had already shown a bound. One of 64 KB raised the window to 9.8 MB, where blocks carry 300 KB | Only a block that shows no bound doubles it |
 | The entry validator [forwarded and repeated its whole backlog](bug-successive-bursts-expire.md) | Flow control |
 
@@ -22,6 +22,10 @@ Each row of these simulated runs includes the ones above it:
 
 **Tried in vain.** With 1/n of the measured bound, a light client was refused in 4 of 6 seeds. Without any measured bound, a large transaction was refused in 1 of 12.
 Ranking by the whole size measured the same, but lets small transactions keep a large one out of the shared half for good.
+
+**A bug of the ranking.** An independent test of these fixes, by a model, found that a light client's 64 KiB then waited 14 to 24 s instead of 1.2 s. The equal part counted the flows of all
+senders, and so exceeded the share of a sender with many. It is now half of a flow's least part of its own sender's share.
+`large_transaction_does_not_wait_for_the_backlog_of_many_clients` took 24 s, and takes up to 1.9 s in 6 seeds. Adding the oldest transaction to each batch did not help, since the proposer passed it over.
 
 **Cost.** With lifetimes above 16 s, many clients at one validator get 429 at a smaller backlog. The slowest transaction of the test still waits up to 50 s of its 60 s.
 

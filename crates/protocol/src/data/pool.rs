@@ -109,13 +109,13 @@ struct Candidate<'a> {
 
 /// Interleaves the groups of the `candidates` at `indices` in proportion to their weights, and keeps the order within each.
 ///
-/// A candidate ranks by the bytes that precede it in its group and up to `max_own_bytes` of its own. So that many bytes
-/// of small candidates precede a large one, which in turn waits for no more than that from any group.
+/// A candidate ranks by the bytes that precede it in its group and up to `get_max_own_bytes` of its own. So that many
+/// bytes of small candidates precede a large one, which in turn waits for no more than that from any group.
 fn interleave_groups<Key: Eq + std::hash::Hash>(
     (candidates, indices): (&[Candidate], &mut [usize]),
     get_group: impl Fn(&Candidate) -> Key,
     get_weight: impl Fn(&Key) -> usize,
-    max_own_bytes: usize,
+    get_max_own_bytes: impl Fn(&Candidate) -> usize,
 ) {
     // The seed is new for each table, so no sender can choose flows that collide.
     let mut groups = HashMap::<Key, (usize, usize), IdHasher>::default();
@@ -127,7 +127,7 @@ fn interleave_groups<Key: Eq + std::hash::Hash>(
         let (bytes, weight) =
             groups.entry(get_group(candidate)).or_insert_with_key(|key| (0, get_weight(key)));
         let offset = std::mem::replace(bytes, *bytes + candidate.size) / *weight;
-        let rank = offset + candidate.size.min(max_own_bytes);
+        let rank = offset + candidate.size.min(get_max_own_bytes(candidate));
         let expiry_ms = (candidate.expires_at_ms - min_expiry_ms).min(u32::MAX.into());
         (rank as u128) << 96 | (candidate.size as u128) << 64 | u128::from(expiry_ms) << 32 | index as u128
     }));
@@ -157,13 +157,19 @@ pub fn select_entries<'a>(
     let mut indices = Vec::from_iter(0..candidates.len());
     if candidates.iter().map(|candidate| candidate.size).sum::<usize>() > limit {
         let get_flow = |candidate: &Candidate| (candidate.sender, candidate.flow);
-        let flow_count = HashSet::<_, IdHasher>::from_iter(candidates.iter().map(get_flow)).len();
-        interleave_groups((&candidates, &mut indices), get_flow, |_| 1, limit / 2 / flow_count);
+        let mut flow_counts = BTreeMap::<_, usize>::new();
+        for (sender, _) in HashSet::<_, IdHasher>::from_iter(candidates.iter().map(get_flow)) {
+            *flow_counts.entry(sender).or_default() += 1;
+        }
+        // Half of the least part that a flow has in the shared half, so a large candidate still ranks within that.
+        let unit_bytes = limit / 4 / flow_counts.keys().map(|&sender| get_weight(sender)).sum::<usize>();
+        let get_max_own_bytes = |candidate: &Candidate| unit_bytes / flow_counts[&candidate.sender];
+        interleave_groups((&candidates, &mut indices), get_flow, |_| 1, get_max_own_bytes);
         interleave_groups(
             (&candidates, &mut indices),
             |candidate| candidate.sender,
             |&sender| get_weight(sender),
-            0,
+            |_| 0,
         );
         let mut shared_bytes = 0;
         let is_shared = |&&index: &&usize| {
@@ -442,7 +448,7 @@ mod tests {
         large.transaction.payload = vec![0; 10_000].into();
         pool.insert(large);
         (0..20).for_each(|number| _ = pool.insert(build_entry(1, number)));
-        assert_eq!(select_numbers(&pool, 12 * 112), [0, 1, 2, 5000]);
+        assert_eq!(select_numbers(&pool, 24 * 112), [0, 1, 2, 5000]);
     }
 
     #[test]

@@ -439,3 +439,27 @@ fn one_large_transaction_at_each_validator_does_not_expire_in_the_smallest_block
         run.finish().map(drop)
     });
 }
+
+/// Its entry validator has more clients than the others, and their small transactions expire sooner.
+#[test]
+fn large_transaction_does_not_wait_for_the_backlog_of_many_clients() {
+    run_trials(get_seed_count() / 2, |trial| {
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, Config::new(7), Some(20))? };
+        let mut senders = Vec::from_iter((0..20).map(|index| Sender::new([6], 35_000 + index, 1000..=1000)));
+        senders.extend([0, 3, 4, 5].map(|entry| Sender::new([entry], 300_000, 1000..=1000)));
+        run.apply_load(&senders, 8)?;
+        let large = Sender { lifetime_ms: 60_000, ..Sender::new([6], 0, SMALL_BYTES) };
+        for (client, duration_s) in [(24, 4), (25, 4), (26, 18)] {
+            run.submit(client, &large, 65_536);
+            run.apply_load(&senders, duration_s)?;
+        }
+        let outcomes = run.finish()?;
+        let slowest_ms = outcomes[24..].iter().filter_map(|outcome| outcome.latencies_ms.last()).max();
+        run.trial.record_figure(
+            "slowest large transaction in ms",
+            slowest_ms.map_or(u64::MAX, |&ms| ms),
+            5000,
+        );
+        Ok(())
+    });
+}
