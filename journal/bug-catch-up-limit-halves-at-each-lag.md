@@ -26,7 +26,8 @@ and part of it for 40 s after the disk had recovered.
 
 **Test.** `slow_syncs_of_one_validator_cause_no_refusal_at_the_others` in `crates/sim/tests/simulator/admission.rs` had up to 5,423 refusals, and has none in 8 seeds.
 
-On real processes the peak load got 1,317 refusals before, and 124 after it, with none once the disk had recovered. Two more runs, on a machine with nine runnable threads for each core, had
+On real processes the peak load got 1,317 refusals before, and 124 and 0 in two runs after it, with none once the disk had recovered.
+Two more runs, on a machine with nine runnable threads for each core, had
 about 1,300 each, which began before the lag. The 124 were not traced.
 
 **Not reproduced.** A restart of a region of two validators at the peak load gave 429 for 60 s on a busy machine. One simulated run on links of 1 Gbit/s had none.
