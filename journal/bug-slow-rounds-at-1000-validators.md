@@ -20,6 +20,13 @@ entered the shared disk's queue just ahead of those of the prepare votes.
 - If the next slot is near, a saved certificate waits for a vote's sync: eight times the duration of a sync, at most `max_delay_ms`, and not with syncs
   over 200 ms. It is still served only when it is durable.
 
+| 60 rounds, two runs each | Full p50 | Slowest round | Saved p50 | CPU for each validator and block | Steal time |
+|---|---|---|---|---|---|
+| 0.3.0 | 469, 455 | 716, 489 | 524, 491 | 10.8, 10.0 | 1.1%, 0 |
+| Both fixes, at 38e76bb | 457, 450 | 502, 494 | 629, 627 | 10.9, 10.6 | 0.1%, 0 |
+
+`work-per-block.toml` passed there with 18.1 messages, 0.31 handshakes and 5.3 signature checks. The next two tables are of prototypes.
+
 | 67 rounds, two runs each | Full p50 | Slowest round | Saved p50 | Syncs for each block | Steal time |
 |---|---|---|---|---|---|
 | 0.3.0 | 457, 461 | 556, 490 | 502, 527 | 3.0 | 0.8%, 0 |
@@ -47,6 +54,9 @@ Before any fix, three runs of 80 rounds had 610, 654 and 689, against 466, 509 a
 **Not reproduced.** No run with under 1% steal time had a round over 700 ms, with or without the fixes. One with 1.1% had 2,813 ms, while probe syncs took
 500 ms. So the rounds of 1,014 and 1,626 ms may have coincided with a slow disk, which was not recorded then.
 
+**Not explained.** The same comparison had `all-killed.toml` resume after 14.7, 12.5 and 12.6 s, against 11.6, 10.9 and 11.3. Neither fix addresses a start, and
+the repetition failed through an error in the measuring script. The first block of a launch is also saved later: after 7.9 to 8.6 s against 6.4 to 7.3, before the fixes.
+
 **Tests.** `crates/sim/tests/simulator/round_interference.rs`. Without the fixes they count 294 signature checks in 50 ms and 4 syncs for each block.
 
-**Cost.** On the shared disk, level saved arrives about 30 ms later. A validator that returns counts in the margin up to 2.5 ms later for each validator.
+**Cost.** On the shared disk, level saved arrives about 30 ms later than before, and 120 ms later than in 0.3.0. CPU time stays about 6% above that of 0.3.0. A validator that returns counts in the margin up to 2.5 ms later for each validator.
