@@ -34,3 +34,7 @@ With blocks every 2 s and lifetimes of 30 and 15 s, five expired in 1 of 16 seed
 
 **Tests.** `overload_that_moves_to_other_validators_lets_no_transaction_expire` and `light_client_is_served_beside_many_heavy_ones` in `crates/sim/tests/simulator/admission.rs`,
 and `large_transaction_waits_for_one_equal_part_of_small_ones`.
+
+**Latency beside large transactions.** An independent test of admission, by a model, ran a light client beside three that overload links of 20 Mbit/s with 64 KiB transactions.
+Its median is 5 to 7 s, against 8.2 s in one run of 0.3.0, and none is refused or expires. It was 1.2 s before large transactions were ranked within their sender's share.
+The likely cause is that `unit_bytes` omits the sender's own weight. No change was tried.
