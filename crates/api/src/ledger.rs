@@ -9,7 +9,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, OnceLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -32,6 +32,8 @@ use crate::{
 const RECENT_BLOCK_COUNT: u64 = 1;
 /// Stored heights whose certificates stay in memory, at about 5 KB each with their events.
 const RECENT_FINALITY_COUNT: u64 = 16;
+/// A protocol thread that has published nothing for this long is blocked, and vouches for no quorum.
+const MAX_HEALTH_AGE: Duration = Duration::from_secs(10);
 
 /// The certificates of a recent height.
 pub(crate) struct RecentFinality {
@@ -65,6 +67,7 @@ struct Chain {
     chain_time: Option<ChainTime>,
     health: Health,
     ready_until: Instant,
+    health_updated_at: Instant,
     is_shutting_down: bool,
     /// Both queues hold consecutive heights and end at the preliminary height.
     finalities: VecDeque<Arc<RecentFinality>>,
@@ -143,6 +146,7 @@ impl Ledger {
                 chain_time: None,
                 health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
                 ready_until: Instant::now(),
+                health_updated_at: Instant::now(),
                 is_shutting_down: false,
                 finalities: VecDeque::new(),
                 blocks: VecDeque::new(),
@@ -207,7 +211,7 @@ impl Ledger {
         if chain.health != *health {
             chain.health = health.clone();
         }
-        chain.ready_until = ready_until;
+        (chain.ready_until, chain.health_updated_at) = (ready_until, Instant::now());
         drop(chain);
         if must_notify {
             self.notify_all_levels();
@@ -234,6 +238,8 @@ impl Ledger {
         let chain = self.chain.lock();
         let (progress, health) = (chain.get_progress(), &chain.health);
         let [preliminary_height, full_height, saved_height] = progress.heights.map(|height| height.0);
+        let is_outdated =
+            progress.state != State::Ready && chain.health_updated_at.elapsed() > MAX_HEALTH_AGE;
         let status = Status {
             index: self.validator_index.0,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -245,7 +251,11 @@ impl Ledger {
             chain_id: Some(self.genesis.chain_id),
             not_ready_reason: progress.not_ready_reason,
             down_validators: health.down_validators.iter().map(|index| index.0).collect(),
-            quorum_margin: Some(health.quorum_margin),
+            quorum_margin: Some(if is_outdated {
+                health.quorum_margin.min(-1)
+            } else {
+                health.quorum_margin
+            }),
             clock_error_ms: health.clock_error_ms,
             vote_log: Some(health.vote_log),
         };

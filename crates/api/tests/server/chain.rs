@@ -1,6 +1,9 @@
 //! Reading blocks and finality objects, and the error form.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
@@ -11,7 +14,7 @@ use tiercert_types::{
 
 use crate::{
     client::{build_get, build_request, build_submission, wait_until},
-    validator::{Validator, build_transactions},
+    validator::{Validator, build_health, build_transactions},
 };
 
 #[tokio::test]
@@ -192,4 +195,16 @@ async fn faults_reach_the_protocol_and_shift_the_clock_only_on_a_development_net
     validator.send(build_faults()).await.assert_error(404, "not_found");
     validator.get("/v1/development/diagnostics").await.assert_error(404, "not_found");
     assert!(!validator.get("/v1/openapi.json").await.text.contains("/v1/development"));
+}
+
+/// A hung disk blocks the protocol thread, which then reports no further failure.
+#[tokio::test]
+async fn the_quorum_margin_expires_without_the_protocol_thread() {
+    let validator = Validator::start();
+    validator.ledger.set_health(&build_health(None), Instant::now());
+    assert_eq!(validator.ledger.get_status().quorum_margin, Some(1));
+    tokio::time::sleep(Duration::from_millis(10_100)).await;
+    assert_eq!(validator.ledger.get_status().quorum_margin, Some(-1));
+    validator.set_state(State::Ready);
+    assert_eq!(validator.ledger.get_status().quorum_margin, Some(1));
 }
