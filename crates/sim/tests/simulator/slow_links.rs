@@ -83,16 +83,23 @@ fn first_full_blocks_do_not_stall_links_of_5_mbit_s() {
 /// A known issue: `journal/bug-noisy-samples-set-block-limit.md`. About one in 50 seeds of the test above misses, and any
 /// change of the timing moves them, so this searches for the first one.
 #[test]
-#[should_panic(expected = "misses in 512 seeds")]
+#[should_panic(expected = "a validator was not ready")]
 fn first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s() {
     let (sender, has_missed) = (Sender::new(0..13, 250_000, SMALL_BYTES), AtomicBool::new(false));
-    run_trials(512, |trial| {
-        if !has_missed.load(Ordering::Relaxed) && run_overload(trial, Config::new(13), &[5; 3], &sender)? > 0
-        {
-            has_missed.store(true, Ordering::Relaxed);
-        }
-        Ok(())
-    });
+    let search = || {
+        run_trials(512, |trial| {
+            if !has_missed.load(Ordering::Relaxed)
+                && run_overload(trial, Config::new(13), &[5; 3], &sender)? > 0
+            {
+                has_missed.store(true, Ordering::Relaxed);
+            }
+            Ok(())
+        });
+    };
+    // A miss of any other limit must not stand in for this one.
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(search));
+    assert!(!has_missed.load(Ordering::Relaxed), "a validator was not ready");
+    result.expect("another limit was missed");
 }
 
 fn check_false_reports(byzantine: &[usize], bytes_per_second: u64) {
