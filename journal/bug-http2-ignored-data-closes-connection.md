@@ -19,6 +19,7 @@ discarded until its response ends, and CONNECT resets its stream.
 
 That test also saw that a refused HEAD request got a body over HTTP/2. It gets none now: `a_refused_head_request_gets_no_body`.
 
-**Limit.** A frame still leaks if it arrives between a reset and its write, which is long only while the socket is full.
+**Still open.** A frame leaks if it arrives between a reset and its write, as while the socket is full. Through HAProxy, chunked POSTs with headers above 16 KiB, 40 at a time, still close
+the connection; before the early write that took about 34,000. Its cause is not traced. Three direct tests of such requests, one at a time, in a burst and in batches, did not reproduce it, so it has no test.
 
 **Tests.** `any_number_of_uploads_to_invalid_urls_*` in `crates/api/tests/server/shared_connections.rs`, and the three after it, which failed with the earlier attempts.

@@ -9,4 +9,5 @@ A shorter time was rejected: on a halted chain of 1,000 validators, the surveys 
 
 **Test.** `the_quorum_margin_expires_without_the_protocol_thread`.
 
-**Limit.** For those 10 s the old value remains, and `down_validators` stays as it was.
+**Still open.** For those 10 s the old value remains. `down_validators` stays as it was, so the finder's script still fails, now with a margin of -1.
+`the_down_validators_expire_without_the_protocol_thread` is expected to fail.

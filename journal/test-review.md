@@ -63,3 +63,8 @@ A model that wrote none of the four commits ran each old check again, with its o
 |---|---|---|
 | The campaign's step for P5 | One-way links replaced half of its partitions, and changed the workload of every seed after it | The partition is drawn as in 0.3.0, and one-way links are a further last step |
 | `timeouts_grow_until_a_block_is_final_*` with all validators delayed | It required at least 0 view timeouts, since probes now show that delay first | It requires exactly 0 and a saved block, which only grown timeouts allow. Two cases with half of the validators delayed keep the old counts |
+
+## A test that failed on a loaded machine
+
+`chain_whose_directories_are_all_moved_*` failed in 2 of its first 5 runs beside a simulator and two other suites. A validator that started late had not voted when it was killed,
+so `mark-current` rightly asked for `--never-started`. The test now waits until all four logs are confirmed. Its steps and assertions are unchanged.

@@ -208,3 +208,13 @@ async fn the_quorum_margin_expires_without_the_protocol_thread() {
     validator.set_state(State::Ready);
     assert_eq!(validator.ledger.get_status().quorum_margin, Some(1));
 }
+
+/// A known issue: `journal/bug-margin-frozen-on-hung-disk.md`.
+#[tokio::test]
+#[should_panic(expected = "every validator still counts")]
+async fn the_down_validators_expire_without_the_protocol_thread() {
+    let validator = Validator::start();
+    validator.ledger.set_health(&build_health(None), Instant::now());
+    tokio::time::sleep(Duration::from_millis(10_100)).await;
+    assert!(!validator.ledger.get_status().down_validators.is_empty(), "every validator still counts");
+}

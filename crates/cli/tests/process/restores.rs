@@ -85,6 +85,8 @@ fn restores_in_turn_wait_during_a_halt_and_then_continue_the_original_chain() {
 fn chain_whose_directories_are_all_moved_halts_until_they_are_marked_current() {
     let mut cluster = TestCluster::start(4);
     let proof = cluster.save_transaction(0, "before");
+    // One that starts late may not have voted yet, and `mark-current` rightly refuses a log without a vote.
+    ALL.into_iter().for_each(|index| wait_for_vote_log(&cluster, index, VoteLogState::Confirmed));
     cluster.processes.kill(&ALL);
     for index in ALL {
         create_backup(&cluster, index);
