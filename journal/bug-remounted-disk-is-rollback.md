@@ -17,13 +17,20 @@ log. So a log with a lower floor than the file is old: it becomes a copy, and `m
 
 | Rejected | Why |
 |---|---|
-| Refuse to start on an empty directory, or without a writable floor file | The keys alone are promised to suffice for a restore, also with the unit of 0.3.0 |
+| Refuse every start on an empty directory | The keys alone are promised to suffice for a restore |
+| Without a writable floor file, refuse every start or treat every log as a copy | The keys are read-only under the unit of 0.3.0, and its upgrade restarts all validators at once |
 | Look under the mount | It takes `CAP_SYS_ADMIN` |
 | Peers store each validator's floor | It would cover read-only keys too, but needs a signed record and a sync on t peers in each recovery. Not tried |
 
-**Still open.** If the file is not writable, the validator warns and the old log passes as before: the two runs share no storage that it can write. `floor_file` names another path.
-The test is `remounted_disk_is_recognized_without_a_writable_floor_file`, which is expected to fail.
+**A file that is not writable** first caused only a warning, and the old log passed as before. The two runs then share no storage, so the later start cannot differ from one after a plain stop.
+Either that start or the run on the mount point must be refused. Now a lost or copied log exits with status 1 unless it can write the file, so the disk's log is still current when it returns.
+
+- The check is a write of the flag `is_replacing`: at the start, before the log records its floor, and in `mark-current`. While it is set, no sync completes without the new position.
+  A check without that flag would miss a failure just after the floor, since the next start finds an intact log.
+- An exit was chosen over waiting without votes. A new unit or `floor_file` takes a restart anyway, and a waiting validator would cast store votes to a directory that the mount then hides.
+- `remounted_disk_is_recognized_without_a_writable_floor_file` required the validator to vote on the mount point, so only the rejected rule could pass it.
+  `remounted_disk_stays_current_without_a_writable_floor_file` replaces it, and fails without the fix.
 
 **Tests.** `remounted_disk_waits_during_a_halt_and_then_recovers` in `restores.rs`, and those of the floor file in `copies.rs`. The unit passes `systemd-analyze verify`, and was not run.
 
-**Cost.** One more sync for each floor, and two when the file is created. The service may create files in `/etc/tiercert`, whose five others stay read-only.
+**Cost.** One more sync for each floor, one for each start, and two for a lost or copied log. With read-only keys and no `floor_file`, such a log needs its operator. The service may create files in `/etc/tiercert`, whose five others stay read-only.

@@ -28,6 +28,12 @@ pub enum Error {
          data directory is known to be current"
     )]
     UnreadableFloorFile { cause: String },
+    #[error(
+        "{cause}. The vote log was missing, damaged or copied, and without that file an earlier one could later pass for \
+         current. If the data disk is not mounted, mount it. Otherwise make that file writable, as deploy/tiercert.service \
+         does, or set `floor_file` to a writable path outside the data disk"
+    )]
+    UnwritableFloorFile { cause: String },
     #[error("the data directory {path} is locked by another process")]
     Locked { path: PathBuf },
     #[error("the data directory {path} was deleted, moved or replaced while it was in use")]

@@ -5,6 +5,8 @@
 //! position is below that of this file is old.
 //!
 //! The file follows the log's sync. So an old, invalid or missing one only detects less, and never outdates a current log.
+//!
+//! A log that replaces another must not vote before the file shows that. Any other log may, since the keys can be read-only.
 
 use std::path::PathBuf;
 
@@ -17,8 +19,8 @@ use crate::{
     value_file::{read_value_file, write_value_file},
 };
 
-/// A checksum, the chain id, the validator index and a [`LogPosition`].
-const FILE_BYTES: u64 = 52;
+/// A checksum, the chain id, the validator index, a [`LogPosition`] and `is_replacing`.
+const FILE_BYTES: u64 = 53;
 
 /// The floor of a log, and the number of its active segment. Numbers are comparable only at the same floor.
 pub type LogPosition = (View, u32);
@@ -26,8 +28,11 @@ pub type LogPosition = (View, u32);
 pub struct FloorFile {
     path: PathBuf,
     identity: Identity,
-    /// The position that was read.
-    position: Option<LogPosition>,
+    /// The position in the file.
+    position: LogPosition,
+    /// Whether a lost or copied log may have become current without having stored its position.
+    is_replacing: bool,
+    is_parent_synced: bool,
     /// The floor whose write this process has last attempted.
     written_floor: Option<View>,
 }
@@ -38,34 +43,54 @@ impl FloorFile {
         if path.metadata().is_ok_and(|metadata| metadata.len() > FILE_BYTES) {
             return Err(Error::ForeignFloorFile { path });
         }
-        let position = read_value_file::<((Hash, ValidatorIndex), LogPosition)>(path.clone())
-            .map_err(|cause| Error::UnreadableFloorFile { cause: cause.to_string() })?
-            .filter(|(owner, _)| *owner == (identity.chain_id, identity.validator_index))
-            .map(|(_, position)| position);
-        Ok(Self { path, identity, position, written_floor: None })
+        let (_, position, is_replacing) =
+            read_value_file::<((Hash, ValidatorIndex), LogPosition, bool)>(path.clone())
+                .map_err(|cause| Error::UnreadableFloorFile { cause: cause.to_string() })?
+                .filter(|(owner, ..)| *owner == (identity.chain_id, identity.validator_index))
+                .unwrap_or_default();
+        Ok(Self { path, identity, position, is_replacing, is_parent_synced: false, written_floor: None })
     }
 
     pub fn exceeds_position(&self, position: LogPosition) -> bool {
-        self.position > Some(position)
+        self.position > position
     }
 
-    /// Stores `position`, which must be durable in the log, if it is the first of this process or has a new floor. A
-    /// failure is only logged, since the keys may be read-only.
-    pub fn store_position(&mut self, position: LogPosition) {
-        let previous_floor = self.written_floor.replace(position.0);
-        if previous_floor == Some(position.0) {
-            return;
+    pub fn is_replacing(&self) -> bool {
+        self.is_replacing
+    }
+
+    /// Must succeed before a lost or copied log becomes current. From then on, also in a later process, a failure of
+    /// [`Self::store_position`] is an error, until it has succeeded once.
+    pub fn begin_replacement(&mut self) -> Result<()> {
+        self.write_content(self.position, true).map_err(to_unwritable_error)
+    }
+
+    /// Stores `position`, which must be durable in the log, if it is the first of this process or has a new floor.
+    pub fn store_position(&mut self, position: LogPosition) -> Result<()> {
+        let is_new_floor = self.written_floor.replace(position.0) != Some(position.0);
+        if self.is_replacing {
+            return self.write_content(position, false).map_err(to_unwritable_error);
         }
-        let is_new_file = self.position.is_none() && previous_floor.is_none();
-        let value = ((self.identity.chain_id, self.identity.validator_index), position);
-        let result = write_value_file(self.path.clone(), &value)
-            .and_then(|file| file.sync())
-            .and_then(|()| if is_new_file { sync_parent(&self.path) } else { Ok(()) });
-        if let Err(error) = result {
+        if is_new_floor && let Err(error) = self.write_content(position, false) {
             tracing::warn!(
-                "{error}. An earlier data directory of this validator can pass for the current one: set `floor_file` to a \
-                 writable path outside the data disk"
+                "{error}. This validator will not start on an empty, damaged or copied data directory: set `floor_file` \
+                 to a writable path outside the data disk"
             );
         }
+        Ok(())
     }
+
+    fn write_content(&mut self, position: LogPosition, is_replacing: bool) -> Result<()> {
+        let owner = (self.identity.chain_id, self.identity.validator_index);
+        write_value_file(self.path.clone(), &(owner, position, is_replacing))?.sync()?;
+        if !self.is_parent_synced {
+            sync_parent(&self.path)?;
+        }
+        (self.position, self.is_replacing, self.is_parent_synced) = (position, is_replacing, true);
+        Ok(())
+    }
+}
+
+fn to_unwritable_error(cause: Error) -> Error {
+    Error::UnwritableFloorFile { cause: cause.to_string() }
 }

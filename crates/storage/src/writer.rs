@@ -83,6 +83,21 @@ impl Writer {
         Ok(is_outdated)
     }
 
+    /// Fails if this log replaces another, and the floor file is not writable. Call it before any vote is sent.
+    pub fn check_floor_file(&mut self) -> Result<()> {
+        self.begin_replacement()?;
+        if self.floor_file.as_ref().is_some_and(FloorFile::is_replacing) { self.sync() } else { Ok(()) }
+    }
+
+    /// Does nothing unless the log is lost or a copy.
+    fn begin_replacement(&mut self) -> Result<()> {
+        let state = &self.checkpoint.state;
+        self.floor_file
+            .as_mut()
+            .filter(|_| state.is_lost || state.is_copy)
+            .map_or(Ok(()), FloorFile::begin_replacement)
+    }
+
     /// Appends `records`. Final blocks are readable on return, but nothing is durable before [`Self::sync`].
     pub fn append(&mut self, records: &[Record]) -> Result<()> {
         self.run_or_poison(|writer| records.iter().try_for_each(|record| writer.append_record(record)))
@@ -101,7 +116,7 @@ impl Writer {
             let state = &writer.checkpoint.state;
             if let Some(floor_file) = writer.floor_file.as_mut().filter(|_| !state.is_lost && !state.is_copy)
             {
-                floor_file.store_position((state.floor, writer.appender.header.number));
+                floor_file.store_position((state.floor, writer.appender.header.number))?;
             }
             Ok(())
         })
@@ -115,6 +130,9 @@ impl Writer {
 
     /// Durably marks the log as restored, which makes it a copy, or as neither restored nor a copy.
     pub fn set_restored(&mut self, is_restored: bool) -> Result<()> {
+        if !is_restored {
+            self.begin_replacement()?;
+        }
         (self.checkpoint.state.is_copy, self.checkpoint.is_restored) = (is_restored, is_restored);
         self.start_segment()
     }
@@ -160,6 +178,9 @@ impl Writer {
     }
 
     fn append_record(&mut self, record: &Record) -> Result<()> {
+        if matches!(record, Record::Floor(_)) {
+            self.begin_replacement()?;
+        }
         let (appender, block_extents) = (&mut self.appender, &mut self.checkpoint.block_extents);
         let start = appender.get_end();
         match record {

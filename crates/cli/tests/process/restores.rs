@@ -2,6 +2,7 @@
 
 use std::{fs, path::PathBuf, process::Command};
 
+use tiercert_devnet::fetch_status;
 use tiercert_types::VoteLogState;
 
 use crate::support::{TestCluster, assert_retained, wait_for, wait_for_status};
@@ -164,17 +165,47 @@ fn remounted_disk_waits_during_a_halt_and_then_recovers() {
     assert_retained(&cluster.get_api_url(0), &proof);
 }
 
-/// A known limit: without a writable `floor_file`, the run on the empty mount point leaves no trace that a start can read.
+/// Without a writable `floor_file`, a run on another directory would leave no trace that a start can read.
 #[test]
-#[should_panic(expected = "the old log passes for current")]
-fn remounted_disk_is_recognized_without_a_writable_floor_file() {
+fn remounted_disk_stays_current_without_a_writable_floor_file() {
+    const ADVICE: &str = "set `floor_file` to a writable path";
     let mut cluster = TestCluster::start(4);
-    let path = cluster.processes.get_layout().validators[&0].config.clone();
-    fs::write(&path, format!("floor_file = \"missing/floor\"\n{}", fs::read_to_string(&path).unwrap()))
-        .unwrap();
-    let state = start_on_remounted_disk(&mut cluster);
-    assert!(cluster.read_log(0).contains("set `floor_file` to a writable path"));
-    assert_eq!(state, Some(VoteLogState::Copy), "the old log passes for current");
+    let proof = cluster.save_transaction(0, "before");
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+    for validator in cluster.processes.get_layout().validators.values() {
+        let config = fs::read_to_string(&validator.config).unwrap();
+        fs::write(&validator.config, format!("floor_file = \"missing/floor\"\n{config}")).unwrap();
+    }
+    let assert_refused = |cluster: &TestCluster| {
+        let mut process = cluster.workspace.spawn(&format_command(cluster, "node", 0));
+        wait_for("the exit", || {
+            let is_voting = fetch_status(&cluster.get_api_url(0)).is_some_and(|status| status.voting);
+            assert!(!is_voting, "the validator votes, and the old log passes for current");
+            process.poll_exit()
+        });
+        process.assert_exit(1, ADVICE);
+    };
+    let path = get_data_directory(&cluster, 0);
+    cluster.processes.kill(&[0]);
+    create_backup(&cluster, 0);
+    fs::rename(&path, path.with_extension("disk")).and_then(|()| fs::create_dir(&path)).unwrap();
+    (0..2).for_each(|_| assert_refused(&cluster));
+    restore_backup(&cluster, 0);
+    assert_refused(&cluster);
+    cluster.workspace.spawn(&format_command(&cluster, "mark-current", 0)).assert_exit(1, ADVICE);
+    assert_refused(&cluster);
+
+    // Intact logs need no floor file, also to end a halt.
+    cluster.processes.kill(&ALL);
+    fs::remove_dir_all(&path).and_then(|()| fs::rename(path.with_extension("disk"), &path)).unwrap();
+    cluster.restart(&[0, 1, 2]);
+    cluster.save_transaction(0, "after");
+    assert_retained(&cluster.get_api_url(0), &proof);
+    assert!(cluster.read_log(0).contains(ADVICE));
+
+    cluster.restart(&[3]);
+    fs::create_dir(cluster.processes.get_layout().validators[&0].config.with_file_name("missing")).unwrap();
+    assert_eq!(start_on_remounted_disk(&mut cluster), Some(VoteLogState::Copy));
 }
 
 #[test]

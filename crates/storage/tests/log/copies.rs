@@ -168,6 +168,49 @@ fn floor_file_follows_only_a_synced_floor_and_makes_up_for_a_crash() {
 }
 
 #[test]
+fn lost_log_records_no_floor_without_a_writable_floor_file() {
+    let parent = tempfile::tempdir().unwrap();
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    let (mut writer, ..) = open(&parent.path().join("disk"), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+    writer.attach_floor_file(parent.path().join("missing/floor")).unwrap();
+    for record in [Record::Floor(View(6)), Record::StateLost] {
+        writer.append(&[record]).and_then(|()| writer.sync()).unwrap();
+    }
+    let error = writer.append(&[Record::Floor(View(9))]).unwrap_err();
+    assert!(error.to_string().contains("set `floor_file`"), "{error}");
+    drop(writer);
+    assert!(read_state(&parent.path().join("disk")).is_lost);
+}
+
+/// The validator stops between the log's floor and the floor file, which then becomes read-only.
+#[test]
+fn replacement_of_a_log_completes_no_sync_until_the_floor_file_shows_it() {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+    use std::os::fd::AsRawFd;
+
+    let parent = tempfile::tempdir().unwrap();
+    let open_log = |floor_path| {
+        let (mut writer, ..) = open(&parent.path().join("mount-point"), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+        writer.attach_floor_file(floor_path).unwrap();
+        writer
+    };
+    // Unlike a file mode, a seal also binds root.
+    let sync_with_read_only_floor_file = || {
+        let file = memfd_create("floor", MemfdFlags::ALLOW_SEALING).unwrap();
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        fs::write(&path, fs::read(parent.path().join("floor")).unwrap()).unwrap();
+        fcntl_add_seals(&file, SealFlags::WRITE).unwrap();
+        open_log(path.into()).sync()
+    };
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    open_log(parent.path().join("floor")).append(&[Record::Floor(View(9))]).unwrap();
+    assert!(sync_with_read_only_floor_file().is_err());
+    run_with_floor_file(parent.path(), "mount-point", &[]);
+    sync_with_read_only_floor_file().unwrap();
+    assert!(run_with_floor_file(parent.path(), "disk", &[]));
+}
+
+#[test]
 fn invalid_or_foreign_floor_file_outdates_no_log() {
     let parent = tempfile::tempdir().unwrap();
     let path = parent.path().join("floor");
