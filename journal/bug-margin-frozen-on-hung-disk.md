@@ -4,10 +4,18 @@
 
 **Cause.** The protocol thread blocks behind a full log queue, and only its readiness expired.
 
-**Fix.** The API reports a negative margin once that thread has published nothing for 10 s, unless the validator is still `ready`.
-A shorter time was rejected: on a halted chain of 1,000 validators, the surveys are 8.3 s apart.
+**Fix.** That thread wakes and publishes at least once a second, so the API expires all that it reports.
 
-**Test.** `the_quorum_margin_expires_without_the_protocol_thread`.
+| Nothing published for | The status and its metrics |
+|---|---|
+| 2 s, while still `ready` | `quorum_margin` is at most 0 |
+| 2 s, otherwise | It is negative, `down_validators` lists all, and `voting` is false |
+| 10 s | `not_ready_reason` is `no_quorum`, and `clock_error_ms` is 0. A full combine backlog no longer turns the 503 of a submission into 429 |
 
-**Still open.** For those 10 s the old value remains. `down_validators` stays as it was, so the finder's script still fails, now with a margin of -1.
-`the_down_validators_expire_without_the_protocol_thread` is expected to fail.
+The heights, `vote_log` and the damaged heights describe the validator's own state, and stay true. The protocol's counters were already absent from such a scrape.
+
+The first fix expired only the margin, after 10 s, on the wrong guess that an idle thread publishes only with each survey.
+
+**Tests.** The four with `protocol_thread` in their names in `crates/api/tests/server/chain.rs`, and `a_hung_disk_leaves_no_stale_status` on real processes.
+
+**Cost.** A validator whose protocol thread gets no CPU for 2 s reports the same, until it runs again.

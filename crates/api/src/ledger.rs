@@ -32,7 +32,10 @@ use crate::{
 const RECENT_BLOCK_COUNT: u64 = 1;
 /// Stored heights whose certificates stay in memory, at about 5 KB each with their events.
 const RECENT_FINALITY_COUNT: u64 = 16;
-/// A protocol thread that has published nothing for this long is blocked, and vouches for no quorum.
+/// The protocol thread publishes at least once a second. After this long it is blocked, so it casts no vote and learns
+/// of no failure.
+const MAX_MARGIN_AGE: Duration = Duration::from_secs(2);
+/// The rest of its assessment lasts longer, since a slow disk often blocks it briefly during a catch-up.
 const MAX_HEALTH_AGE: Duration = Duration::from_secs(10);
 
 /// The certificates of a recent height.
@@ -78,14 +81,22 @@ struct Chain {
 impl Chain {
     fn get_progress(&self) -> Progress {
         let has_expired = self.ready_until <= Instant::now();
-        let reason = self.health.not_ready_reason.or(has_expired.then_some(NotReadyReason::NoQuorum));
+        let reason = match self.health.not_ready_reason {
+            Some(_) if self.is_health_expired() => Some(NotReadyReason::NoQuorum),
+            reason => reason.or(has_expired.then_some(NotReadyReason::NoQuorum)),
+        };
         let (state, not_ready_reason) = match self.is_shutting_down {
             true => (State::Syncing, None),
             false => (reason.map_or(State::Ready, NotReadyReason::get_state), reason),
         };
         let Self { heights, next_slot_time_ms, chain_time, .. } = *self;
-        let is_stalled_by_backlog = !self.is_shutting_down && self.health.is_stalled_by_backlog();
+        let is_stalled_by_backlog =
+            not_ready_reason == Some(NotReadyReason::FinalityStalled) && self.health.is_stalled_by_backlog();
         Progress { heights, state, not_ready_reason, is_stalled_by_backlog, next_slot_time_ms, chain_time }
+    }
+
+    fn is_health_expired(&self) -> bool {
+        self.health_updated_at.elapsed() > MAX_HEALTH_AGE
     }
 
     fn get_height(&self, level: Level) -> Height {
@@ -238,25 +249,29 @@ impl Ledger {
         let chain = self.chain.lock();
         let (progress, health) = (chain.get_progress(), &chain.health);
         let [preliminary_height, full_height, saved_height] = progress.heights.map(|height| height.0);
-        let is_outdated =
-            progress.state != State::Ready && chain.health_updated_at.elapsed() > MAX_HEALTH_AGE;
+        let is_blocked = chain.health_updated_at.elapsed() > MAX_MARGIN_AGE;
+        // Readiness, which has its own expiry, shows a quorum and no more.
+        let is_outdated = is_blocked && progress.state != State::Ready;
+        let (max_margin, down_validators) = match is_outdated {
+            true => (-1, (0..self.genesis.validators.len() as u32).collect()),
+            false => (
+                if is_blocked { 0 } else { i64::MAX },
+                health.down_validators.iter().map(|index| index.0).collect(),
+            ),
+        };
         let status = Status {
             index: self.validator_index.0,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             state: progress.state,
-            voting: health.is_voting && !chain.is_shutting_down,
+            voting: health.is_voting && !chain.is_shutting_down && !is_outdated,
             preliminary_height,
             full_height,
             saved_height,
             chain_id: Some(self.genesis.chain_id),
             not_ready_reason: progress.not_ready_reason,
-            down_validators: health.down_validators.iter().map(|index| index.0).collect(),
-            quorum_margin: Some(if is_outdated {
-                health.quorum_margin.min(-1)
-            } else {
-                health.quorum_margin
-            }),
-            clock_error_ms: health.clock_error_ms,
+            down_validators,
+            quorum_margin: Some(health.quorum_margin.min(max_margin)),
+            clock_error_ms: if chain.is_health_expired() { 0 } else { health.clock_error_ms },
             vote_log: Some(health.vote_log),
         };
         (progress, status)

@@ -209,12 +209,34 @@ async fn the_quorum_margin_expires_without_the_protocol_thread() {
     assert_eq!(validator.ledger.get_status().quorum_margin, Some(1));
 }
 
-/// A known issue: `journal/bug-margin-frozen-on-hung-disk.md`.
 #[tokio::test]
-#[should_panic(expected = "every validator still counts")]
 async fn the_down_validators_expire_without_the_protocol_thread() {
     let validator = Validator::start();
     validator.ledger.set_health(&build_health(None), Instant::now());
     tokio::time::sleep(Duration::from_millis(10_100)).await;
     assert!(!validator.ledger.get_status().down_validators.is_empty(), "every validator still counts");
+}
+
+#[tokio::test]
+async fn a_protocol_thread_that_is_blocked_for_2_s_allows_no_further_failure() {
+    let [ready, unready] = [(); 2].map(|()| Validator::start());
+    ready.set_state(State::Ready);
+    unready.ledger.set_health(&build_health(None), Instant::now());
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    assert_eq!(ready.ledger.get_status().quorum_margin, Some(0));
+    let Status { quorum_margin, down_validators, voting, .. } = unready.ledger.get_status();
+    assert_eq!((quorum_margin, down_validators, voting), (Some(-1), vec![0, 1, 2, 3], false));
+}
+
+#[tokio::test]
+async fn the_reason_the_clock_error_and_the_overload_expire_without_the_protocol_thread() {
+    let validator = Validator::start();
+    let reason = Some(NotReadyReason::FinalityStalled);
+    let health = Health { clock_error_ms: 700, is_backlog_full: true, ..build_health(reason) };
+    validator.ledger.set_health(&health, Instant::now());
+    tokio::time::sleep(Duration::from_millis(10_100)).await;
+    let status = validator.ledger.get_status();
+    assert_eq!((status.not_ready_reason, status.clock_error_ms), (Some(NotReadyReason::NoQuorum), 0));
+    let submission = build_submission("", &build_transactions(1, 8)[0]);
+    validator.send(submission).await.assert_error(503, "no_quorum");
 }

@@ -253,6 +253,19 @@ fn a_hung_disk_is_logged_and_does_not_prevent_the_exit() {
     process.assert_exit(1, "");
 }
 
+#[test]
+fn a_hung_disk_leaves_no_stale_status() {
+    let mut cluster = TestCluster::start(4);
+    fs::write(cluster.workspace.get_path("hang.c"), HANGING_SYNC_SOURCE).unwrap();
+    let _process =
+        cluster.restart_in_shell(0, "cc -shared -fPIC -o hang.so hang.c && export LD_PRELOAD=./hang.so");
+    let api_url = cluster.get_api_url(0);
+    wait_for_status(&api_url, |status| status.quorum_margin == Some(1));
+    fs::write(cluster.workspace.get_path("hang"), "").unwrap();
+    let status = wait_for_status(&api_url, |status| !status.voting);
+    assert!(status.quorum_margin < Some(0) && status.down_validators == [0, 1, 2, 3], "{status:?}");
+}
+
 /// Restarts validator 0 with a full pipe as its standard error. The pipe lasts as long as the returned file.
 fn restart_with_blocked_stderr(cluster: &mut TestCluster) -> (Process, File) {
     let path = cluster.workspace.get_path("stderr.fifo");
