@@ -48,6 +48,8 @@ pub enum Account {
     InvalidShares,
     /// Transactions that were held, final or dropped before a block took them. A refused peer's are dropped unread.
     Transactions,
+    /// Relaying, signing and verifying a witness's evidence for a starter that does not reach it.
+    Evidence,
 }
 
 impl Account {
@@ -56,6 +58,7 @@ impl Account {
         match self {
             Self::Invalid => 32,
             Self::Requests => 16,
+            Self::Evidence => 4,
             Self::Surveys | Self::PeriodicSurveys | Self::InvalidShares => 2,
             Self::Transfers | Self::Unneeded | Self::Transactions => 1,
         }
@@ -100,7 +103,7 @@ impl Ledger {
 #[derive(Default)]
 pub struct Budget {
     /// By account.
-    ledgers: [Ledger; 8],
+    ledgers: [Ledger; 9],
     /// The highest heights of each peer's shares and of its merge requests.
     highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }
@@ -152,6 +155,7 @@ impl Budget {
             | RecoveryRequest { .. } => {
                 return Some(Account::Requests);
             }
+            EvidenceRequest(_) | SignedEvidence(_) => return Some(Account::Evidence),
             _ => return None,
         };
         let highest_height = &mut self.highest_heights.entry(sender).or_default()[kind];

@@ -17,8 +17,8 @@ use crate::{
     data::{Proposals, is_scheduled},
     keys::Verifier,
     message::{
-        BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, ShareRoute, VerifiedMessage,
-        VerifiedProposal,
+        BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, ShareRoute, SignedEvidence,
+        VerifiedMessage, VerifiedProposal,
     },
     overlay::{context::Context, goal::Goal, outbox::Outbox, results::Results},
     recovery::Surveys,
@@ -115,6 +115,12 @@ impl Ingress<'_> {
     fn is_well_formed(&self, sender: ValidatorIndex, message: &Message) -> bool {
         let Config { validator_count, threshold, share_width, topology, .. } = self.config;
         let is_set = |bitmap: &Bitmap| bitmap.is_valid_for(*validator_count);
+        // From `origin` to a relay, or from a relay to `destination`.
+        let is_relay_hop = |origin: ValidatorIndex, destination: ValidatorIndex| {
+            origin.max(destination).as_usize() < *validator_count
+                && origin != destination
+                && (sender == origin) != (self.config.index == destination)
+        };
         match message {
             Message::NoncePath(path) => path.is_well_formed(),
             Message::ProposalConfirmation(header) => header.get_proposer() == sender,
@@ -164,6 +170,13 @@ impl Ingress<'_> {
             }
             Message::RecoveryResponse(response) => {
                 response.certificates.len() <= 3 && response.evidence.len() <= 3
+            }
+            Message::EvidenceRequest(request) => is_relay_hop(request.requester, request.witness),
+            Message::SignedEvidence(SignedEvidence { requester, witness, response, .. }) => {
+                is_relay_hop(*witness, *requester)
+                    && [&response.certificates, &response.evidence].into_iter().all(|list| {
+                        list.len() <= 3 && list.iter().all(|votes| is_set(&votes.aggregate.signers))
+                    })
             }
             Message::Survey { step, certificates } => {
                 certificates.len() <= 3 && step.is_well_formed(*validator_count)
@@ -228,6 +241,8 @@ impl Ingress<'_> {
             Message::Survey { step, certificates } => {
                 Message::Survey { step, certificates: self.verify_certificates(certificates)? }
             }
+            // Its requester admits the response as a message of the witness, after verifying the signature.
+            Message::SignedEvidence(evidence) => Message::SignedEvidence(evidence),
             // The others carry no certificate and no block.
             Message::FinalRequest { from_height, block_count } => {
                 Message::FinalRequest { from_height, block_count }
@@ -271,6 +286,7 @@ impl Ingress<'_> {
             Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
+            Message::EvidenceRequest(request) => Message::EvidenceRequest(request),
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },
             Message::ClockResponse { nonce, wall_us } => Message::ClockResponse { nonce, wall_us },
         })

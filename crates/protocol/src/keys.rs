@@ -18,7 +18,7 @@ use tiercert_types::{
 
 use crate::{
     config::Config,
-    message::{Fact, FullProof, VerifiedProposal},
+    message::{Fact, FullProof, SignedEvidence, VerifiedProposal},
 };
 
 /// In a smaller set, computing a hint costs more than all its recipients save.
@@ -166,6 +166,14 @@ impl Verifier {
         self.count_check().verify_digest(signer, digest, signature)
     }
 
+    pub fn verify_signed_evidence(&self, evidence: &SignedEvidence) -> bool {
+        self.verify_digest(
+            evidence.witness,
+            &evidence.compute_digest(&self.config.chain_id),
+            &evidence.signature,
+        )
+    }
+
     /// Adds disjoint `parts`, and finds the invalid ones.
     pub fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
         self.count_check().aggregate(statement, parts)
@@ -261,6 +269,10 @@ impl Signer {
             (permit.view, permit.parent.hash)
         );
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain_id));
+    }
+
+    pub fn sign_evidence(&self, evidence: &mut SignedEvidence) {
+        evidence.signature = self.scheme.sign_digest(&evidence.compute_digest(&self.chain_id));
     }
 
     pub fn sign_answer(&self, root: &Hash, fact: &Fact) -> Signature {

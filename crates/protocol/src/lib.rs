@@ -46,9 +46,9 @@ pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
 pub use interface::{Input, Output, Setup, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
-    AnswerGroup, BlockParts, Condition, Fact, FullProof, Hop, MAX_ANSWER_BYTES, MergeRequest, Message,
-    NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Scope,
-    ShareRoute, SurveyOptions, SurveyStep, Transit, VerifiedMessage,
+    AnswerGroup, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MAX_ANSWER_BYTES,
+    MergeRequest, Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit,
+    RequestKind, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit, VerifiedMessage,
 };
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

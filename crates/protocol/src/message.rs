@@ -230,6 +230,31 @@ pub struct RecoveryResponse<C = Certificate> {
     pub evidence: Vec<Certificate>,
 }
 
+/// A [`Message::RecoveryRequest`] that passes one relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EvidenceRequest {
+    pub requester: ValidatorIndex,
+    pub witness: ValidatorIndex,
+    pub nonce: u64,
+}
+
+/// Answers an [`EvidenceRequest`]. The relay verifies only `signature`, and `witness` answers for `response`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedEvidence {
+    pub requester: ValidatorIndex,
+    pub witness: ValidatorIndex,
+    pub response: RecoveryResponse,
+    pub signature: TransportSignature,
+}
+
+impl SignedEvidence {
+    /// Returns the digest that the witness signs.
+    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        let signed = encode(&(self.requester, self.witness, &self.response));
+        Hash::compute(&[b"tiercert/v3/evidence", &chain_id.0, &signed])
+    }
+}
+
 /// `C` is a certificate, `F` a [`FullProof`] and `B` a block. The defaults are their unverified forms.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
@@ -381,6 +406,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     /// To a proposer: the sender is about to exit, and must not be reported as active.
     Handover,
+    /// From its requester to a relay, and from that to its witness.
+    EvidenceRequest(EvidenceRequest),
+    /// Returns through the same relay.
+    SignedEvidence(SignedEvidence),
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

@@ -90,6 +90,8 @@ impl Traffic {
             Message::Block(_) | Message::Final { .. } => Self::Blocks,
             Message::RecoveryRequest { .. }
             | Message::RecoveryResponse(_)
+            | Message::EvidenceRequest(_)
+            | Message::SignedEvidence(_)
             | Message::Survey { .. }
             | Message::ClockRequest { .. }
             | Message::ClockResponse { .. } => Self::Recovery,

@@ -7,6 +7,7 @@ mod answers;
 mod clock;
 mod deferred;
 mod environment;
+mod evidence_relay;
 mod gatherer;
 mod gathering;
 mod groups;
@@ -28,12 +29,14 @@ use tiercert_types::{Aggregate, Bitmap, Hash, ValidatorIndex, View};
 
 pub use self::{
     clock::ClusterClock,
+    evidence_relay::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US},
     requester::ClusterStatus,
-    witnesses::{list_witnesses, send_evidence},
+    witnesses::{collect_evidence, list_witnesses},
 };
 use self::{
-    clock::Reading, environment::Environment, gatherer::Gatherer, halt_warning::HaltWarning,
-    periodic::PeriodicCalls, pings::Pings, prepare_votes::PrepareVotes, requester::Requester, tree::Level,
+    clock::Reading, environment::Environment, evidence_relay::EvidenceRelay, gatherer::Gatherer,
+    halt_warning::HaltWarning, periodic::PeriodicCalls, pings::Pings, prepare_votes::PrepareVotes,
+    requester::Requester, tree::Level,
 };
 use crate::{
     budget::{Account, Budget, get_message_cost_us},
@@ -63,6 +66,7 @@ pub struct Surveys {
     pings: Pings,
     halt_warning: HaltWarning,
     pub prepare_votes: PrepareVotes,
+    pub evidence_relay: EvidenceRelay,
     /// The sender of the latest result and the price of its checks, which is charged before the next step. A correct
     /// gatherer passes on any groups unverified, so it pays only for those that were checked.
     unpaid_checks: Option<(ValidatorIndex, u64)>,
@@ -84,6 +88,7 @@ impl Surveys {
             periodic_calls: PeriodicCalls::default(),
             halt_warning: HaltWarning::default(),
             prepare_votes: PrepareVotes::default(),
+            evidence_relay: EvidenceRelay::default(),
             unpaid_checks: None,
             check_account: Account::Surveys,
         }

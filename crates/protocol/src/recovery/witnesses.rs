@@ -1,17 +1,21 @@
 //! Asks the peers that hold this validator's latest votes for evidence that its log is old.
 
+use rand::seq::IteratorRandom;
+use tiercert_consensus::Verified;
 use tiercert_types::{Bitmap, Certificate, ValidatorIndex};
 
 use super::environment::{Environment, list_latest_certificates};
 use crate::{
     chain::Chain,
     config::Config,
-    message::{Message, RecoveryResponse},
+    message::{EvidenceRequest, Message, RecoveryResponse},
     overlay::{backoff::Backoff, outbox::Outbox},
 };
 
 /// A smaller shard is filled up to this many witnesses.
 const MIN_WITNESS_COUNT: usize = 15;
+/// From this attempt on, a witness is also asked through relays. The earlier ones outlast a handshake.
+const FIRST_RELAYED_ATTEMPT: u32 = 3;
 
 /// The other members of the shard, from the next one on, and then the validators that fill it up.
 pub fn list_witnesses(config: &Config) -> Vec<ValidatorIndex> {
@@ -46,19 +50,38 @@ impl EvidenceQuery {
             recipients.intersect_with(running);
         }
         let timeout_us = 2 * environment.context.timeouts.delay_us + environment.timeout_us;
-        if !recipients.is_empty() && self.backoff.poll(timeout_us, &mut outbox.timers).is_some() {
+        if !recipients.is_empty()
+            && let Some(attempt) = self.backoff.poll(timeout_us, &mut outbox.timers)
+        {
             outbox.send(recipients.iter_validators(), Message::RecoveryRequest { nonce: self.nonce });
+            if attempt >= FIRST_RELAYED_ATTEMPT {
+                let (relays, requester) =
+                    (self.select_relays(running, environment), environment.context.config.index);
+                for witness in recipients.iter_validators() {
+                    let request = EvidenceRequest { requester, witness, nonce: self.nonce };
+                    outbox.send(relays.into_iter().flatten(), Message::EvidenceRequest(request));
+                }
+            }
         }
+    }
+
+    /// Draws one of the `running` witnesses that have responded, and one of all `running` peers that may be reachable.
+    fn select_relays(&self, running: &Bitmap, environment: Environment) -> [Option<ValidatorIndex>; 2] {
+        let (context, mut rng) = (environment.context, environment.context.create_rng(0));
+        let is_candidate = |&peer: &ValidatorIndex| running.contains(peer) && !self.missing.contains(peer);
+        [
+            list_witnesses(&context.config).into_iter().filter(is_candidate).choose(&mut rng),
+            running.iter_validators().filter(is_candidate).choose(&mut rng),
+        ]
     }
 }
 
 /// Answers an [`EvidenceQuery`]. `tallied` are the verified prepare and skip votes that are not part of a proof.
-pub fn send_evidence(
+pub fn collect_evidence(
     (requester, nonce): (ValidatorIndex, u64),
     tallied: impl Iterator<Item = Certificate>,
     chain: &Chain,
-    outbox: &mut Outbox,
-) {
+) -> RecoveryResponse<Verified<Certificate>> {
     let lists_requester = |votes: &Certificate| votes.aggregate.signers.contains(requester);
     let view_votes = tallied.chain(chain.get_tree().iter_proofs().map(|proof| Certificate::clone(proof)));
     let evidence = [
@@ -68,5 +91,5 @@ pub fn send_evidence(
     ];
     let (certificates, evidence) =
         (list_latest_certificates(chain), evidence.into_iter().flatten().collect());
-    outbox.send([requester], Message::RecoveryResponse(RecoveryResponse { nonce, certificates, evidence }));
+    RecoveryResponse { nonce, certificates, evidence }
 }

@@ -7,9 +7,12 @@ use super::Validator;
 use crate::{
     budget::{Account, get_message_cost_us},
     ingress::Ingress,
-    message::{Condition, Hop, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, VerifiedMessage},
+    message::{
+        Condition, EvidenceRequest, Hop, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, SignedEvidence,
+        VerifiedMessage,
+    },
     overlay::goal::Goal,
-    recovery::send_evidence,
+    recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
     sync::serve_blocks,
 };
 
@@ -213,9 +216,12 @@ impl Validator {
                 }
             }
             Message::RecoveryRequest { nonce } => {
-                send_evidence((sender, nonce), overlay.iter_verified_votes(), chain, outbox)
+                let response = collect_evidence((sender, nonce), overlay.iter_verified_votes(), chain);
+                outbox.send([sender], Message::RecoveryResponse(response))
             }
-            Message::RecoveryResponse(response) => self.handle_recovery_response(sender, response),
+            Message::RecoveryResponse(response) => self.handle_recovery_response((sender, sender), response),
+            Message::EvidenceRequest(request) => self.handle_evidence_request(sender, request),
+            Message::SignedEvidence(evidence) => self.handle_signed_evidence(sender, evidence),
             Message::Survey { mut step, certificates } => {
                 certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
                 if !self.surveys.admit_step(sender, &mut step, &mut self.budget, &self.context) {
@@ -248,9 +254,53 @@ impl Validator {
         }
     }
 
+    fn handle_evidence_request(&mut self, sender: ValidatorIndex, request: EvidenceRequest) {
+        let Self { budget, context, outbox, .. } = self;
+        let EvidenceRequest { requester, witness, nonce } = request;
+        if witness != self.config.index {
+            budget.charge_work(Account::Evidence, sender, RELAYED_REQUEST_US, context.now.monotonic_us);
+            return self.surveys.evidence_relay.relay_request(request, context, outbox);
+        }
+        budget.charge_work(Account::Evidence, sender, EVIDENCE_SIGNATURE_US, context.now.monotonic_us);
+        let RecoveryResponse { certificates, evidence, .. } =
+            collect_evidence((requester, nonce), self.overlay.iter_verified_votes(), &self.chain);
+        let certificates = certificates.into_iter().map(Verified::into_inner).collect();
+        let response = RecoveryResponse { nonce, certificates, evidence };
+        let mut evidence = SignedEvidence { requester, witness, response, signature: Default::default() };
+        self.signer.sign_evidence(&mut evidence);
+        outbox.send([sender], Message::SignedEvidence(evidence));
+    }
+
+    fn handle_signed_evidence(&mut self, sender: ValidatorIndex, evidence: SignedEvidence) {
+        let Self { config, budget, verifier, chain, proposals, fetcher, surveys, context, outbox, .. } = self;
+        budget.charge_work(Account::Evidence, sender, EVIDENCE_SIGNATURE_US, context.now.monotonic_us);
+        if evidence.requester != config.index {
+            return surveys.evidence_relay.relay_response(evidence, verifier, outbox);
+        }
+        if !surveys.is_expecting(evidence.response.nonce) {
+            return;
+        }
+        if !verifier.verify_signed_evidence(&evidence) {
+            return outbox.blame_relay(sender);
+        }
+        let (witness, results) = (evidence.witness, &mut self.overlay.results);
+        let message: Message = Message::RecoveryResponse(evidence.response);
+        if let Some((Message::RecoveryResponse(response), _)) =
+            (Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }).admit(
+                witness,
+                &message.encode(),
+                context,
+                outbox,
+            )
+        {
+            self.handle_recovery_response((witness, sender), response);
+        }
+    }
+
+    /// `sender` is `witness` or its relay.
     fn handle_recovery_response(
         &mut self,
-        sender: ValidatorIndex,
+        (witness, sender): (ValidatorIndex, ValidatorIndex),
         response: RecoveryResponse<Verified<Certificate>>,
     ) {
         for votes in response.evidence {
@@ -258,12 +308,12 @@ impl Validator {
                 && self.agreement.get_voter().lacks_vote(&votes.statement, self.chain.get_tree())
             {
                 if !self.verifier.verify_evidence(&votes) {
-                    return self.outbox.blame_relay(sender);
+                    return self.outbox.blame_relay(witness);
                 }
                 self.agreement.handle_own_vote(votes.statement, &mut self.chain, &mut self.log);
             }
         }
         response.certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-        self.surveys.record_evidence(sender);
+        self.surveys.record_evidence(witness);
     }
 }

@@ -186,6 +186,14 @@ impl Checker {
         (sender, recipient): (ValidatorIndex, ValidatorIndex),
         message: &Message,
     ) {
+        if let Message::SignedEvidence(evidence) = message
+            && evidence.requester == recipient
+            && let digest = evidence.compute_digest(&self.keys.genesis.chain_id)
+            && self.keys.schemes[0].verify_digest(evidence.witness, &digest, &evidence.signature)
+        {
+            let response = Message::RecoveryResponse(evidence.response.clone());
+            return self.record_arrival((evidence.witness, recipient), &response);
+        }
         let Some(start) = self.starts.get_mut(&recipient) else { return };
         start.has_answer |= matches!(
             message,

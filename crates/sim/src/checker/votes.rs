@@ -160,6 +160,10 @@ impl Checker {
                     self.record_recovery_message((sender, recipient), &disk.state, message);
                 }
             }
+            Message::SignedEvidence(evidence) if evidence.witness == sender => {
+                let response = Message::RecoveryResponse(evidence.response.clone());
+                self.record_recovery_message((sender, evidence.requester), &disk.state, &response);
+            }
             _ => {}
         }
     }

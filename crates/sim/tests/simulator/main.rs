@@ -28,6 +28,7 @@ mod packets;
 mod parameters;
 mod pending_depth;
 mod readiness;
+mod relayed_evidence;
 mod restart;
 mod roles;
 mod round_interference;

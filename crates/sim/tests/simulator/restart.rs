@@ -334,9 +334,7 @@ fn copies_beyond_the_fault_bound_halt_the_chain() -> TestResult {
     Ok(())
 }
 
-/// A known issue: `journal/bug-restart-beside-a-cut-link-halts.md`.
 #[test]
-#[should_panic(expected = "no block after the restart")]
 fn restart_beside_a_cut_link_does_not_halt_exactly_t_validators() {
     let (mut simulation, quorum) = (start_cluster(Config::new(4)).unwrap(), [0, 1, 3]);
     simulation.crash(2);

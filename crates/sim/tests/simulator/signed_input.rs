@@ -18,7 +18,7 @@ use crate::support::*;
 const BOUNDARY_VALUES: [u64; 5] = [0, u64::MAX / 1_000_000, i64::MAX as u64, 1 << 63, u64::MAX];
 
 /// Returns the scheme of `process`, which follows from the seed.
-fn derive_scheme(simulation: &Simulation, process: ProcessId) -> MockScheme {
+pub fn derive_scheme(simulation: &Simulation, process: ProcessId) -> MockScheme {
     let (genesis, mut rng) = (simulation.get_genesis(), ChaCha8Rng::seed_from_u64(simulation.config.seed));
     let mut schemes =
         MockScheme::deal(genesis.validators.len(), genesis.threshold, genesis.share_width, &mut rng);

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 use tiercert_crypto::{CheckedShare, Share};
 use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{
-    AnswerGroup, BlockId, BlockParts, Condition, Fact, FullProof, Hop, MergeRequest, Message, NoncePath,
-    Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Scope, ShareRoute,
-    SurveyOptions, SurveyStep, Transit,
+    AnswerGroup, BlockId, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MergeRequest,
+    Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Scope,
+    ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ByteArray, Certificate, FullCertificate, Hash, Header, Height, Statement,
@@ -15,7 +15,7 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "084d8a4b30c412eac7578a837b8f534d167bafa6545e49b399df20bb54209ab3")];
+const DIGESTS: [(u32, &str); 1] = [(4, "d7a81f32c1c3399606f2962b56f961e4ccea3d576c855ec7d77cfa96954faa61")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3, term: Some(8) }, path.clone());
@@ -115,6 +115,21 @@ fn build_samples() -> Vec<Message> {
             nonce: 27,
             certificates,
             evidence: vec![certificate.clone()],
+        }),
+        Message::EvidenceRequest(EvidenceRequest {
+            requester: proposer,
+            witness: ValidatorIndex(34),
+            nonce: 27,
+        }),
+        Message::SignedEvidence(SignedEvidence {
+            requester: proposer,
+            witness: ValidatorIndex(34),
+            response: RecoveryResponse {
+                nonce: 27,
+                certificates: Vec::new(),
+                evidence: vec![certificate.clone()],
+            },
+            signature: ByteArray([35; _]),
         }),
         Message::ClockRequest { nonce },
         Message::ClockResponse { nonce, wall_us: 28 },
