@@ -137,7 +137,7 @@ pub fn compute_window(
         ((limit as u64 * predicted_us.max(1) / horizon_us.max(1)) as usize).max(measured_limit.min(limit))
     });
     let scale_to_horizon =
-        |block_bytes: usize| (block_bytes as u64 * horizon_us.max(period_us) / period_us) as usize;
+        |block_bytes: usize| block_bytes.max((block_bytes as u64 * horizon_us / period_us) as usize);
     // The validators' estimates of `limit` differ.
     let unused_bytes = (limit.saturating_sub(used_bytes * 3 / 2) / 2).max(usage.scale_idle_part(limit));
     let claimed_bytes =

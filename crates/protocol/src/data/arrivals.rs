@@ -13,6 +13,7 @@ use crate::{
     config::Config,
     message::VerifiedProposal,
     overlay::{context::Context, failures::Failure},
+    time::scale_value,
 };
 
 /// The views that are remembered, and the samples of each [`Samples`].
@@ -67,15 +68,15 @@ impl StripeTrain {
 
     /// The time that the missing part of the body would take at the rate so far.
     fn predict_remaining_us(&self, now_us: u64) -> u64 {
-        (now_us - self.first_at_us) * self.body_bytes.saturating_sub(self.received_bytes)
-            / self.received_bytes.max(1)
+        let missing_bytes = self.body_bytes.saturating_sub(self.received_bytes);
+        scale_value(now_us - self.first_at_us, missing_bytes, self.received_bytes).unwrap_or(0)
     }
 
     /// The dispersion without the longest gap, which late relays cause too.
     fn get_steady_dispersion_us(&self) -> Option<u64> {
         let (gap_us, gap_bytes) = self.longest_gap;
-        ((self.last_at_us - self.first_at_us - gap_us) * self.body_bytes)
-            .checked_div(self.total_bytes - self.first_bytes - gap_bytes)
+        let bytes = self.total_bytes - self.first_bytes - gap_bytes;
+        scale_value(self.last_at_us - self.first_at_us - gap_us, self.body_bytes, bytes)
     }
 
     /// The time that the whole body takes at this spacing.
@@ -84,7 +85,7 @@ impl StripeTrain {
             true => (self.last_at_us, self.total_bytes - self.first_bytes),
             false => (now_us, self.total_bytes),
         };
-        ((end_us - self.first_at_us) * self.body_bytes).checked_div(bytes)
+        scale_value(end_us - self.first_at_us, self.body_bytes, bytes)
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use super::disk_rate::DiskRate;
-use crate::{config::Config, timeouts::Timeouts};
+use crate::{config::Config, time::scale_value, timeouts::Timeouts};
 
 /// The least limit. A block below half of it is no sample, since its headers outweigh its body.
 const MIN_BYTES: u64 = 8 << 10;
@@ -296,7 +296,7 @@ impl Capacity {
         let scaled_bytes = if is_skipped && !is_usual {
             body_bytes / MAX_REDUCTION
         } else {
-            body_bytes * usual_us / duration_us.max(1)
+            scale_value(body_bytes, usual_us, duration_us).unwrap_or(body_bytes)
         };
         if scaled_bytes < body_bytes * 3 / 4 {
             self.own_limit = (scaled_bytes.max(MIN_BYTES), OWN_LIMIT_BLOCK_COUNT);

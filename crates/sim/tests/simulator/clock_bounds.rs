@@ -117,3 +117,45 @@ fn validator_that_reports_no_quorum_is_not_ready_again_without_a_new_proof() -> 
     }
     Ok(())
 }
+
+/// Interrupts all validators at each moment of a loaded round. The tests run with overflow checks, so a product of a
+/// size and a duration that would wrap in a release is a panic here.
+fn run_load_around_outage(run_outage: impl Fn(&mut Simulation) -> TestResult) -> TestResult {
+    let run_load = |simulation: &mut Simulation, step_count: usize| {
+        (0..step_count).try_for_each(|step| {
+            let transaction = simulation.create_transaction(60_000, 100_000);
+            simulation.submit(step % 4, &transaction);
+            simulation.run_for(20 * MILLISECOND)
+        })
+    };
+    for step_count in (200..225).step_by(2) {
+        let mut simulation = start_cluster(Config::new(4))?;
+        run_load(&mut simulation, step_count)?;
+        run_outage(&mut simulation)?;
+        run_load(&mut simulation, 300)?;
+        simulation.wait_for_new_block(&[0, 1, 2, 3], Level::Saved, 30 * SECOND)?;
+    }
+    Ok(())
+}
+
+const YEAR_US: u64 = 365 * 86_400 * SECOND;
+
+#[test]
+fn restart_after_ten_years_overflows_nothing() -> TestResult {
+    run_load_around_outage(|simulation| {
+        (0..4).for_each(|process| simulation.crash(process));
+        simulation.run_for(10 * YEAR_US)?;
+        (0..4).for_each(|process| simulation.start(process));
+        Ok(())
+    })
+}
+
+#[test]
+fn pause_of_ten_years_overflows_nothing() -> TestResult {
+    run_load_around_outage(|simulation| {
+        (0..4).for_each(|process| simulation.pause(process));
+        simulation.run_for(10 * YEAR_US)?;
+        (0..4).for_each(|process| simulation.resume(process));
+        Ok(())
+    })
+}
