@@ -4,22 +4,25 @@
 
 **Cause.** `h2` 0.4.21 charges each small DATA frame but the last to a budget of the connection, and refunds it when the frame is read. Nobody reads the frames of a stream that it has reset.
 
-**Fix.** The frame filter notes the resets that the library writes, and marks later DATA frames of those streams as the last, which is free. It holds a stream's first
-small frame back for one poll, so that the library has decided. While a body is unfinished, the connection writes its resets before it reads. An unread body is
-discarded until its response ends, and CONNECT resets its stream.
+**Fix.** The budget is disabled. `hyper` has no setting for it, so the server uses `h2` directly. Unread frames stay bounded without it: a read has at most 16 KiB,
+requests take their frames between reads, and the socket charges small frames to `max_connection_bytes`.
 
 | Tried | Why not |
 |---|---|
-| The filter alone | The delay of one poll made oversized uploads leak instead |
-| Keeping the unread body, without the early write | A second independent test found that a response without a body still leaked, and that the kept frames held the connection's window |
+| The frame filter notes each written reset, marks later frames of its stream as the last, and holds a first small frame back for one poll | The delay made oversized uploads leak instead |
+| Also keep an unread body until its response ends | A second independent test found that a response without a body still leaked, and that the kept frames held the connection's window |
+| Also discard that body, and write the resets before each read | About 34,000 uploads with headers above 16 KiB still closed the connection. The frame was not held back if its header block crossed the end of the library's read buffer, which fits that count: 521 of 8,192 bytes. Frames beyond `Content-Length` leaked too |
 | Join small frames | Held bytes take the connection's window, so slow uploads would stall all others |
-| A larger budget | `hyper` has no setting but the window, which also bounds the memory |
 
-**Cost.** Each poll of a connection runs twice while a body is unfinished, and a small first frame waits for one more. CONNECT gets a reset, not an error response.
+**Two more of this kind.**
 
-That test also saw that a refused HEAD request got a body over HTTP/2. It gets none now: `a_refused_head_request_gets_no_body`.
+- The library closes a connection after 100 padded empty DATA frames. The filter drops them, and the socket returns their credit. It returns none to the stream,
+  so a body with about 0.7 MiB of them stalls and gets its timeout.
+- Each reset stream was charged 2,560 bytes for up to 12 s, although the library keeps at most 8,192. By that formula, 9,000 invalid requests a second reached
+  `max_connection_bytes`. The charge now has the library's bound.
 
-**Still open.** A frame leaks if it arrives between a reset and its write, as while the socket is full. Through HAProxy, chunked POSTs with headers above 16 KiB, 40 at a time, still close
-the connection; before the early write that took about 34,000. Its cause is not traced. Three direct tests of such requests, one at a time, in a burst and in batches, did not reproduce it, so it has no test.
+**Cost.** The server has its own code to detect HTTP/2 and to send a response. CONNECT gets a reset, not an error response.
 
-**Tests.** `any_number_of_uploads_to_invalid_urls_*` in `crates/api/tests/server/shared_connections.rs`, and the three after it, which failed with the earlier attempts.
+The second test also saw that a refused HEAD request got a body over HTTP/2. It gets none now: `a_refused_head_request_gets_no_body`.
+
+**Tests,** in `crates/api/tests/server/shared_connections.rs`: `any_number_of_uploads_*`, `frames_beyond_the_content_length_*`, `padded_empty_frames_*` and `any_rate_of_invalid_requests_*`.

@@ -15,11 +15,9 @@ use axum::{
 use bytes::Bytes;
 use futures::future::AbortHandle;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::{
     net::TcpStream,
-    task::JoinSet,
     time::{Instant, sleep},
 };
 use tower::ServiceExt;
@@ -28,7 +26,7 @@ use crate::{
     browser::RequestKind,
     budget::{Reservation, attach_guard},
     error::{ApiError, ErrorCode, Result},
-    http2::{SequentialBody, get_stream_handle},
+    http2::get_stream_handle,
     memory::{Account, Charge},
     socket::{EndedRequests, MeteredSocket},
     state::ApiState,
@@ -120,7 +118,7 @@ impl Connection {
         MeteredSocket::new(socket, self.account.clone(), self.ended_requests.clone())
     }
 
-    pub fn begin_request(&self, request: &mut Request<Incoming>) -> RequestGuard {
+    pub fn begin_request(&self, request: &mut Request<Body>) -> RequestGuard {
         let ended_requests = self.ended_requests.clone();
         ended_requests.begin_request();
         RequestGuard { _charge: self.account.charge_request(request), ended_requests, is_reset: false }
@@ -269,14 +267,14 @@ pub(crate) async fn handle_request(
     connection: Arc<Connection>,
     mut guard: RequestGuard,
     router: Router,
-    request: Request<Incoming>,
+    request: Request<Body>,
 ) -> io::Result<Response> {
     connection.ensure_open()?;
     let api = connection.api.clone();
     let (kind, version) = (RequestKind::from_request(&request), request.version());
     let is_liveness_check = request.uri().path() == "/health/live";
     let is_head = request.method() == Method::HEAD;
-    let (parts, mut body) = request.into_parts();
+    let (parts, body) = request.into_parts();
     let admission = async {
         match connection.admit_request().await {
             Ok(reservation) => io::Result::Ok((reservation, None)),
@@ -287,7 +285,7 @@ pub(crate) async fn handle_request(
     // during the admission, or it would wait in the library, outside `max_request_bytes`.
     let upload = async {
         let _transfer = connection.begin_transfer(TransferKind::RequestBody);
-        Ok(api.uploads.buffer_request(parts, &mut body).await)
+        Ok(api.uploads.buffer_request(parts, body).await)
     };
     let result = tokio::try_join!(biased; admission, upload);
     let is_body_unread =
@@ -295,10 +293,6 @@ pub(crate) async fn handle_request(
     if result.as_ref().map_or(true, |(_, request)| request.as_ref().is_err_and(is_body_unread)) {
         guard.is_reset = true;
     }
-    // The library would charge each small frame that arrives between the drop of a body and the end of its response
-    // to the connection for good. So a task discards them, and is aborted with the response.
-    let discarding_task = (guard.is_reset && version == Version::HTTP_2)
-        .then(|| JoinSet::from_iter([async move { while let Some(Ok(_)) = body.frame().await {} }]));
     let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;
     // A supervisor would restart a validator that refuses this.
@@ -321,14 +315,7 @@ pub(crate) async fn handle_request(
     if must_close {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
-    let track_frame = move |frame: hyper::body::Frame<Bytes>| {
-        let _discarding_task = &discarding_task;
-        frame.map_data(|chunk| exchange.track_chunk(chunk))
-    };
-    let response = response.map(|body| Body::new(body.map_frame(track_frame)));
-    Ok(if version == Version::HTTP_2 {
-        response.map(|body| Body::new(SequentialBody::new(body)))
-    } else {
-        response
-    })
+    let track_frame =
+        move |frame: hyper::body::Frame<Bytes>| frame.map_data(|chunk| exchange.track_chunk(chunk));
+    Ok(response.map(|body| Body::new(body.map_frame(track_frame))))
 }

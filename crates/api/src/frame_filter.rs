@@ -8,12 +8,10 @@
 //! | One with an invalid field | An empty block, whose stream it resets |
 //! | One of [`MAX_HEADER_LIST_BYTES`] or more | A block just above that size, which it answers with 431 |
 //! | Trailers, which no route reads, and which may follow the stream's reset | The end of the body |
-//! | An empty DATA frame within a body | Nothing |
+//! | An empty DATA frame within a body | Nothing. The socket returns the flow-control credit of its padding |
 //! | The reset of a stream that was never opened | Nothing |
-//! | DATA after the library's reset of its stream | The same as the last frame. It would charge any other small one to the connection for good |
 
 use std::{
-    collections::BTreeSet,
     io,
     pin::Pin,
     task::{Context, Poll, ready},
@@ -29,7 +27,8 @@ pub(crate) const FRAME_HEADER_BYTES: usize = 9;
 pub(crate) const DATA_FRAME: u8 = 0;
 pub(crate) const HEADERS_FRAME: u8 = 1;
 pub(crate) const PRIORITY_FRAME: u8 = 2;
-pub(crate) const RST_STREAM_FRAME: u8 = 3;
+const RST_STREAM_FRAME: u8 = 3;
+const WINDOW_UPDATE_FRAME: u8 = 8;
 const CONTINUATION_FRAME: u8 = 9;
 const END_STREAM_FLAG: u8 = 1;
 const END_HEADERS_FLAG: u8 = 4;
@@ -40,10 +39,9 @@ const PRIORITY_BYTES: usize = 5;
 pub(crate) const MAX_HEADER_LIST_BYTES: usize = 16 << 10;
 /// The frames of a header block. Above it, the connection is closed.
 const MAX_HEADER_BLOCK_BYTES: usize = 256 << 10;
-/// The library closes a connection with about 2,000 unread DATA frames, and requests take theirs only between reads.
+/// Bounds the unread DATA frames in the library, since requests take theirs between reads.
 const MAX_READ_BYTES: usize = 16 << 10;
-/// The library charges a DATA frame with less than 256 bytes besides its padding to a budget of the connection.
-const MAX_CHARGED_FRAME_BYTES: usize = 512;
+const MAX_WINDOW_INCREMENT: u32 = u32::MAX >> 1;
 /// An empty `age`, as an index into HPACK's static table.
 const PADDING_FIELD: u8 = 0x80 | 21;
 
@@ -84,8 +82,8 @@ pub(crate) struct FrameFilter {
     remaining_payload_bytes: usize,
     incomplete_block: Option<HeaderBlock>,
     last_stream_id: u32,
-    /// The streams whose body has not ended, and that neither side has reset.
-    open_bodies: BTreeSet<u32>,
+    /// The padding of the dropped DATA frames whose credit is not yet returned.
+    dropped_padding_bytes: u32,
     decoder: Decoder,
 }
 
@@ -95,13 +93,13 @@ impl FrameFilter {
         self.input.capacity() + self.output.capacity() + block_bytes
     }
 
-    pub fn has_open_bodies(&self) -> bool {
-        !self.open_bodies.is_empty()
-    }
-
-    /// Call it for each reset that the library writes.
-    pub fn record_reset(&mut self, stream_id: u32) {
-        self.open_bodies.remove(&stream_id);
+    /// Returns the frame that restores the connection's window after dropped padding, or no bytes.
+    pub fn take_window_update(&mut self) -> Vec<u8> {
+        match std::mem::take(&mut self.dropped_padding_bytes).min(MAX_WINDOW_INCREMENT) {
+            0 => Vec::new(),
+            increment => FrameHeader { length: 4, kind: WINDOW_UPDATE_FRAME, flags: 0, stream_id: 0 }
+                .encode_with_payload(&increment.to_be_bytes()),
+        }
     }
 
     /// Reads from `socket`. Passes HTTP/1 on unchanged, and fails if a header block cannot be decoded.
@@ -133,7 +131,6 @@ impl FrameFilter {
     fn fill_buffer(&mut self, buffer: &mut ReadBuf) -> io::Result<()> {
         let received = std::mem::take(&mut self.input);
         let (mut input, mut free_bytes) = (&received[..], buffer.remaining().min(MAX_READ_BYTES));
-        let known_stream_id = self.last_stream_id;
         while free_bytes > 0 {
             if !self.output.is_empty() {
                 let length = self.output.len().min(free_bytes);
@@ -144,9 +141,6 @@ impl FrameFilter {
                 buffer.put_slice(&input[..length]);
                 self.remaining_payload_bytes -= length;
                 (input, free_bytes) = (&input[length..], free_bytes - length);
-            } else if self.continues_body_after(input, known_stream_id) {
-                // The library first decides whether it resets the stream, which takes one poll.
-                break;
             } else {
                 let Some(length) = self.filter_frame(input)? else { break };
                 input = &input[length..];
@@ -156,35 +150,22 @@ impl FrameFilter {
         Ok(())
     }
 
-    /// Whether `input` starts with a small DATA frame, other than the last, of a stream opened after `known_stream_id`.
-    fn continues_body_after(&self, input: &[u8], known_stream_id: u32) -> bool {
-        input.first_chunk().map(|&header| FrameHeader::from_bytes(header)).is_some_and(|frame| {
-            (frame.kind, frame.flags & END_STREAM_FLAG) == (DATA_FRAME, 0)
-                && frame.length < MAX_CHARGED_FRAME_BYTES
-                && (known_stream_id + 1..=self.last_stream_id).contains(&frame.stream_id)
-        })
-    }
-
     /// Returns how many bytes of `input` it has consumed, or `None` if it needs more.
     fn filter_frame(&mut self, input: &[u8]) -> io::Result<Option<usize>> {
         let Some((&header, rest)) = input.split_first_chunk() else { return Ok(None) };
-        let mut frame = FrameHeader::from_bytes(header);
+        let frame = FrameHeader::from_bytes(header);
         let is_fragment =
             matches!(frame.kind, HEADERS_FRAME | CONTINUATION_FRAME) || self.incomplete_block.is_some();
         let is_dropped = match (frame.kind, frame.length) {
             (DATA_FRAME, 0) => frame.flags & END_STREAM_FLAG == 0,
+            (DATA_FRAME, length) if frame.flags & (PADDED_FLAG | END_STREAM_FLAG) == PADDED_FLAG => {
+                let Some(&padding_bytes) = rest.first() else { return Ok(None) };
+                length == 1 + usize::from(padding_bytes)
+            }
             (RST_STREAM_FRAME, 4) => frame.stream_id > self.last_stream_id,
             _ => false,
         };
         if !is_fragment && !is_dropped {
-            if frame.kind == DATA_FRAME && !self.open_bodies.contains(&frame.stream_id) {
-                frame.flags |= END_STREAM_FLAG;
-            }
-            if frame.kind == RST_STREAM_FRAME
-                || (frame.kind == DATA_FRAME && frame.flags & END_STREAM_FLAG != 0)
-            {
-                self.open_bodies.remove(&frame.stream_id);
-            }
             (self.output, self.remaining_payload_bytes) = (frame.encode_with_payload(&[]), frame.length);
             return Ok(Some(FRAME_HEADER_BYTES));
         }
@@ -199,6 +180,9 @@ impl FrameFilter {
                 "the header block of stream {} is undecodable",
                 frame.stream_id
             )));
+        }
+        if frame.kind == DATA_FRAME {
+            self.dropped_padding_bytes = self.dropped_padding_bytes.saturating_add(frame.length as u32);
         }
         Ok(Some(FRAME_HEADER_BYTES + frame.length))
     }
@@ -226,13 +210,9 @@ impl FrameFilter {
             (self.rewrite_fields(&block.fragments)?, block.first_frame.flags & END_STREAM_FLAG);
         let (kind, flags, payload) = match frame.stream_id > self.last_stream_id {
             true => (HEADERS_FRAME, flags | END_HEADERS_FLAG, &fields[..]),
+            false if flags == 0 => return Some(()),
             false => (DATA_FRAME, flags, &[][..]),
         };
-        if flags & END_STREAM_FLAG != 0 {
-            self.open_bodies.remove(&frame.stream_id);
-        } else if kind == HEADERS_FRAME {
-            self.open_bodies.insert(frame.stream_id);
-        }
         self.last_stream_id = self.last_stream_id.max(frame.stream_id);
         self.output =
             FrameHeader { length: payload.len(), kind, flags, ..frame }.encode_with_payload(payload);
@@ -255,7 +235,7 @@ impl FrameFilter {
     }
 }
 
-/// Accepts no field that the library's HPACK decoder rejects, nor CONNECT, whose body it drops before the response.
+/// Accepts no field that the library's HPACK decoder rejects, nor CONNECT, since the server opens no tunnel.
 fn is_valid_field(Field { name, value }: &Field) -> bool {
     match &name[..] {
         b":method" => Method::from_bytes(value).is_ok_and(|method| method != Method::CONNECT),
@@ -301,6 +281,8 @@ mod tests {
             (HEADERS_FRAME, PADDED_FLAG | PRIORITY_FLAG, 1, b"\x02\0\0\0\x01\x10\x40\x01n\0\0"),
             (CONTINUATION_FRAME, END_HEADERS_FLAG, 1, b"\x81\x1f"),
             (DATA_FRAME, 0, 1, b""),
+            (DATA_FRAME, PADDED_FLAG, 1, b"\x02\0\0"),
+            (HEADERS_FRAME, END_HEADERS_FLAG, 1, b""),
             (DATA_FRAME, 0, 1, b"body"),
             (HEADERS_FRAME, END_HEADERS_FLAG | END_STREAM_FLAG, 1, b"\x40\x01t\x01\x01"),
             (RST_STREAM_FRAME, 0, 3, &[0; 4]),

@@ -1,19 +1,39 @@
-//! Lets the server reset one HTTP/2 stream, so that a client behind a proxy cannot end the proxy's connection.
+//! Serves HTTP/2 so that a client behind a proxy cannot end the proxy's connection.
 //!
-//! The library runs each stream as a task, and resets the stream when that task ends early.
+//! It uses `h2` directly, because `hyper` cannot disable the budget for small DATA frames. Each stream runs as a task,
+//! and is reset when that task ends early.
 
 use std::{
+    future::poll_fn,
+    io,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::SystemTime,
 };
 
-use axum::body::{Body, HttpBody};
+use axum::{
+    BoxError,
+    body::{Body, HttpBody},
+    http::{Request, Response, header},
+};
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
-use hyper::{body::Frame, rt::Executor};
+use h2::{Reason, RecvStream, server::SendResponse};
+use http_body_util::BodyExt;
+use hyper::body::{Frame, SizeHint};
 use tokio::sync::oneshot;
 
-use crate::budget::attach_guard;
+use crate::{
+    budget::attach_guard,
+    frame_filter::MAX_HEADER_LIST_BYTES,
+    socket::{EndedRequests, MAX_RETAINED_RESETS, MeteredSocket},
+};
+
+/// Bounds a request's header, and the response data that is buffered for a connection or an HTTP/2 stream.
+pub(crate) const BUFFER_BYTES: usize = 16 << 10;
+const MAX_HTTP2_STREAMS: u32 = 16_384;
+/// The receive window of a connection, and of each stream.
+const WINDOW_BYTES: u32 = 1 << 20;
 
 tokio::task_local! {
     static STREAM_HANDLE: AbortHandle;
@@ -24,27 +44,103 @@ pub(crate) fn get_stream_handle() -> Option<AbortHandle> {
     STREAM_HANDLE.try_with(AbortHandle::clone).ok()
 }
 
-#[derive(Clone)]
-pub(crate) struct StreamExecutor;
+pub(crate) async fn serve_http2<F: Future<Output = io::Result<Response<Body>>> + Send + 'static>(
+    socket: MeteredSocket,
+    ended_requests: &EndedRequests,
+    service: impl Fn(Request<Body>) -> F,
+) -> Result<(), h2::Error> {
+    let mut connection = h2::server::Builder::new()
+        .initial_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_concurrent_streams(MAX_HTTP2_STREAMS)
+        .max_header_list_size(MAX_HEADER_LIST_BYTES as u32)
+        .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
+        .max_concurrent_reset_streams(MAX_RETAINED_RESETS)
+        .max_send_buffer_size(BUFFER_BYTES)
+        // Both limits count over the life of a connection, which a proxy shares. The socket charges resets and frames.
+        .max_local_error_reset_streams(None)
+        .data_frame_budget(usize::MAX)
+        .handshake(socket)
+        .await?;
+    poll_fn(|context| {
+        while let Poll::Ready(stream) = connection.poll_accept(context)? {
+            let Some((request, responder)) = stream else { return Poll::Ready(Ok(())) };
+            // The library has validated that field.
+            let content_length = request.headers().get(header::CONTENT_LENGTH);
+            let remaining_bytes = content_length.and_then(|value| value.to_str().ok()?.parse().ok());
+            let response = service(request.map(|stream| Body::new(RequestBody { stream, remaining_bytes })));
+            let (future, handle) = abortable(send_response(responder, response));
+            tokio::spawn(STREAM_HANDLE.scope(handle, future));
+        }
+        ended_requests.finish_poll();
+        Poll::Pending
+    })
+    .await
+}
 
-impl<F: Future<Output = ()> + Send + 'static> Executor<F> for StreamExecutor {
-    fn execute(&self, future: F) {
-        let (future, handle) = abortable(future);
-        tokio::spawn(STREAM_HANDLE.scope(handle, future));
+/// Drops `response` or its body as soon as the stream is reset.
+async fn send_response(
+    mut responder: SendResponse<Bytes>,
+    response: impl Future<Output = io::Result<Response<Body>>>,
+) -> Result<(), BoxError> {
+    let response = tokio::select! {
+        biased;
+        response = response => response,
+        reason = poll_fn(|context| responder.poll_reset(context)) => return Err(h2::Error::from(reason?).into()),
+    };
+    let (mut parts, body) =
+        response.inspect_err(|_| responder.send_reset(Reason::INTERNAL_ERROR))?.into_parts();
+    parts.headers.insert(header::DATE, httpdate::fmt_http_date(SystemTime::now()).try_into()?);
+    let mut body = SequentialBody { body, written: None };
+    let mut has_ended = body.is_end_stream();
+    let mut stream = responder.send_response(Response::from_parts(parts, ()), has_ended)?;
+    while !has_ended {
+        let frame = tokio::select! {
+            biased;
+            reason = poll_fn(|context| stream.poll_reset(context)) => return Err(h2::Error::from(reason?).into()),
+            frame = body.frame() => frame,
+        };
+        let frame = frame.transpose().inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
+        has_ended = frame.is_none() || body.is_end_stream();
+        // No response has trailers.
+        let chunk = frame.and_then(|frame| frame.into_data().ok()).unwrap_or_default();
+        // The library queues a chunk until the stream has credit, and a `SequentialBody` yields no other meanwhile.
+        stream.send_data(chunk, has_ended)?;
+    }
+    Ok(())
+}
+
+struct RequestBody {
+    stream: RecvStream,
+    /// The unread part of `Content-Length`.
+    remaining_bytes: Option<u64>,
+}
+
+impl HttpBody for RequestBody {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let Some(chunk) = ready!(self.stream.poll_data(context)?) else { return Poll::Ready(None) };
+        self.stream.flow_control().release_capacity(chunk.len())?;
+        self.remaining_bytes =
+            self.remaining_bytes.map(|byte_count| byte_count.saturating_sub(chunk.len() as u64));
+        Poll::Ready(Some(Ok(Frame::data(chunk))))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.remaining_bytes.map_or_else(SizeHint::default, SizeHint::with_exact)
     }
 }
 
 /// Yields each chunk, and its end, once the previous chunk is written. So the stream's task outlives its last chunk.
-pub(crate) struct SequentialBody {
+struct SequentialBody {
     body: Body,
     /// Its sender is dropped with the previous chunk.
     written: Option<oneshot::Receiver<()>>,
-}
-
-impl SequentialBody {
-    pub fn new(body: Body) -> Self {
-        Self { body, written: None }
-    }
 }
 
 impl HttpBody for SequentialBody {

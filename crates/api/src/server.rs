@@ -2,16 +2,16 @@
 
 use std::{
     collections::{BinaryHeap, HashMap},
-    future::poll_fn,
     io,
     pin::pin,
     sync::Arc,
     time::Duration,
 };
 
+use axum::{body::Body, http::Request};
 use futures::future::join_all;
-use hyper::service::service_fn;
-use hyper_util::{rt::TokioIo, server::conn::auto};
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tiercert_types::ClientId;
 use tiercert_types::{Level, Limits};
@@ -26,8 +26,7 @@ use crate::{
     command::Command,
     connection::{Connection, handle_request},
     forwarded::find_forwarded_address,
-    frame_filter::MAX_HEADER_LIST_BYTES,
-    http2::StreamExecutor,
+    http2::{BUFFER_BYTES, serve_http2},
     ledger::Ledger,
     routes::{LocalClient, build_router},
     state::ApiState,
@@ -40,9 +39,6 @@ const MAX_OVERFLOW_CONNECTIONS: usize = 32;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// One search for idle connections closes up to this part of the limit, to amortize the search.
 const EVICTION_BATCH_DIVISOR: usize = 64;
-/// Bounds a request's header, and the response data that is buffered for a connection or an HTTP/2 stream.
-const BUFFER_BYTES: usize = 16 << 10;
-const MAX_HTTP2_STREAMS: u32 = 16_384;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Serves the API on `listener` until `shutdown` completes, then ends streams and waits with `syncing`.
@@ -88,7 +84,6 @@ async fn wait_for_exhaustion(api: &ApiState) {
 struct Server {
     api: Arc<ApiState>,
     router: axum::Router,
-    builder: Arc<auto::Builder<StreamExecutor>>,
     /// One task for each open socket.
     tasks: JoinSet<()>,
     /// The connections that have not been told to close.
@@ -97,19 +92,8 @@ struct Server {
 
 impl Server {
     fn new(api: Arc<ApiState>) -> Self {
-        let mut builder = auto::Builder::new(StreamExecutor);
-        // Vectored writes keep each chunk, and the guard attached to it, until the socket has taken it.
-        builder.http1().writev(true).max_buf_size(BUFFER_BYTES);
-        builder
-            .http2()
-            .max_concurrent_streams(MAX_HTTP2_STREAMS)
-            .max_header_list_size(MAX_HEADER_LIST_BYTES as u32)
-            .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
-            // That limit counts over the life of a connection, which a proxy shares. The socket charges each reset.
-            .max_local_error_reset_streams(None)
-            .max_send_buf_size(BUFFER_BYTES);
         let router = build_router(api.clone());
-        Self { api, router, builder: Arc::new(builder), tasks: JoinSet::new(), connections: HashMap::new() }
+        Self { api, router, tasks: JoinSet::new(), connections: HashMap::new() }
     }
 
     /// Never returns. Sets no timer while there is no connection.
@@ -166,10 +150,10 @@ impl Server {
         }
         let addresses = socket.peer_addr().ok().zip(socket.local_addr().ok());
         let local_client = addresses.and_then(|(peer, own)| LocalClient::from_addresses(peer.ip(), own.ip()));
-        let (router, builder, shared) = (self.router.clone(), self.builder.clone(), connection.clone());
+        let (router, shared) = (self.router.clone(), connection.clone());
         let handle = self.tasks.spawn(async move {
-            let socket = shared.meter_socket(socket);
-            let service = service_fn(|mut request: hyper::Request<_>| {
+            let mut socket = shared.meter_socket(socket);
+            let service = |mut request: Request<Body>| {
                 if let Some(local_client) = local_client {
                     request.extensions_mut().insert(local_client);
                 }
@@ -178,17 +162,25 @@ impl Server {
                 request.extensions_mut().insert(address.map(ClientId::from).unwrap_or_default());
                 let guard = shared.begin_request(&mut request);
                 Box::pin(handle_request(shared.clone(), guard, router.clone(), request))
-            });
-            let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
-            let serving = poll_fn(|context| {
-                let mut result = shared.ended_requests.write_resets(|| serving.as_mut().poll(context));
-                if result.is_pending() {
-                    result = serving.as_mut().poll(context);
-                }
-                shared.ended_requests.finish_poll();
-                result
-            });
-            if let Err(error) = serving.await {
+            };
+            let result = match socket.detect_http2().await {
+                // The box keeps the task of an HTTP/1 connection small.
+                Ok(true) => Box::pin(serve_http2(socket, &shared.ended_requests, service))
+                    .await
+                    .map_err(io::Error::other),
+                Ok(false) => http1::Builder::new()
+                    // Vectored writes keep each chunk, and the guard attached to it, until the socket has taken it.
+                    .writev(true)
+                    .max_buf_size(BUFFER_BYTES)
+                    .serve_connection(
+                        TokioIo::new(socket),
+                        service_fn(|request| service(request.map(Body::new))),
+                    )
+                    .await
+                    .map_err(io::Error::other),
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
                 tracing::trace!(%error, "an API connection failed");
             }
         });

@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::TcpStream,
     time::Instant,
 };
@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     frame_filter::{
         DATA_FRAME, FRAME_HEADER_BYTES, FrameFilter, FrameHeader, HEADERS_FRAME, HTTP2_PREFACE,
-        PRIORITY_FRAME, RST_STREAM_FRAME,
+        PRIORITY_FRAME,
     },
     memory::{Account, Charge},
 };
@@ -34,6 +34,8 @@ const FRAME_BYTES: usize = 1024;
 const LARGE_FRAME_BYTES: usize = 8 << 10;
 /// Longer than the 5 s for which the library keeps a stream that it has reset.
 const RESET_RETENTION: Duration = Duration::from_secs(6);
+/// The library keeps at most this many streams whose reset it has written.
+pub(crate) const MAX_RETAINED_RESETS: usize = 8192;
 
 /// Finds the frame headers in one direction of a connection.
 #[derive(Default)]
@@ -46,8 +48,8 @@ struct FrameCounter {
 }
 
 impl FrameCounter {
-    /// Returns the number of small DATA and of PRIORITY frames whose header ends in `bytes`, and reports the resets.
-    fn count_frames(&mut self, mut bytes: &[u8], mut record_reset: impl FnMut(u32)) -> usize {
+    /// Returns the number of small DATA and of PRIORITY frames whose header ends in `bytes`.
+    fn count_frames(&mut self, mut bytes: &[u8]) -> usize {
         let mut small_frame_count = 0;
         loop {
             let skipped_bytes = self.remaining_payload_bytes.min(bytes.len());
@@ -57,11 +59,10 @@ impl FrameCounter {
             self.header[self.header_length] = byte;
             self.header_length = (self.header_length + 1) % FRAME_HEADER_BYTES;
             if self.header_length == 0 {
-                let FrameHeader { length, kind, stream_id, .. } = FrameHeader::from_bytes(self.header);
+                let FrameHeader { length, kind, .. } = FrameHeader::from_bytes(self.header);
                 (self.remaining_payload_bytes, self.frame_count) = (length, self.frame_count + 1);
                 match kind {
                     HEADERS_FRAME => self.stream_count += 1,
-                    RST_STREAM_FRAME => record_reset(stream_id),
                     DATA_FRAME | PRIORITY_FRAME if length < LARGE_FRAME_BYTES => small_frame_count += 1,
                     _ => {}
                 }
@@ -85,9 +86,6 @@ struct RequestCounts {
     is_flushed: bool,
     /// Set by a read of HTTP/2 frames. The requests then take their frames before more are read.
     must_yield: bool,
-    /// Whether an HTTP/2 request's body was unfinished at the latest read.
-    has_open_bodies: bool,
-    is_writing_only: bool,
 }
 
 impl EndedRequests {
@@ -100,18 +98,6 @@ impl EndedRequests {
         let mut counts = self.0.lock();
         counts.open_count -= 1;
         counts.unwritten_count += usize::from(!is_reset);
-    }
-
-    /// While a body is unfinished, runs `poll` without reads. The library otherwise reads before it writes, and the
-    /// [`FrameFilter`] would not yet know of the streams that were reset since the last poll.
-    pub fn write_resets<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-        if !self.0.lock().has_open_bodies {
-            return Poll::Pending;
-        }
-        self.0.lock().is_writing_only = true;
-        let result = poll();
-        self.0.lock().is_writing_only = false;
-        result
     }
 
     /// Call it after each poll of the connection, which writes until nothing is queued or the socket is full.
@@ -129,7 +115,11 @@ impl EndedRequests {
 pub(crate) struct MeteredSocket {
     socket: TcpStream,
     account: Arc<Account>,
+    /// What [`Self::detect_http2`] has read, and the filter has not.
+    first_bytes: Vec<u8>,
     filter: FrameFilter,
+    /// The unwritten part of the filter's WINDOW_UPDATE frame.
+    window_update: Vec<u8>,
     frames: FrameCounter,
     /// Its `frame_count` is that since the last read.
     written_frames: FrameCounter,
@@ -149,7 +139,9 @@ impl MeteredSocket {
     pub fn new(socket: TcpStream, account: Arc<Account>, ended: Arc<EndedRequests>) -> Self {
         Self {
             socket,
+            first_bytes: Vec::new(),
             filter: FrameFilter::default(),
+            window_update: Vec::new(),
             frames: FrameCounter { remaining_payload_bytes: HTTP2_PREFACE.len(), ..FrameCounter::default() },
             written_frames: FrameCounter::default(),
             ended,
@@ -162,6 +154,40 @@ impl MeteredSocket {
         }
     }
 
+    /// Returns whether the connection starts with the HTTP/2 preface. Later reads start at its first byte.
+    pub async fn detect_http2(&mut self) -> io::Result<bool> {
+        let (mut bytes, mut length) = ([0; HTTP2_PREFACE.len()], 0);
+        while length < bytes.len() && HTTP2_PREFACE.starts_with(&bytes[..length]) {
+            match self.socket.read(&mut bytes[length..]).await? {
+                0 => break,
+                byte_count => length += byte_count,
+            }
+        }
+        self.first_bytes = bytes[..length].to_vec();
+        Ok(self.first_bytes == HTTP2_PREFACE)
+    }
+
+    /// Writes the filter's frame between two of the library. No response has a header block of several frames.
+    fn poll_window_update(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while self.written_frames.header_length + self.written_frames.remaining_payload_bytes == 0 {
+            if self.window_update.is_empty() {
+                self.window_update = self.filter.take_window_update();
+            }
+            if self.window_update.is_empty() {
+                break;
+            }
+            let byte_count = ready!(Pin::new(&mut self.socket).poll_write(context, &self.window_update))?;
+            self.window_update.drain(..byte_count);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
+        let blocked_at = &mut self.ended.0.lock().blocked_at;
+        *blocked_at = result.is_pending().then(|| blocked_at.unwrap_or_else(Instant::now));
+        result
+    }
+
     /// Subtracts the streams and frames that the library has released.
     ///
     /// A busy socket is never flushed. The library serves its streams in turn, so each written frame stands for one
@@ -169,10 +195,15 @@ impl MeteredSocket {
     fn release_streams(&mut self) {
         let (mut counts, stream_count) = (self.ended.0.lock(), &mut self.frames.stream_count);
         let frame_count = std::mem::take(&mut self.written_frames.frame_count);
-        let frame_count = if std::mem::take(&mut counts.is_flushed) { usize::MAX } else { frame_count };
+        let is_flushed = std::mem::take(&mut counts.is_flushed);
+        let frame_count = if is_flushed { usize::MAX } else { frame_count };
         let written_count = counts.unwritten_count.min(frame_count);
         counts.unwritten_count -= written_count;
         *stream_count = stream_count.saturating_sub(written_count);
+        if is_flushed {
+            *stream_count = (*stream_count).min(counts.open_count + MAX_RETAINED_RESETS);
+            self.resets.1 = self.resets.1.min(MAX_RETAINED_RESETS);
+        }
         self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
         self.unwritten_reset_count = self.unwritten_reset_count.saturating_sub(frame_count);
         if self.unwritten_reset_count == 0 && self.resets.0.elapsed() > RESET_RETENTION {
@@ -186,8 +217,7 @@ impl MeteredSocket {
     fn count_written_frames(&mut self, slices: &[io::IoSlice], mut byte_count: usize) {
         for slice in slices {
             let length = slice.len().min(byte_count);
-            self.written_frames
-                .count_frames(&slice[..length], |stream_id| self.filter.record_reset(stream_id));
+            self.written_frames.count_frames(&slice[..length]);
             byte_count -= length;
         }
     }
@@ -199,17 +229,15 @@ impl AsyncRead for MeteredSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        // Another poll follows at once.
-        if self.ended.0.lock().is_writing_only {
-            return Poll::Pending;
-        }
         if self.ended.0.lock().must_yield || self.account.memory.is_exhausted() {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let offset = buffer.filled().len();
-        let Self { filter, filter_buffers, socket, account, .. } = &mut *self;
-        let result = filter.poll_read(socket, context, buffer);
+        let Self { filter, filter_buffers, first_bytes, socket, account, .. } = &mut *self;
+        let mut unread_bytes = &first_bytes[..];
+        let result = filter.poll_read(&mut (&mut unread_bytes).chain(socket), context, buffer);
+        *first_bytes = unread_bytes.to_vec();
         *filter_buffers = None;
         if filter.is_http1 {
             return result;
@@ -217,11 +245,10 @@ impl AsyncRead for MeteredSocket {
         *filter_buffers = Some(account.charge_bytes(filter.get_buffered_bytes()));
         ready!(result)?;
         self.release_streams();
-        self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..], drop);
+        self.queued_frame_count += self.frames.count_frames(&buffer.filled()[offset..]);
         let table_bytes = self.frames.stream_count * STREAM_BYTES + self.queued_frame_count * FRAME_BYTES;
         self.tables.raise_to(table_bytes);
-        let mut counts = self.ended.0.lock();
-        (counts.must_yield, counts.has_open_bodies) = (true, self.filter.has_open_bodies());
+        self.ended.0.lock().must_yield = true;
         Poll::Ready(Ok(()))
     }
 }
@@ -236,15 +263,16 @@ impl AsyncWrite for MeteredSocket {
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
+        if self.poll_window_update(context)?.is_pending() {
+            return self.record_write(Poll::Pending);
+        }
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         if let Poll::Ready(Ok(byte_count)) = result
             && !self.filter.is_http1
         {
             self.count_written_frames(slices, byte_count);
         }
-        let blocked_at = &mut self.ended.0.lock().blocked_at;
-        *blocked_at = result.is_pending().then(|| blocked_at.unwrap_or_else(Instant::now));
-        result
+        self.record_write(result)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -252,7 +280,8 @@ impl AsyncWrite for MeteredSocket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        let result = self.poll_window_update(context);
+        self.record_write(result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
@@ -274,7 +303,7 @@ mod tests {
         for read_size in 1..=bytes.len() {
             let mut frames = FrameCounter::default();
             let data_frame_count: usize =
-                bytes.chunks(read_size).map(|chunk| frames.count_frames(chunk, drop)).sum();
+                bytes.chunks(read_size).map(|chunk| frames.count_frames(chunk)).sum();
             assert_eq!((data_frame_count, frames.stream_count), (2, 2));
         }
     }

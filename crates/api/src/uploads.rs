@@ -11,7 +11,6 @@ use axum::{
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tiercert_types::{Limits, MAX_PAYLOAD_BYTES};
 use tokio::time::timeout;
@@ -57,7 +56,7 @@ impl Uploads {
     }
 
     /// The body of the result counts against the budget until it is dropped.
-    pub async fn buffer_request(&self, parts: Parts, body: &mut Incoming) -> Result<Request<Body>> {
+    pub async fn buffer_request(&self, parts: Parts, body: Body) -> Result<Request<Body>> {
         // A client that sent `Expect: 100-continue` has not started to send the body.
         let max_length =
             if parts.headers.contains_key(header::EXPECT) { MAX_BODY_BYTES } else { MAX_DISCARDED_BYTES };
@@ -71,7 +70,7 @@ impl Uploads {
         Ok(Request::from_parts(parts, bytes.into()))
     }
 
-    async fn read_body(&self, body: &mut Incoming) -> Result<Bytes> {
+    async fn read_body(&self, mut body: Body) -> Result<Bytes> {
         let (mut length, mut upload) = (0, Ok(self.store_buffer((Vec::new(), self.budget.reserve(0)?))));
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {

@@ -15,7 +15,7 @@ use tokio::{
 use crate::{
     client::{EventStream, TEST_TIMEOUT, build_get, connect_http2, send_raw},
     frames::{
-        CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, GOAWAY, HEADERS, RST_STREAM, SETTINGS,
+        CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, GOAWAY, HEADERS, PADDED, RST_STREAM, SETTINGS,
         WINDOW_UPDATE, build_headers, encode_connection, encode_frame,
     },
     validator::{Validator, build_transactions},
@@ -299,4 +299,64 @@ async fn a_refused_head_request_gets_no_body() {
 async fn any_number_of_tunnel_requests_leaves_the_connection_open() {
     // The literals `:method` and `:authority`.
     exchange_refused_uploads((HEADERS, END_HEADERS, b"\x02\x07CONNECT\x01\x03a:1".into())).await;
+}
+
+/// Sends `frames` on each of `stream_count` streams, in batches that each follow the resets of the previous one.
+async fn exchange_batches(validator: &Validator, stream_count: u32, frames: &[Frame]) {
+    const BATCH_LENGTH: u32 = 40;
+    let mut socket = send_raw(validator, "").await;
+    socket.set_nodelay(true).unwrap();
+    socket.write_all(&encode_connection(0, &[])).await.unwrap();
+    for first_index in (0..stream_count).step_by(BATCH_LENGTH as usize) {
+        let mut bytes = Vec::new();
+        for index in first_index..first_index + BATCH_LENGTH {
+            bytes.extend(frames.iter().flat_map(|frame| encode_frame(frame, 2 * index + 1)));
+        }
+        exchange_bytes(&mut socket, &bytes, BATCH_LENGTH, RST_STREAM).await;
+    }
+}
+
+#[tokio::test]
+async fn any_number_of_uploads_with_oversized_headers_leaves_the_connection_open() {
+    let frames = [build_headers("POST", "/v1/transactions", 300, 0), (DATA, 0, vec![b'{'])];
+    exchange_batches(&Validator::start(), 50_000, &frames).await;
+}
+
+#[tokio::test]
+async fn frames_beyond_the_content_length_leave_the_connection_open() {
+    let mut frames = vec![build_headers("POST", "/v1/transactions", 0, 0)];
+    frames[0].2.extend(b"\x0f\x0d\x011");
+    frames.extend(vec![(DATA, 0, vec![b' ']); 100]);
+    exchange_frames(&Validator::start(), 200, &frames, RST_STREAM).await;
+}
+
+#[tokio::test]
+async fn any_rate_of_invalid_requests_leaves_the_connection_open() {
+    let limits = Limits { max_connection_bytes: 32 << 20, ..Limits::default() };
+    let request = build_headers("GET", "/v1/status?name=<a>", 0, END_STREAM);
+    exchange_batches(&Validator::start_with_limits(limits), 20_000, &[request]).await;
+}
+
+#[tokio::test]
+async fn padded_empty_frames_are_ignored_and_their_credit_is_returned() {
+    const FRAME_COUNT: usize = 200;
+    let validator = Validator::start();
+    let mut socket = send_raw(&validator, "").await;
+    exchange_bytes(&mut socket, &encode_connection(0, &[]), 1, WINDOW_UPDATE).await;
+    let mut frames = vec![build_headers("POST", "/v1/transactions", 0, 0)];
+    frames.extend(vec![(DATA, PADDED, [vec![255], vec![0; 255]].concat()); FRAME_COUNT]);
+    frames.push((DATA, END_STREAM, vec![]));
+    socket.write_all(&Vec::from_iter(frames.iter().flat_map(|frame| encode_frame(frame, 1)))).await.unwrap();
+    let (mut header, mut credit_bytes, mut has_response) = ([0; 9], 0, false);
+    while !has_response || credit_bytes < FRAME_COUNT * 256 {
+        timeout(TEST_TIMEOUT, socket.read_exact(&mut header)).await.unwrap().unwrap();
+        let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+        socket.read_exact(&mut payload).await.unwrap();
+        assert!(!matches!(header[3], GOAWAY | RST_STREAM), "unexpected error: {:?}", Bytes::from(payload));
+        has_response |= header[3] == HEADERS;
+        if header[3..] == [WINDOW_UPDATE, 0, 0, 0, 0, 0] {
+            credit_bytes += u32::from_be_bytes(payload.try_into().unwrap()) as usize;
+        }
+    }
+    assert_eq!(credit_bytes, FRAME_COUNT * 256);
 }
