@@ -92,8 +92,9 @@ export function lookUpName(dns: Dns, hostname: string, options: LookupOptions): 
     let isQueued = false;
     scheduleLookup(dns, hostname, async () => {
       const result = await new Promise<LookupResult>((finish) => {
-        // A lookup delays the exit of the process.
-        if (isQueued && !requestCounts.has(hostname)) finish([new Error(`no request needs ${hostname}`)]);
+        // A lookup delays the exit of the process. But previous addresses would serve for good if theirs were dropped.
+        if (isQueued && !entry.latest && !requestCounts.has(hostname))
+          finish([new Error(`no request needs ${hostname}`)]);
         else dns.lookup(hostname, options, (...values) => finish(values));
       });
       const [error] = result;

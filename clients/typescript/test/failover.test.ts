@@ -464,6 +464,27 @@ test("a queued lookup that no request waits for is dropped", TEST_OPTIONS, async
   assert.equal(silentCallbacks.splice(0).length, 1);
 });
 
+test("a queued lookup replaces the previous addresses after its request", TEST_OPTIONS, async (context) => {
+  const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "moved.test");
+  const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
+  let address = "127.0.0.2";
+  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) => {
+    if (hostname.startsWith("silent")) silentCallbacks.push(parameters.at(-1) as () => void);
+    else Reflect.apply(lookup, dns, [address, ...parameters]);
+  });
+  context.mock.method(dns.Resolver.prototype, "resolve4", () => {});
+  const endpoint = new Endpoint(url, 0, computeTiming(vectors.genesis, {}));
+  const fetchBehindSilentName = async () => {
+    const timing = computeTiming(vectors.genesis, { requestTimeoutMs: 100 });
+    await assert.rejects(new Endpoint("http://silent-6.test", 0, timing).fetchJson("/"), /no response/);
+    return endpoint.fetchJson("/").finally(() => endLookups(silentCallbacks.splice(0)));
+  };
+  await assert.rejects(endpoint.fetchJson("/"), /ECONNREFUSED 127.0.0.2/);
+  address = "127.0.0.1";
+  await assert.rejects(fetchBehindSilentName(), /ECONNREFUSED 127.0.0.2/);
+  assert.equal(await fetchBehindSilentName(), "answer");
+});
+
 test("the wrapped dispatcher of undici 8 also shares lookups", TEST_OPTIONS, async (context) => {
   const silentCallbacks = mockNameServers(context);
   const [keys, dispatchers] = saveGlobalDispatchers(context);
