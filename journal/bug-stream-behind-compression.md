@@ -5,7 +5,8 @@ Found by an independent test of the clients, by a model. Behind Caddy 2.6 with `
 **Cause.** `fetch` offers gzip, and the proxy does not flush its compressor after an event.
 
 **Fix.** The client asks for streams with `Accept-Encoding: identity`, which ended it. A browser cannot set that header, so streams also carry
-`Cache-Control: no-transform`, which a proxy may ignore.
+`Cache-Control: no-transform`, which a proxy may ignore. In a later independent test of the clients, by a model, Chromium got no block through Caddy 2.6.2, and all through
+Caddy 2.11 and HAProxy 2.6.
 
 **Test.** "a proxy that compresses does not hold back a stream" in `clients/typescript/test/failover.test.ts`.
 
