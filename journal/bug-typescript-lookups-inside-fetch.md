@@ -15,7 +15,7 @@ neither counted nor kept. In the third case, the direct query stopped where `get
 This replaces the guard and [its second timeout](bug-typescript-resolves-each-name-twice.md), which let a request take 8 s.
 
 A second independent test found three bugs in that fix, each now with a test. The dispatcher of undici 8, and so of Node.js 26, was taken for a proxy. Abandoned lookups
-delayed the exit by 10 s each. The dispatcher that a wrapper of `fetch` supplies was overridden; a wrapper that copies its options now goes without the shared lookup.
+delayed the exit by 10 s each. The dispatcher that a wrapper of `fetch` supplies was overridden; a wrapper that copies its options then went without the shared lookup. A [hook of `dns.lookup`](bug-typescript-dispatcher-copy.md) has replaced the copy.
 
 **Rejected on paper.** Counting idle connections guesses at the pool's state. Dialing an address directly loses the fallback between a name's addresses.
 

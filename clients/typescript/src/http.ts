@@ -1,8 +1,8 @@
 // Requests to one endpoint, with bounded responses. Nothing here verifies an answer.
 
 import { Attempt, TimeoutError } from "./attempt.js";
-import { fetchWithSharedLookup } from "./dispatcher.js";
 import { check } from "./encoding.js";
+import { fetchWithSharedLookup } from "./lookup-hook.js";
 import type { Timing } from "./timing.js";
 
 /** The limit for every response and event but a block. */

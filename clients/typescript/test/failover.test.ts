@@ -16,6 +16,12 @@ import { GENESIS_TIME_MS, MockChain, MockValidator } from "./support/chain.js";
 import { serveJson, serveRefusal, startEndpoints, startServer } from "./support/endpoints.js";
 import { provedTransaction, vectors } from "./support/fixtures.js";
 
+// The client wraps `dns.lookup` once, so tests mock the function below that.
+const systemResolver = { lookup: dns.lookup };
+Reflect.set(dns, "lookup", (...parameters: unknown[]) =>
+  Reflect.apply(systemResolver.lookup, dns, parameters),
+);
+
 const { valid } = vectors;
 const TEST_OPTIONS = { timeout: 30_000 };
 const PROBING_OPTIONS = { probeDelayMs: undefined };
@@ -333,8 +339,8 @@ async function endLookups(callbacks: ((error: Error) => void)[]): Promise<void> 
 
 /** As in Node.js, two lookups run at a time. A silent one keeps its thread until the test ends. Returns their callbacks. */
 function mockNameServers(context: TestContext): unknown[] {
-  const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
-  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) => {
+  const [{ lookup }, silentCallbacks] = [systemResolver, [] as ((error: Error) => void)[]];
+  context.mock.method(systemResolver, "lookup", (hostname: string, ...parameters: unknown[]) => {
     if (hostname.startsWith("silent")) silentCallbacks.push(parameters.at(-1) as () => void);
     else if (silentCallbacks.length < 2) Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]);
   });
@@ -394,8 +400,8 @@ test(
 );
 
 test("a lookup that fits in the timeout once does not fail the request", TEST_OPTIONS, async (context) => {
-  const { lookup } = dns;
-  context.mock.method(dns, "lookup", (_: string, ...parameters: unknown[]) => {
+  const { lookup } = systemResolver;
+  context.mock.method(systemResolver, "lookup", (_: string, ...parameters: unknown[]) => {
     setTimeout(() => Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]), 3000);
   });
   context.mock.method(dns.Resolver.prototype, "resolve4", (_: string, callback: () => void) => {
@@ -407,9 +413,9 @@ test("a lookup that fits in the timeout once does not fail the request", TEST_OP
 });
 
 test("a name server that falls silent during use takes one thread", TEST_OPTIONS, async (context) => {
-  const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
+  const [{ lookup }, silentCallbacks] = [systemResolver, [] as ((error: Error) => void)[]];
   let isSilent = false;
-  context.mock.method(dns, "lookup", (_: string, ...parameters: unknown[]) => {
+  context.mock.method(systemResolver, "lookup", (_: string, ...parameters: unknown[]) => {
     if (isSilent) silentCallbacks.push(parameters.at(-1) as () => void);
     else Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]);
   });
@@ -423,8 +429,8 @@ test("a name server that falls silent during use takes one thread", TEST_OPTIONS
 });
 
 test("a lookup that outlasts one request serves the next", TEST_OPTIONS, async (context) => {
-  const { lookup } = dns;
-  context.mock.method(dns, "lookup", (_: string, ...parameters: unknown[]) => {
+  const { lookup } = systemResolver;
+  context.mock.method(systemResolver, "lookup", (_: string, ...parameters: unknown[]) => {
     setTimeout(() => Reflect.apply(lookup, dns, ["127.0.0.1", ...parameters]), 3000);
   });
   const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "slower.test");
@@ -466,9 +472,9 @@ test("a queued lookup that no request waits for is dropped", TEST_OPTIONS, async
 
 test("a queued lookup replaces the previous addresses after its request", TEST_OPTIONS, async (context) => {
   const url = (await startServer(context, serveJson("answer"))).replace("127.0.0.1", "moved.test");
-  const [{ lookup }, silentCallbacks] = [dns, [] as ((error: Error) => void)[]];
+  const [{ lookup }, silentCallbacks] = [systemResolver, [] as ((error: Error) => void)[]];
   let address = "127.0.0.2";
-  context.mock.method(dns, "lookup", (hostname: string, ...parameters: unknown[]) => {
+  context.mock.method(systemResolver, "lookup", (hostname: string, ...parameters: unknown[]) => {
     if (hostname.startsWith("silent")) silentCallbacks.push(parameters.at(-1) as () => void);
     else Reflect.apply(lookup, dns, [address, ...parameters]);
   });
@@ -505,6 +511,27 @@ test("the wrapped dispatcher of undici 8 also shares lookups", TEST_OPTIONS, asy
   );
   await Promise.allSettled([1, 2, 3].map(() => endpoint.fetchJson("/")));
   assert.equal(silentCallbacks.length, 1);
+});
+
+test("a wrapper of fetch that copies its options also shares lookups", TEST_OPTIONS, async (context) => {
+  const [silentCallbacks, originalFetch] = [mockNameServers(context), fetch];
+  context.mock.method(globalThis, "fetch", (url: string, options: RequestInit) =>
+    originalFetch(url, { ...options }),
+  );
+  const timing = computeTiming(vectors.genesis, { requestTimeoutMs: 100 });
+  const endpoint = new Endpoint("http://silent-7.test", 0, timing);
+  await Promise.allSettled([1, 2, 3].map(() => endpoint.fetchJson("/")));
+  assert.equal(silentCallbacks.length, 1);
+});
+
+test("the application's own lookups of an endpoint are not shared", TEST_OPTIONS, async (context) => {
+  const silentCallbacks = mockNameServers(context);
+  const timing = computeTiming(vectors.genesis, { requestTimeoutMs: 100 });
+  const response = new Endpoint("http://silent-8.test", 0, timing).fetchJson("/");
+  dns.lookup("silent-8.test", {}, () => {});
+  dns.lookup("silent-8.test", {}, () => {});
+  await assert.rejects(response, /no response/);
+  assert.equal(silentCallbacks.length, 3);
 });
 
 test("a wrapper of fetch keeps its own dispatcher", TEST_OPTIONS, async (context) => {
