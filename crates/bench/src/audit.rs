@@ -14,6 +14,8 @@ use crate::{
     error::InputError,
     history::{Event, Header, Recorder, find_histories, read_header},
     output_directory::OutputDirectory,
+    plan::Plan,
+    scenario::FaultKind,
 };
 
 const MAX_RECORDED_REPEATS: usize = 20;
@@ -59,14 +61,23 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
         tiercert_storage::open(path, header.genesis.chain_id, ValidatorIndex(validator))
             .map(|(_, reader, _)| reader)
     };
-    let audit_disk = |&validator: &u32| {
+    let audit_disk = |validator: u32, reads_all: bool| {
         let (height, block_hash) = find_intact_tip(&open_disk(validator)?, reads_all)?;
         recorder.record(Event::Disk { validator, height, block_hash });
         Ok((height, validator))
     };
-    let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(validator));
+    let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(*validator, reads_all));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
-    let scrub_disk = |validator| Ok(find_intact_tip(&open_disk(validator)?, true)?.0);
+    let plan = Plan::new(header.scenario.clone(), header.hosts.clone())?;
+    // A validator may sign for a block until its own scrub reaches the damage that a fault injected.
+    let may_be_damaged = |validator: u32| {
+        let mut faults = plan.faults.iter().filter(|fault| fault.spec.kind == FaultKind::DamageDisk);
+        faults.any(|fault| fault.spec.target.role.is_some() || fault.targets.contains(&validator))
+    };
+    let scrub_disk = |validator| match may_be_damaged(validator) {
+        true => Ok(find_intact_tip(&open_disk(validator)?, true)?.0),
+        false => Ok(audit_disk(validator, true)?.0),
+    };
     let longest = if reads_all { tips.into_iter().max() } else { find_longest_prefix(tips, scrub_disk)? };
     let Some((tip_height, validator)) = longest else { return Ok(0) };
 
@@ -129,7 +140,44 @@ fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(u64, Hash), Erro
 
 #[cfg(test)]
 mod tests {
-    use super::find_longest_prefix;
+    use std::fs;
+
+    use tiercert_crypto::testing::TestChain;
+    use tiercert_types::{Genesis, Record, Transaction};
+
+    use super::*;
+    use crate::history::History;
+
+    #[test]
+    fn damage_that_the_search_for_the_longest_disk_finds_is_recorded() {
+        let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+        let path = directory.path().join("data");
+        let (mut writer, ..) =
+            tiercert_storage::open(&path, chain.genesis.chain_id, ValidatorIndex(0)).unwrap();
+        let mut parent = None;
+        for slot in 1..=5 {
+            let transaction = Transaction { payload: vec![slot as u8; 64].into(), expires_at_ms: 0 };
+            let block = chain.build_final_block(parent.as_ref(), slot, &[transaction]);
+            writer.append(&[Record::Final(parent.insert(block).clone())]).unwrap();
+        }
+        writer.start_segment().unwrap();
+        drop(writer);
+        let segment_path = path.join("0000000001.log");
+        let mut bytes = fs::read(&segment_path).unwrap();
+        let offset = memchr::memmem::find(&bytes, &[3; 64]).unwrap();
+        bytes[offset + 32] ^= 1;
+        fs::write(segment_path, bytes).unwrap();
+
+        let history_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/histories/history-v0.1.0.jsonl.gz");
+        let mut header = read_header(history_path.as_ref()).unwrap();
+        (header.genesis, header.data_directories) = (Genesis::clone(&chain.genesis), [(0, path)].into());
+        let (recorder, writer) = Recorder::start(directory.path(), &header).unwrap();
+        audit_disks(&header, &recorder, false).unwrap();
+        drop(recorder);
+        let events = History::read(&writer.join().unwrap().unwrap()).unwrap().events;
+        let last_audit = events.iter().rfind(|event| matches!(event, Event::Disk { .. }));
+        assert!(matches!(last_audit, Some(Event::Disk { height: 2, .. })), "{last_audit:?}");
+    }
 
     #[test]
     fn longest_prefix_skips_a_disk_with_undetected_damage() {

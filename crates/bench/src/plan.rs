@@ -213,7 +213,8 @@ impl Plan {
                     && target.validator.is_none_or(|selected| selected == validator)
             });
             let size = target.get_size(candidates.len(), self.scenario.validators);
-            if kind.halts_process() {
+            let is_drawn = target.count.is_some() || target.fraction.is_some() || target.role.is_some();
+            if kind.halts_process() && is_drawn {
                 candidates
                     .retain(|&validator| !self.is_halted_at(validator, self.faults[planned_index].start_us));
             }

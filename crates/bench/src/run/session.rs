@@ -47,7 +47,7 @@ pub struct Session {
     /// The secret and the clock that the hosts share, if they are connected.
     pub(crate) shared: Option<(Hash, Arc<Clock>)>,
     /// The serial cost of a share of width 1 on this host, once it is measured.
-    pub(crate) point_cost_ms: Option<f64>,
+    point_cost_ms: Option<f64>,
 }
 
 impl Session {

@@ -43,8 +43,6 @@ pub struct SweepOptions<'a> {
 #[derive(Serialize, Deserialize)]
 struct State {
     share_width: usize,
-    /// The serial cost of a share of width 1 on host 0. `None` in a sweep of version 0.2.0 or earlier.
-    point_cost_ms: Option<f64>,
     executable_hash: Hash,
     /// The scenario without the keys that the sweep varies.
     scenario: Value,
@@ -195,15 +193,13 @@ fn agree_on_share_width(
     let state = has_state.then(|| read_state(options, &common, executable_hash)).transpose()?;
     // Every host refuses the directory of another sweep, but only the calibration of host 0 counts.
     let state = state.filter(|_| session.collects_histories());
-    session.point_cost_ms = state.as_ref().and_then(|state| state.point_cost_ms);
     if let stored_width @ 1.. = session.agree_on_maximum(state.map_or(0, |state| state.share_width))? {
         return Ok(stored_width);
     }
     let share_width = session.select_share_width(scenario);
     let share_width = session.agree_on_maximum(share_width)?;
     if session.collects_histories() {
-        let state =
-            State { share_width, point_cost_ms: session.point_cost_ms, executable_hash, scenario: common };
+        let state = State { share_width, executable_hash, scenario: common };
         write_file(options.output_directory, STATE_FILE, serde_json::to_string_pretty(&state)? + "\n")?;
     }
     Ok(share_width)

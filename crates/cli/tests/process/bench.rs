@@ -443,6 +443,17 @@ fn target_that_dies_during_a_fault_has_no_catch_up() {
 }
 
 #[test]
+fn kill_of_a_named_target_outlasts_the_pause_in_which_it_starts() {
+    let bench = Bench::new(
+        r#"{ kind = "pause", target.validator = 1, at_s = 0, duration_s = 1 },
+           { kind = "kill", target.region = "a", at_s = 0.5 }"#,
+    );
+    let mut process = bench.start("--set deadline_ms=2000 --set expect.max_timeouts=0");
+    process.assert_exit(1, "[expect] limit is missed");
+    assert_eq!(bench.read_summary().faults[1].target_count, 4);
+}
+
+#[test]
 fn required_disk_space_covers_reservations_and_backups() {
     let bench = Bench::new("");
     // The chain grows by 4,000 MB a second, and so exceeds every disk.

@@ -38,7 +38,13 @@ fn an_interrupted_sweep_resumes_and_its_report_can_be_rebuilt() {
     let first_summary = read_file("out/runs/batch-0004-seed1/summary.json");
 
     workspace.spawn(&format!("{SWEEP} --set duration_s=2")).assert_exit(2, "differs in `duration_s`");
+    // An earlier release stored the cost on the machine that started the sweep.
+    let mut state: Value = serde_json::from_str(&read_file("out/sweep.json")).unwrap();
+    state["point_cost_ms"] = json!(1e6);
+    fs::write(workspace.get_path("out/sweep.json"), state.to_string()).unwrap();
     workspace.spawn(SWEEP).assert_exit(0, "1 of 2 runs are already finished");
+    let summary = tiercert_report::read_run(&workspace.get_path("out/runs/batch-0004-seed2")).unwrap();
+    assert!(summary.serial_share_cost_ms < 1e6, "the resumed sweep did not measure the share cost");
     assert_eq!(read_file("out/runs/batch-0004-seed1/summary.json"), first_summary);
     assert!(read_file("out/runs/batch-0004-seed2/report.html").contains("4 validators, batch mode"));
     let report: Value = serde_json::from_str(&read_file("out/report.json")).unwrap();
