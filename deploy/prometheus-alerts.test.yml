@@ -224,6 +224,26 @@ tests:
         eval_time: 29m
         exp_samples: [{value: 1}]
 
+  # A failed scrape does not make an old series new.
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: 1x59 0x7 1x60}
+      - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: 1x59 stale _x7 1x60}
+      - {series: 'tiercert_invalid_inputs_total{job="tiercert", instance="a", validator="3"}', values: 1x59 stale _x7 1x60}
+    alert_rule_test:
+      - {alertname: TiercertInvalidShareSender, eval_time: 26m}
+      - {alertname: TiercertInvalidInputSender, eval_time: 26m}
+
+  # After a restart of the instance, the series is new although it returns with its old value.
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: 1x130}
+      - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: 1x9 stale _x90 1x29}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertInvalidShareSender", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
   - interval: 15s
     input_series:
       - {series: 'tiercert_invalid_inputs_total{job="tiercert", instance="a", validator="3"}', values: 0+0x59 0+1x59}

@@ -211,12 +211,13 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the threshold shares are invalid"
           description: "Some validators are faulty. Each invalid share adds to the combiners' CPU time."
 
-      # A series appears with its first invalid input, which `increase` alone would miss.
+      # A series appears with its first invalid input, which `increase` alone would miss. It is not new after a gap in the metrics.
       - alert: TiercertInvalidShareSender
         expr: >-
           sum by (job, validator) (
             increase(tiercert_invalid_shares_total[10m]) > 0
-            or (tiercert_invalid_shares_total unless tiercert_invalid_shares_total offset 10m)
+            or (tiercert_invalid_shares_total unless tiercert_invalid_shares_total offset 10m
+              unless on (job, instance) (up offset 10m == 0 or tiercert_protocol_responsive offset 10m == 0))
           )
         labels: {severity: warning}
         annotations:
@@ -227,7 +228,8 @@ groups:
         expr: >-
           sum by (job, validator) (
             increase(tiercert_invalid_inputs_total[10m]) > 0
-            or (tiercert_invalid_inputs_total unless tiercert_invalid_inputs_total offset 10m)
+            or (tiercert_invalid_inputs_total unless tiercert_invalid_inputs_total offset 10m
+              unless on (job, instance) (up offset 10m == 0 or tiercert_protocol_responsive offset 10m == 0))
           )
         labels: {severity: warning}
         annotations:
