@@ -28,6 +28,11 @@ function isTransient(error: unknown): boolean {
   return error instanceof TypeError || /^(overloaded|http_(429|50[234]))$/.test(getErrorCode(error) ?? "");
 }
 
+/** As `isTransient`, for a height with a known certificate. A load balancer may have chosen a validator that lags. */
+function isTransientForFinalHeight(error: unknown): boolean {
+  return isTransient(error) || /^(not_found|syncing|no_quorum)$/.test(getErrorCode(error) ?? "");
+}
+
 /** Returns undefined unless `candidate` is the block with `blockHash`. */
 function checkCandidate(candidate: UnverifiedBlock | undefined, blockHash: string): Block | undefined {
   try {
@@ -88,7 +93,7 @@ export class OutcomeSearch {
     return endpoints.requestAny(request, {
       retryMs: timing.operationTimeoutMs,
       hedgeMs: timing.downloadHedgeMs,
-      isPermanent: (errors) => !errors.some(isTransient),
+      isPermanent: (errors) => !errors.some(isTransientForFinalHeight),
       signal: this.signal,
     });
   }

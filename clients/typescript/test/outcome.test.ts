@@ -84,6 +84,21 @@ test("a search outlasts an overloaded endpoint", async (context) => {
   assert.equal((await client.getOutcome(latest)).value.outcome, "included");
 });
 
+test("a search outlasts a lagging validator behind a load balancer", async (context) => {
+  const validator = new MockValidator(chain);
+  const refusals = [
+    serveRefusal(404, "not_found"),
+    serveRefusal(503, "syncing"),
+    serveRefusal(503, "no_quorum"),
+  ];
+  validator.routes.set("/v1/blocks/101", (request, response) => {
+    refusals.shift()?.(request, response);
+    if (refusals.length === 0) validator.routes.clear();
+  });
+  const { client } = await connect(context, [validator]);
+  assert.equal((await client.getOutcome(latest)).value.outcome, "included");
+});
+
 test("a forged header past the expiry proves nothing", async (context) => {
   const mock = Object.assign(new MockValidator(chain), { tipHeight: 70 });
   mock.routes.set(

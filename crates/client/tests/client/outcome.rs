@@ -174,6 +174,17 @@ async fn the_longest_durations_cause_no_overflow() {
 
 #[tokio::test]
 async fn a_search_outlasts_the_rate_limit_of_a_proxy() {
+    assert_search_outlasts_refusals(429, "http_429").await;
+}
+
+#[tokio::test]
+async fn a_search_outlasts_a_lagging_validator_behind_a_load_balancer() {
+    for (status, code) in [(404, "not_found"), (503, "syncing"), (503, "no_quorum")] {
+        assert_search_outlasts_refusals(status, code).await;
+    }
+}
+
+async fn assert_search_outlasts_refusals(status: u16, code: &'static str) {
     // The first limit hits the bisection, and the second the blocks.
     for last_path in ["/v1/finality/latest", "/v1/blocks/101"] {
         let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::Honest], get_options());
@@ -181,7 +192,7 @@ async fn a_search_outlasts_the_rate_limit_of_a_proxy() {
         endpoint.set_behavior(tamper_with(move |path, _| {
             if path == last_path {
                 state.requests.lock().clear();
-                *state.behavior.lock() = Behavior::Refusing(429, "http_429");
+                *state.behavior.lock() = Behavior::Refusing(status, code);
             }
         }));
         let search = tokio::spawn(async move { get_outcome(&client, "absent").await });
