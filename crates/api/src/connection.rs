@@ -273,6 +273,7 @@ pub(crate) async fn handle_request(
     let api = connection.api.clone();
     let (kind, version) = (RequestKind::from_request(&request), request.version());
     let is_liveness_check = request.uri().path() == "/health/live";
+    let is_scrape = request.uri().path() == "/metrics";
     let is_head = request.method() == Method::HEAD;
     let (parts, body) = request.into_parts();
     let admission = async {
@@ -295,8 +296,15 @@ pub(crate) async fn handle_request(
     }
     let ((reservation, refusal), request) = result?;
     let must_close = refusal.is_some() && version < Version::HTTP_2;
-    // A supervisor would restart a validator that refuses this.
-    let refusal = refusal.filter(|_| !is_liveness_check);
+    // A supervisor would restart a validator that refuses the first, and monitoring would report one that refuses the second as down.
+    let (reservation, refusal) = match refusal {
+        Some(_) if is_liveness_check => (reservation, None),
+        Some(_) if is_scrape => match api.overflow_scrapes.reserve(1) {
+            Ok(reservation) => (reservation, None),
+            Err(_) => (reservation, refusal),
+        },
+        _ => (reservation, refusal),
+    };
     let exchange = Exchange::begin(connection, (reservation, guard));
     let response = match (kind.build_unrouted_response(), refusal.map_or(request, Err)) {
         (Some(response), _) => response,

@@ -25,6 +25,8 @@ const BASE_DESCRIPTOR_COUNT: u64 = 128;
 const MIN_CONNECTION_LIMIT: u64 = 64;
 /// Requests in progress beyond the limits on streams and waits. An unread response counts as in progress.
 const MAX_SHORT_REQUESTS: usize = 4096;
+/// Half of the connections above the limit, so that scrapes of a blocked protocol thread leave some for `/health/live`.
+const MAX_OVERFLOW_SCRAPES: usize = 16;
 /// Replay batches get this part of `max_response_bytes`, and documents the rest.
 const REPLAY_BYTES_DIVISOR: usize = 8;
 
@@ -43,6 +45,8 @@ pub(crate) struct ApiState {
     pub requests_exhausted: Notify,
     /// Requests that wait for `requests`, and responses to those that `connections` or `requests` refused.
     pub refusals: Arc<Budget>,
+    /// Requests for the metrics that are served although `connections` or `requests` refused them.
+    pub overflow_scrapes: Arc<Budget>,
     pub streams: Arc<Budget>,
     pub open_waits: Arc<Budget>,
     pub replays: Arc<Replays>,
@@ -79,6 +83,7 @@ impl ApiState {
             requests: Budget::new("requests in progress", request_limit),
             requests_exhausted: Notify::new(),
             refusals: Budget::new("unread refusals", MAX_SHORT_REQUESTS),
+            overflow_scrapes: Budget::new("scrapes above the limits", MAX_OVERFLOW_SCRAPES),
             streams: Budget::new("streams", limits.max_streams),
             open_waits: Budget::new("waits", limits.max_waits),
             replays: Replays::new(ledger.clone(), max_replay_bytes),

@@ -55,6 +55,29 @@ async fn a_connection_past_the_limit_is_refused_while_all_others_are_busy() {
 }
 
 #[tokio::test]
+async fn metrics_are_served_past_the_connection_limit() {
+    let validator = Validator::start_with_limits(Limits { max_connections: 1, ..Limits::default() });
+    let _stream = validator.open_stream(build_get(STREAM_PATH)).await;
+    for _ in 0..40 {
+        assert_eq!(validator.get_metric("tiercert_http_connections").await, Some(1.0));
+    }
+    validator.get("/health/ready").await.assert_error(429, "overloaded");
+}
+
+#[tokio::test]
+async fn unread_metrics_past_the_connection_limit_are_bounded() {
+    let limits = Limits { max_connections: 1, io_timeout_ms: 600_000, ..Limits::default() };
+    let validator = Validator::start_with_limits(limits);
+    let _stream = validator.open_stream(build_get(STREAM_PATH)).await;
+    let (mut sender, mut responses) = (connect_http2(validator.address, 0).await, Vec::new());
+    for _ in 0..20 {
+        responses.push(sender.send_request(build_get("/metrics")).await.unwrap());
+    }
+    let statuses = Vec::from_iter(responses.iter().map(|response| response.status().as_u16()));
+    assert_eq!(statuses, [&[200; 16][..], &[429; 4]].concat());
+}
+
+#[tokio::test]
 async fn idle_and_slow_connections_are_evicted_for_a_new_client_before_established_ones() {
     let limits = Limits { max_connections: 8, io_timeout_ms: 120_000, ..Limits::default() };
     let mut validator = Validator::start_with_limits(limits);
