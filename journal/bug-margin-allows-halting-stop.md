@@ -19,8 +19,35 @@ margin to 2 again for some seconds, which is when an upgrade reads it. `restart_
 **Tests.** `margin_allows_no_failure_of_the_last_validator_that_reaches_a_quorum` and `finality_survives_the_margin_with_random_cut_links` in `crates/sim/tests/simulator/margin.rs`. On 600 seeds
 of the latter, 6 halted before and none does now. It requires a saved block within 120 s, and not that validators stay ready.
 
-**Open.** With more than 16 validators nobody probes all peers, so links that fail so widely that a stop leaves no direct quorum can go unnoticed. Of 27 such rings of 17 to 22
-validators, 7 halted within their margin. `finality_survives_the_margin_with_cut_links_in_a_large_set` is expected to fail. No fix was built: the exact rule takes probes between all
-pairs, and an estimate from the reply of one sampled peer would let any faulty one lower the margin.
-
 **Cost.** 4 bytes in a reply, and 4 for each unreached peer. The margin can be too low where the regular routes happen to avoid the failed links.
+
+## More than 16 validators
+
+Nobody probed all peers there, so `finality_survives_the_margin_with_cut_links_in_a_large_set` halted within its margin.
+
+**Fix.** The same rule applies, with counts from the surveys.
+
+- Each validator probes 256/n further peers in each period, at least 1, and 15 after a miss. A peer is unreached if it misses a probe, signs a survey, and misses another. So a crash or a restart never counts.
+- It signs their number as `Fact::Unreached`, rounded up to one of eight values so that signatures aggregate. With several among its last 15 peers, it extrapolates. Without any it signs nothing.
+- Two counted validators that share no recent result take each other for crashed, so an observer counts their link as failed.
+
+The delay is one sweep and nine periods. No bound can be much shorter at that rate of probes: a link that carries no message cannot be told from a working one, and t/2 failed links can lower the margin.
+
+| Tried or rejected | Why not |
+|---|---|
+| Two misses, each followed by a signature | Over failed links the surveys omit a validator for several periods. The test above still halted |
+| The count as a field of `Fact::Voter` (on paper) | No gatherer could omit it, but a reserved survey would take eight checks, so a flood could again list correct validators as down |
+| One bit for "reaches all" (on paper) | One faulty validator that ignores probes would lower the margin to 0. Now b of them lower it by at most 2.5 b, up to b = 160 |
+
+| In the simulator | Before | After |
+|---|---|---|
+| Halts of 40 rings of 17 to 31 validators, whose margin is used 17 s after the cut | 32 | 3 |
+| Likewise after 38 s, which is about one sweep | Not run | 0 |
+| Messages for each validator and block, of 22 / 100 / 1,000 healthy ones | 66.2 / 39.2 / 17.85 | 69.1 / 39.5 / 17.85 |
+| Handshakes, likewise | 0 / 0.33 / 0.27 | 0 / 0.42 / 0.28 |
+| CPU time in ms, likewise | 16.3 / 11.25 / 7.79 | 16.7 / 11.33 / 7.80 |
+
+Before the sweep ends, the margin can still be too high: with a fifth of the links of 130 validators cut, it was 32 after 90 s, and the rule gives 21. Each value that is reported costs one more check for each survey,
+and a validator repeats up to 15 probes in each period.
+
+**Tests.** `margin_of_a_large_set_is_never_too_high_after_a_sweep` and the three after it.

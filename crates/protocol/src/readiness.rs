@@ -122,7 +122,7 @@ impl Readiness {
             (is_voting, clock.get_error_us(context.now) / 1000);
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
-        self.update_up_validators(reason, (surveys.get_voters(), is_voter), links, chain, context);
+        self.update_up_validators(reason, (surveys, is_voter), links, chain, context);
         if reason.is_none() && self.health.quorum_margin == 0 && context.config.get_fault_bound() > 0 {
             self.report_zero_margin(context.now.monotonic_us);
         }
@@ -169,15 +169,16 @@ impl Readiness {
         })
     }
 
-    /// `voters` come from the surveys, and `is_voter` is the same fact for this validator.
+    /// `is_voter` is for this validator what `surveys` show of the others.
     fn update_up_validators(
         &mut self,
         reason: Option<NotReadyReason>,
-        (voters, is_voter): (&Bitmap, bool),
+        (surveys, is_voter): (&Surveys, bool),
         links: &Links,
         chain: &Chain,
         context: &Context,
     ) {
+        let voters = surveys.get_voters();
         let (config, tree, mut up_validators) = (&context.config, chain.get_tree(), voters.clone());
         if is_voter {
             up_validators.insert(config.index)
@@ -185,7 +186,8 @@ impl Readiness {
             up_validators.remove(config.index)
         };
         let mut margin = up_validators.count() as i64 - config.threshold as i64;
-        margin = margin.min(links.compute_max_margin(&up_validators, context));
+        margin =
+            margin.min(links.compute_max_margin(&up_validators, surveys.iter_unreached_counts(), context));
         // The latest block of a ready validator shows a quorum, even if the surveys have omitted some of it.
         if margin < 0 && reason.is_none() {
             let proof = tree.get_prepare_proof(tree.get_latest_block().header.get_view()).cloned();

@@ -533,7 +533,8 @@ impl Validator {
 
     fn advance_recovery(&mut self) {
         if self.is_quorum_running() && !self.surveys.is_starting() {
-            self.overlay.links.poll(&self.context, &mut self.outbox);
+            let get_signed_time_us = |peer| self.surveys.get_signed_time_us(peer, &self.context);
+            self.overlay.links.poll(get_signed_time_us, &self.context, &mut self.outbox);
         }
         let stalled_at_us = self.readiness.get_progress_expiry_us(self.context.timeouts.quorum_us);
         let has_recent_progress = !self.outbox.timers.poll(stalled_at_us);

@@ -14,6 +14,8 @@ use tiercert_types::{Aggregate, Hash, View};
 
 /// The most groups of one kind of [`Fact`] in one message.
 pub const MAX_GROUPS_PER_KIND: usize = 8;
+/// The values of [`Fact::Unreached`]. All fit into one message, so no group displaces another.
+const UNREACHED_COUNTS: [u32; MAX_GROUPS_PER_KIND] = [1, 2, 4, 10, 25, 64, 160, u32::MAX];
 /// Enough for three levels of 65,536 nonces.
 const MAX_PATH_LENGTH: usize = 48;
 
@@ -36,10 +38,19 @@ pub enum Fact {
     Voter,
     /// The signer cast no prepare vote in `view` or a later one earlier than `Timeouts::get_vote_age_us` ago.
     Recent { view: View },
+    /// In a large set: the signer's links to some validators that sign `Voter` have failed, and to at most `max_count`.
+    Unreached { max_count: u32 },
 }
 
 impl Fact {
-    pub const KIND_COUNT: usize = 4;
+    pub const KIND_COUNT: usize = 5;
+
+    /// Returns `None` if `peer_count` is 0.
+    pub fn from_unreached_count(peer_count: usize) -> Option<Self> {
+        let max_count =
+            UNREACHED_COUNTS.into_iter().find(|&count| (1..=count as usize).contains(&peer_count))?;
+        Some(Self::Unreached { max_count })
+    }
 
     /// Facts are ordered by this index.
     pub fn get_kind_index(&self) -> usize {
@@ -48,6 +59,7 @@ impl Fact {
             Self::Clock { .. } => 1,
             Self::Voter => 2,
             Self::Recent { .. } => 3,
+            Self::Unreached { .. } => 4,
         }
     }
 
@@ -156,7 +168,7 @@ pub enum SurveyStep {
 impl SurveyStep {
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
         let are_sets = |groups: &[AnswerGroup]| {
-            groups.len() <= 2 * MAX_GROUPS_PER_KIND + 2
+            groups.len() <= 3 * MAX_GROUPS_PER_KIND + 2
                 && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
         };
         match self {

@@ -4,14 +4,14 @@
 //! separate two validators that count. In a large set it must reach most of a random sample of the active validators.
 //!
 //! Votes are not relayed along arbitrary paths, so progress is certain only while one validator reaches a quorum directly.
-//! In a small set, each reply therefore names the peers that its sender does not reach, which limits the margin.
+//! In a small set, each reply therefore names the peers that its sender does not reach, which limits the margin. In a
+//! large set, the [`Sweep`] counts them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::RngExt;
 use tiercert_types::{Bitmap, ValidatorIndex};
 
-use super::{context::Context, outbox::Outbox};
+use super::{context::Context, outbox::Outbox, sweep::Sweep};
 use crate::message::Message;
 
 /// With more peers, a round tests a sample of this size.
@@ -58,6 +58,7 @@ pub struct Links {
     round: Option<Round>,
     is_isolated: bool,
     peers: BTreeMap<ValidatorIndex, Peer>,
+    pub sweep: Sweep,
 }
 
 impl Links {
@@ -106,28 +107,42 @@ impl Links {
     }
 
     /// Returns the most failures among `up_validators` after which one of them still reaches t of them, itself included.
-    /// That is at least 0, since other links may suffice for the present quorum.
-    pub fn compute_max_margin(&self, up_validators: &Bitmap, context: &Context) -> i64 {
+    /// That is at least 0, since other links may suffice for the present quorum. `unreached_counts` come from the surveys
+    /// of a large set, and omit the validators that reach all.
+    pub fn compute_max_margin(
+        &self,
+        up_validators: &Bitmap,
+        unreached_counts: impl Iterator<Item = (ValidatorIndex, usize)>,
+        context: &Context,
+    ) -> i64 {
         let spare_count = up_validators.count() as i64 - context.config.threshold as i64;
-        if is_sampled(context) {
-            return spare_count.max(0);
-        }
-        let count_lost_peers = |validator| self.count_lost_peers(validator, up_validators, context);
-        let mut lost_counts = Vec::from_iter(up_validators.iter_validators().map(count_lost_peers));
+        let mut lost_counts: Vec<_> = if is_sampled(context) {
+            unreached_counts
+                .filter(|&(validator, _)| up_validators.contains(validator))
+                .map(|(_, count)| count)
+                .collect()
+        } else {
+            let count_lost_peers = |validator| self.count_lost_peers(validator, up_validators, context);
+            up_validators.iter_validators().map(count_lost_peers).collect()
+        };
+        let omitted_count = (up_validators.count() - lost_counts.len()) as i64;
         lost_counts.sort_unstable();
         // The failures may take the validators with the fewest lost peers, and peers that the next one reaches.
-        let margins =
-            (0..).zip(lost_counts).map(|(rank, lost_count)| (spare_count - lost_count as i64).min(rank));
-        margins.fold(0, i64::max)
+        let margins = (omitted_count..)
+            .zip(lost_counts)
+            .map(|(rank, lost_count)| (spare_count - lost_count as i64).min(rank));
+        margins.fold(spare_count.min(omitted_count - 1).max(0), i64::max)
     }
 
-    fn build_round(&self, term: u64, context: &Context) -> Round {
+    /// A sample begins at `random_peer`, so that it shares a handshake with the sweep.
+    fn build_round(&self, term: u64, random_peer: Option<&ValidatorIndex>, context: &Context) -> Round {
         let (config, roles, now_us) =
             (&context.config, context.get_current_roles(), context.now.monotonic_us);
         let is_sampled = is_sampled(context);
         // This order interleaves the regions.
         let mut peers = config.topology.proposer_order.clone();
-        peers.rotate_left(context.create_rng(0).random_range(0..config.validator_count));
+        let first_index = peers.iter().position(|peer| Some(peer) == random_peer);
+        peers.rotate_left(first_index.unwrap_or(0));
         peers.retain(|&peer| peer != config.index && (!is_sampled || roles.active.contains(peer)));
         peers.truncate(SAMPLE_SIZE);
         Round {
@@ -149,6 +164,7 @@ impl Links {
         unreached_peers: Vec<ValidatorIndex>,
         context: &Context,
     ) {
+        self.sweep.handle_reply(peer);
         if !is_sampled(context) && peer != context.config.index {
             let state = self.peers.entry(peer).or_default();
             let is_first = state.unreached_peers.replace(unreached_peers.into_iter().collect()).is_none();
@@ -166,7 +182,13 @@ impl Links {
         }
     }
 
-    pub fn poll(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// See [`Sweep::begin_round`] for `get_signed_time_us`.
+    pub fn poll(
+        &mut self,
+        get_signed_time_us: impl Fn(ValidatorIndex) -> Option<u64>,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         let (timeouts, now_us) = (&context.timeouts, context.now.monotonic_us);
         let period_us = timeouts.survey_period_us;
         // Surveys begin with a term. In a small set, a round ends just before that.
@@ -179,12 +201,21 @@ impl Links {
                 && (round.required_count == 0 || round.attempt_count > ATTEMPT_COUNT)
                 && outbox.timers.poll(round.started_at_us + ROUND_HEDGE_COUNT * timeouts.hedge_us)
         }) {
-            let ended = self.round.replace(self.build_round(term, context)).filter(|_| !is_sampled(context));
+            let peers = if is_sampled(context) {
+                self.sweep.begin_round(get_signed_time_us, context)
+            } else {
+                Vec::new()
+            };
+            let round = self.build_round(term, peers.first(), context);
+            let recipients = peers.into_iter().filter(|&peer| Some(peer) != round.first_peer);
+            outbox.send(recipients, Message::Probe { sent_at_us: now_us });
+            let ended = self.round.replace(round).filter(|_| !is_sampled(context));
             for peer in ended.into_iter().flat_map(|round| round.missing) {
                 let count = &mut self.peers.entry(peer).or_default().missed_round_count;
                 *count = count.saturating_add(1);
             }
         }
+        self.sweep.poll(&mut outbox.timers);
         if let Some(round) = &mut self.round
             && round.required_count > 0
             && round.attempt_count <= ATTEMPT_COUNT

@@ -27,6 +27,7 @@ pub mod results;
 pub mod roles;
 mod round_trip;
 pub mod routes;
+mod sweep;
 mod tally;
 pub mod transmission;
 

@@ -99,6 +99,16 @@ impl Surveys {
         self.requester.voters.get_signers()
     }
 
+    /// Returns a monotonic time after which `validator` has signed that, if it is one of them.
+    pub fn get_signed_time_us(&self, validator: ValidatorIndex, context: &Context) -> Option<u64> {
+        self.requester.voters.get_signed_time_us(validator, context)
+    }
+
+    /// The validators that have lately signed [`Fact::Unreached`], each with its `max_count`.
+    pub fn iter_unreached_counts(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> {
+        self.requester.voters.iter_unreached_counts()
+    }
+
     /// Whether the latest result names t running validators. That is not verified.
     pub fn lists_quorum(&self) -> bool {
         self.requester.lists_quorum
@@ -213,7 +223,7 @@ impl Surveys {
     pub fn handle_step(
         &mut self,
         (sender, step): (ValidatorIndex, SurveyStep),
-        (condition, is_voter): (Condition, bool),
+        (condition, is_voter, unreached_count): (Condition, bool, usize),
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
@@ -262,6 +272,7 @@ impl Surveys {
                     let is_recent =
                         condition != Condition::Recovering && prepare_votes.is_recent(min_view, context);
                     facts.extend(is_recent.then_some(Fact::Recent { view: min_view }));
+                    facts.extend(Fact::from_unreached_count(unreached_count).filter(|_| is_voter));
                     let (root, signers) =
                         (path.compute_root(), Bitmap::from_indices(config.validator_count, [config.index]));
                     let groups = facts.into_iter().map(|fact| {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     config::Config,
-    message::{AnswerGroup, Condition, Fact},
+    message::{AnswerGroup, Condition, Fact, MAX_GROUPS_PER_KIND},
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -120,7 +120,9 @@ impl Requester {
         let (states, others) =
             groups.split_at(groups.partition_point(|group| matches!(group.fact, Fact::State { .. })));
         let (clocks, others) = others.split_at(others.partition_point(|group| group.fact < Fact::Voter));
-        let (voters, recent) = others.split_at(others.partition_point(|group| group.fact == Fact::Voter));
+        let (voters, others) = others.split_at(others.partition_point(|group| group.fact == Fact::Voter));
+        let (recent, unreached) =
+            others.split_at(others.partition_point(|group| matches!(group.fact, Fact::Recent { .. })));
         // The t voters of any prepare proof include a correct signer.
         if let [AnswerGroup { fact: Fact::Recent { view }, aggregate }] = recent
             && aggregate.signers.count() >= config.threshold
@@ -132,6 +134,13 @@ impl Requester {
         if let [group] = voters
             && are_valid(voters)
         {
+            for group in unreached.iter().take(MAX_GROUPS_PER_KIND) {
+                if let Fact::Unreached { max_count } = group.fact
+                    && are_valid(std::slice::from_ref(group))
+                {
+                    self.voters.record_unreached_count(&group.aggregate.signers, max_count, issued_at_us);
+                }
+            }
             self.voters.insert_result(&group.aggregate.signers, issued_at_us, environment.context);
             if group.aggregate.signers.count() >= config.threshold {
                 self.quorum_at_us = self.quorum_at_us.max(Some(issued_at_us));
@@ -168,7 +177,7 @@ impl Requester {
                     condition,
                     peers: join_peers(std::slice::from_ref(group), config),
                 }),
-                Fact::Clock { .. } | Fact::Voter | Fact::Recent { .. } => None,
+                Fact::Clock { .. } | Fact::Voter | Fact::Recent { .. } | Fact::Unreached { .. } => None,
             };
             restart.insert_result(states.iter().filter_map(to_state_group).collect());
         }

@@ -1,8 +1,8 @@
 //! The validators that have lately signed, in a survey, that they can cast a prepare vote.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::Bitmap;
+use tiercert_types::{Bitmap, ValidatorIndex};
 
 use super::tree::get_period_us;
 use crate::{overlay::context::Context, time::Timers};
@@ -18,15 +18,64 @@ pub struct Voters {
     signers: Bitmap,
     /// The issue time of the latest nonce that was answered.
     surveyed_at_us: Option<u64>,
+    /// Each validator's latest [`Fact::Unreached`](crate::message::Fact), after the issue time of that survey's nonce.
+    reports: BTreeMap<ValidatorIndex, (u64, u32)>,
+    /// For each validator that may not reach all `signers`, the most that it does not reach.
+    unreached_counts: Vec<(ValidatorIndex, usize)>,
 }
 
 impl Voters {
     pub fn new(validator_count: usize) -> Self {
-        Self { results: VecDeque::new(), signers: Bitmap::new(validator_count), surveyed_at_us: None }
+        Self {
+            results: VecDeque::new(),
+            signers: Bitmap::new(validator_count),
+            surveyed_at_us: None,
+            reports: BTreeMap::new(),
+            unreached_counts: Vec::new(),
+        }
     }
 
     pub fn get_signers(&self) -> &Bitmap {
         &self.signers
+    }
+
+    /// Returns a monotonic time after which `validator` has signed, unless it does not count.
+    pub fn get_signed_time_us(&self, validator: ValidatorIndex, context: &Context) -> Option<u64> {
+        let (expires_at_us, _) = self.results.iter().rfind(|(_, signers)| signers.contains(validator))?;
+        Some(expires_at_us.saturating_sub(LIFETIME_PERIOD_COUNT * get_period_us(context)))
+    }
+
+    pub fn iter_unreached_counts(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> {
+        self.unreached_counts.iter().copied()
+    }
+
+    /// Takes effect with the next [`Self::insert_result`].
+    pub fn record_unreached_count(&mut self, signers: &Bitmap, max_count: u32, issued_at_us: u64) {
+        for signer in signers.iter_validators() {
+            let report = self.reports.entry(signer).or_default();
+            *report = (issued_at_us, max_count).max(*report);
+        }
+    }
+
+    /// A validator takes a signer for crashed if they share no result, so its report omits that one.
+    fn update_unreached_counts(&mut self, context: &Context) {
+        let (config, signer_count) = (&context.config, self.signers.count());
+        // By the set of results that list a validator, with one bit for each.
+        let mut unseen_counts = BTreeMap::new();
+        self.unreached_counts.clear();
+        for validator in ValidatorIndex::iter_all(config.validator_count) {
+            let results = (0..).zip(&self.results).filter(|(_, (_, signers))| signers.contains(validator));
+            let result_set: u32 = results.clone().map(|(index, _)| 1 << index).sum();
+            let unseen_count = *unseen_counts.entry(result_set).or_insert_with(|| {
+                let mut seen = Bitmap::new(config.validator_count);
+                results.for_each(|(_, (_, signers))| seen.union_with(signers));
+                signer_count - seen.count()
+            });
+            let count = unseen_count + self.reports.get(&validator).map_or(0, |&(_, count)| count as usize);
+            if count > 0 && (result_set > 0 || validator == config.index) {
+                self.unreached_counts.push((validator, count));
+            }
+        }
     }
 
     /// Whether no result has a nonce of the last one and a half periods.
@@ -51,12 +100,16 @@ impl Voters {
         }
         self.signers.union_with(signers);
         self.surveyed_at_us = self.surveyed_at_us.max(Some(issued_at_us));
+        self.update_unreached_counts(context);
     }
 
     pub fn poll(&mut self, context: &Context, timers: &mut Timers) {
         while self.results.pop_front_if(|(expires_at_us, _)| timers.poll(*expires_at_us)).is_some() {
             self.signers = Bitmap::new(context.config.validator_count);
             self.results.iter().for_each(|(_, signers)| self.signers.union_with(signers));
+            let lifetime_us = LIFETIME_PERIOD_COUNT * get_period_us(context);
+            self.reports.retain(|_, (time_us, _)| *time_us + lifetime_us > context.now.monotonic_us);
+            self.update_unreached_counts(context);
         }
     }
 }

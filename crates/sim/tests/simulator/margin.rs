@@ -1,7 +1,10 @@
 //! `quorum_margin` and `down_validators` follow who can cast a prepare vote.
 
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use tiercert_protocol::{Fact, Message, SurveyStep};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Level, get_fault_bound};
 
@@ -287,10 +290,9 @@ fn ready_validator_without_a_prepare_proof_has_no_negative_margin() -> TestResul
     Ok(())
 }
 
-/// A known issue: `journal/bug-margin-allows-halting-stop.md`. The first t validators form a ring, in which each reaches
-/// only those within `max_distance`. The last f reach all, and fail.
+/// The first t validators form a ring, in which each reaches only those within `max_distance`. The last f reach all,
+/// and fail.
 #[test]
-#[should_panic(expected = "a new saved block")]
 fn finality_survives_the_margin_with_cut_links_in_a_large_set() {
     for (validator_count, max_distance) in [(17, 3), (19, 3), (22, 3), (22, 4)] {
         let threshold = validator_count - get_fault_bound(validator_count);
@@ -347,5 +349,111 @@ fn margin_returns_one_survey_period_after_a_validator() -> TestResult {
             (0..4).all(|process| simulation.get_validator(process).unwrap().get_health().quorum_margin == 1)
         })?;
     }
+    Ok(())
+}
+
+/// The most failures among `up` after which one validator still reaches t-1 others directly.
+fn compute_safe_margin(up: &[ProcessId], links: &[(ProcessId, ProcessId)], threshold: usize) -> usize {
+    let count_reached =
+        |process| up.iter().filter(|&&peer| !links.contains(&(peer.min(process), peer.max(process)))).count();
+    let reached_counts = Vec::from_iter(up.iter().copied().map(count_reached));
+    let is_safe = |&margin: &usize| {
+        reached_counts.iter().filter(|&&count| count >= threshold + margin).count() > margin
+    };
+    (0..up.len()).rfind(is_safe).unwrap_or(0)
+}
+
+/// Cuts each link with `probability`, and compares each margin with the links for 20 s from `delay_us` on.
+fn assert_safe_margin(config: Config, probability: f64, delay_us: u64) -> TestResult {
+    let (validator_count, mut rng) = (config.regions.len(), ChaCha8Rng::seed_from_u64(config.seed));
+    let mut simulation = start_cluster(config)?;
+    let pairs = (0..validator_count).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let links = Vec::from_iter(pairs.filter(|_| rng.random_bool(probability)));
+    for group in links.chunk_by(|first, second| first.1 == second.1) {
+        let peers = Vec::from_iter(group.iter().map(|link| link.0));
+        drop_traffic(&mut simulation, &peers, &[group[0].1], &Traffic::ALL);
+        drop_traffic(&mut simulation, &[group[0].1], &peers, &Traffic::ALL);
+    }
+    simulation.run_for(delay_us)?;
+    let mut safe_margins = BTreeMap::new();
+    for _ in 0..40 {
+        for process in 0..validator_count {
+            let health = simulation.get_validator(process).unwrap().get_health();
+            let safe_margin =
+                *safe_margins.entry(health.down_validators.clone()).or_insert_with_key(|down| {
+                    let up = list_others(&simulation, &to_processes(down.iter().map(|index| index.0)));
+                    compute_safe_margin(&up, &links, simulation.get_genesis().threshold)
+                });
+            assert!(
+                health.quorum_margin <= safe_margin as i64,
+                "{validator_count} validators, probability {probability}: the links allow {safe_margin}, but {health:?}"
+            );
+        }
+        simulation.run_for(500 * MILLISECOND)?;
+    }
+    simulation.network.drop_rules.clear();
+    simulation.run_for(2 * get_detection_us(&simulation))?;
+    assert_down(&mut simulation, &[])
+}
+
+#[test]
+fn margin_of_a_large_set_is_never_too_high_after_a_sweep() -> TestResult {
+    for (validator_count, probability) in [(17, 0.1), (22, 0.1), (22, 0.3), (31, 0.1), (31, 0.2), (49, 0.05)]
+    {
+        let round_count = (validator_count as u64).div_ceil(256 / validator_count as u64) + 9;
+        let delay_us = round_count * (3300 + 5 * validator_count as u64) * MILLISECOND;
+        assert_safe_margin(Config::new(validator_count), probability, delay_us)?;
+    }
+    Ok(())
+}
+
+/// A sweep of 130 validators takes up to 9 minutes.
+#[test]
+fn many_cut_links_lower_the_margin_long_before_the_sweep_ends() -> TestResult {
+    let mut simulation = start_cluster(Config::new(130))?;
+    for first in 0..5 {
+        let group = Vec::from_iter((first..130).step_by(5));
+        drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
+    }
+    simulation.run_for(90 * SECOND)?;
+    for process in 0..130 {
+        let health = simulation.get_validator(process).unwrap().get_health();
+        assert!(health.quorum_margin <= 43 - 10, "{health:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn validators_that_ignore_probes_lower_the_margin_of_a_large_set_by_their_number() -> TestResult {
+    let (mut simulation, faulty) = (start_cluster(Config::new(22))?, [5, 20]);
+    let correct = list_others(&simulation, &faulty);
+    let is_faulty = Rc::new(Cell::new(false));
+    let sink = is_faulty.clone();
+    simulation.observer = Some(Box::new(move |_, sender, _, _| sink.set(faulty.contains(&sender))));
+    simulation.network.filter =
+        Some(Box::new(move |message| !(is_faulty.get() && matches!(message, Message::ProbeReply { .. }))));
+    simulation.run_for(3 * get_detection_us(&simulation))?;
+    for process in correct {
+        assert_eq!(simulation.get_validator(process).unwrap().get_health().quorum_margin, 5);
+    }
+    Ok(())
+}
+
+#[test]
+fn restarts_in_a_large_set_cause_no_report_of_a_cut_link() -> TestResult {
+    let mut simulation = start_cluster(Config { models_connections: true, ..Config::new(22) })?;
+    let reports = record_messages(&mut simulation, |sender, message| {
+        let Message::Survey { step: SurveyStep::Answers { groups, .. }, .. } = message else { return None };
+        groups.iter().any(|group| matches!(group.fact, Fact::Unreached { .. })).then_some(sender)
+    });
+    for (turn, downtime_ms) in [0, 1500, 4000, 7500, 15_000, 40_000].into_iter().enumerate() {
+        let group = [turn, turn + 7, turn + 14];
+        group.into_iter().for_each(|process| simulation.crash(process));
+        simulation.run_for(downtime_ms * MILLISECOND)?;
+        group.into_iter().for_each(|process| simulation.start(process));
+        wait_until_ready(&mut simulation, &group, 20 * SECOND)?;
+    }
+    assert_down(&mut simulation, &[])?;
+    assert!(reports.borrow().is_empty(), "reports from {:?}", reports.borrow());
     Ok(())
 }

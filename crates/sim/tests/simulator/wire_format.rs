@@ -15,14 +15,18 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "d7a81f32c1c3399606f2962b56f961e4ccea3d576c855ec7d77cfa96954faa61")];
+const DIGESTS: [(u32, &str); 1] = [(4, "6cb05eae14a45d3758a4730fb8436abe7a054f68f940533d0a2709c3419e55ba")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3, term: Some(8) }, path.clone());
     let states = [Condition::Running, Condition::Stalled, Condition::Recovering]
         .map(|condition| Fact::State { highest_view: View(4), condition });
-    let facts =
-        states.into_iter().chain([Fact::Clock { wall_us: 5 }, Fact::Voter, Fact::Recent { view: View(7) }]);
+    let facts = states.into_iter().chain([
+        Fact::Clock { wall_us: 5 },
+        Fact::Voter,
+        Fact::Recent { view: View(7) },
+        Fact::Unreached { max_count: 10 },
+    ]);
     let groups = Vec::from_iter(facts.map(|fact| AnswerGroup { fact, aggregate: aggregate.clone() }));
     let mut steps = vec![
         SurveyStep::Nonce { id, nonce: path.nonce },
