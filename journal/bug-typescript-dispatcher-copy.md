@@ -18,4 +18,4 @@ of `fetch` cannot both survive a wrapper's copy and yield to the wrapper's own d
 **Tests,** in `clients/typescript/test/failover.test.ts`: "a wrapper of fetch that copies its options also shares lookups" and "the application's own lookups of an endpoint are not shared".
 The other two cases need further packages, and ran only as scripts.
 
-**Cost.** Up to Node.js 22, `AsyncLocalStorage` enables promise hooks for the whole process. An application that later replaces `dns.lookup` without calling it goes without the shared lookup.
+**Cost.** Up to Node.js 22, `AsyncLocalStorage` enables promise hooks for the whole process: an empty `await` loop took 4 to 7 times as long, in one run each. An application that later replaces `dns.lookup` without calling it goes without the shared lookup.

@@ -10,4 +10,5 @@ Found by an independent test of the clients, by a model. With lookups of 0.6 s, 
 
 **Test.** "a queued lookup replaces the previous addresses after its request" in `clients/typescript/test/failover.test.ts`.
 
-**Cost.** If the name servers fall silent during use, each name that is looked up then can delay the exit of the process by their timeout.
+**A regression.** With silent name servers, those lookups delayed the exit of a program with eight endpoints by 79 s, as a second independent test found. While no request is
+pending, the next one now starts from a timer that does not keep the process alive. That leaves the running lookup, 9 s. The test is "the process can exit before a queued lookup of known addresses".

@@ -4,7 +4,7 @@
 // share one lookup, and use the previous addresses if that is slow. A second lookup starts only for a name that is
 // known to resolve quickly, so silent names take at most one of the two threads.
 
-import type { LookupOptions } from "node:dns";
+import type { LookupOptions, Resolver } from "node:dns";
 
 type Dns = typeof import("node:dns");
 /** The arguments of the callback of `dns.lookup`. */
@@ -14,9 +14,9 @@ type LookupResult = [error: NodeJS.ErrnoException | null, ...addresses: unknown[
 const MAX_REFRESH_MS = 200;
 const MAX_NAME_COUNT = 4096;
 
-/** The running lookups of all clients, and the functions that start the others, in order of arrival. */
+/** The running lookups of all clients, and the functions that start the others with their direct queries, in order of arrival. */
 let runningCount = 0;
-const queuedStarts = new Set<() => void>();
+const queuedStarts = new Map<() => void, Resolver>();
 
 /** Returns the text of `path` in lowercase and without comments, or "" if it is unreadable. */
 function readConfiguration(path: string): string {
@@ -42,6 +42,21 @@ function listQueryNames(hostname: string): string[] {
   return hostname.split(".").length > minDotCount ? [hostname, ...names] : [...names, hostname];
 }
 
+function startNextLookup(): void {
+  if (runningCount === 0) queuedStarts.keys().next().value?.();
+}
+
+/** Lookups and queries delay the exit of the process, so without a request it may exit first. */
+function finishLookup(): void {
+  runningCount--;
+  if (requestCounts.size > 0) {
+    startNextLookup();
+    return;
+  }
+  for (const resolver of queuedStarts.values()) resolver.cancel();
+  setTimeout(startNextLookup, MAX_REFRESH_MS).unref();
+}
+
 /** Runs `lookUp` once no other lookup runs, or once the server of `hostname` has answered a query that needs no thread. */
 function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>): void {
   const resolver = new dns.Resolver();
@@ -50,9 +65,7 @@ function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>)
     if (!queuedStarts.delete(start)) return;
     resolver.cancel();
     runningCount++;
-    void lookUp().finally(() => {
-      if (--runningCount === 0) queuedStarts.values().next().value?.();
-    });
+    void lookUp().finally(finishLookup);
   };
   const queryNames = ([name, ...remainingNames]: string[]) => {
     if (name === undefined) return queueMicrotask(start);
@@ -61,7 +74,8 @@ function scheduleLookup(dns: Dns, hostname: string, lookUp: () => Promise<void>)
       else if (nextNameCodes.includes(error.code)) queryNames(remainingNames);
     });
   };
-  queuedStarts.add(start);
+  startNextLookup();
+  queuedStarts.set(start, resolver);
   if (runningCount === 0 || isInHostsFile(hostname)) start();
   else queryNames(listQueryNames(hostname));
 }

@@ -23,14 +23,12 @@ const MAX_CONCURRENT_REQUESTS = 10;
 /** The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON. */
 const BATCH_BYTES = 2 << 20;
 
-/** Whether a validator or its proxy is busy, or `fetch` has lost a connection. */
+/** Whether a validator or its proxy is busy, `fetch` has lost a connection, or a load balancer may have chosen a validator that lags. */
 function isTransient(error: unknown): boolean {
-  return error instanceof TypeError || /^(overloaded|http_(429|50[234]))$/.test(getErrorCode(error) ?? "");
-}
-
-/** As `isTransient`, for a height with a known certificate. A load balancer may have chosen a validator that lags. */
-function isTransientForFinalHeight(error: unknown): boolean {
-  return isTransient(error) || /^(not_found|syncing|no_quorum)$/.test(getErrorCode(error) ?? "");
+  return (
+    error instanceof TypeError ||
+    /^(overloaded|not_found|syncing|no_quorum|http_(429|50[234]))$/.test(getErrorCode(error) ?? "")
+  );
 }
 
 /** Returns undefined unless `candidate` is the block with `blockHash`. */
@@ -93,7 +91,7 @@ export class OutcomeSearch {
     return endpoints.requestAny(request, {
       retryMs: timing.operationTimeoutMs,
       hedgeMs: timing.downloadHedgeMs,
-      isPermanent: (errors) => !errors.some(isTransientForFinalHeight),
+      isPermanent: (errors) => !errors.some(isTransient),
       signal: this.signal,
     });
   }

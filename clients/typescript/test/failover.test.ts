@@ -6,7 +6,8 @@ import { once } from "node:events";
 import fs from "node:fs";
 import type { RequestListener, ServerResponse } from "node:http";
 import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
-import { type TestContext, test } from "node:test";
+import { type Mock, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Endpoint, Progress } from "../src/http.js";
@@ -467,7 +468,27 @@ test("a queued lookup that no request waits for is dropped", TEST_OPTIONS, async
   for (const hostname of ["silent-3.test", "silent-4.test"])
     await assert.rejects(new Endpoint(`http://${hostname}`, 0, timing).fetchJson("/"), /no response/);
   await endLookups(silentCallbacks as (() => void)[]);
+  await sleep(300);
   assert.equal(silentCallbacks.splice(0).length, 1);
+});
+
+test("the process can exit before a queued lookup of known addresses", TEST_OPTIONS, async (context) => {
+  const url = await startServer(context, (request) => request.socket.destroy());
+  const silentCallbacks = mockNameServers(context) as (() => void)[];
+  const timing = computeTiming(vectors.genesis, { requestTimeoutMs: 100 });
+  const knownEndpoint = new Endpoint(
+    url.replace("127.0.0.1", "known.test"),
+    0,
+    computeTiming(vectors.genesis, {}),
+  );
+  await assert.rejects(knownEndpoint.fetchJson("/"));
+  await assert.rejects(new Endpoint("http://silent-9.test", 0, timing).fetchJson("/"));
+  await assert.rejects(knownEndpoint.fetchJson("/"));
+  const { mock } = systemResolver.lookup as Mock<typeof dns.lookup>;
+  await endLookups(silentCallbacks.splice(0));
+  const immediateCount = mock.callCount();
+  await sleep(300);
+  assert.deepEqual([immediateCount, mock.callCount()], [2, 3]);
 });
 
 test("a queued lookup replaces the previous addresses after its request", TEST_OPTIONS, async (context) => {

@@ -99,6 +99,17 @@ test("a search outlasts a lagging validator behind a load balancer", async (cont
   assert.equal((await client.getOutcome(latest)).value.outcome, "included");
 });
 
+test("a search outlasts a refusal of the latest height behind a load balancer", async (context) => {
+  const validator = new MockValidator(chain);
+  validator.routes.set("/v1/finality/latest", serveRefusal(503, "no_quorum"));
+  validator.routes.set("/v1/status", (request, response) => {
+    validator.routes.clear();
+    serveJson({ full_height: 1000 })(request, response);
+  });
+  const { client } = await connect(context, [validator]);
+  assert.equal((await client.getOutcome(absent)).value.outcome, "never_included");
+});
+
 test("a forged header past the expiry proves nothing", async (context) => {
   const mock = Object.assign(new MockValidator(chain), { tipHeight: 70 });
   mock.routes.set(

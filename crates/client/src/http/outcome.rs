@@ -45,18 +45,14 @@ pub enum Outcome {
     Pending { height: Height },
 }
 
-/// Whether a validator or its proxy is busy, or a connection is lost.
+/// Whether a validator or its proxy is busy, a connection is lost, or a load balancer may have chosen a validator that lags.
 fn is_transient(EndpointError { failure, .. }: &EndpointError) -> bool {
     matches!(failure, Failure::Connection(_))
+        || matches!(failure.get_code(), Some("not_found" | "syncing" | "no_quorum"))
         || matches!(
             failure.get_code(),
             Some("overloaded" | "http_429" | "http_502" | "http_503" | "http_504")
         )
-}
-
-/// As [`is_transient`], for a height with a known certificate. A load balancer may have chosen a validator that lags.
-fn is_transient_for_final_height(error: &EndpointError) -> bool {
-    is_transient(error) || matches!(error.failure.get_code(), Some("not_found" | "syncing" | "no_quorum"))
 }
 
 impl Client {
@@ -83,7 +79,7 @@ impl Client {
     }
 
     async fn search_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
-        let should_retry = self.build_retry_policy(is_transient);
+        let should_retry = self.build_retry_policy();
         let highest = loop {
             match self.find_highest_header(expires_at_ms, level).await {
                 Err(Error::Endpoints(errors)) if should_retry(&errors) => sleep(RETRY_DELAY).await,
@@ -260,10 +256,7 @@ impl Client {
     }
 
     /// One refusal among the hundreds of requests of a search must not end it.
-    fn build_retry_policy(
-        &self,
-        is_transient: fn(&EndpointError) -> bool,
-    ) -> impl Fn(&[EndpointError]) -> bool + Sync + use<> {
+    fn build_retry_policy(&self) -> impl Fn(&[EndpointError]) -> bool + Sync + use<> {
         let (start, retry_time) = (Instant::now(), self.endpoints.get_request_timeout());
         move |errors| errors.iter().any(is_transient) && start.elapsed() < retry_time
     }
@@ -273,10 +266,7 @@ impl Client {
         height: Height,
         block_hash: &Hash,
     ) -> Result<VerifiedBlock, Error> {
-        Ok(self
-            .get_block_by_hash(height, block_hash, &self.build_retry_policy(is_transient_for_final_height))
-            .await?
-            .value)
+        Ok(self.get_block_by_hash(height, block_hash, &self.build_retry_policy()).await?.value)
     }
 
     async fn get_finality_with_retries(
@@ -284,8 +274,7 @@ impl Client {
         height: Height,
         level: Level,
     ) -> Result<Served<Finality>, Error> {
-        let (hedge_delay, should_retry) =
-            (self.get_options().hedge_delay, self.build_retry_policy(is_transient_for_final_height));
+        let (hedge_delay, should_retry) = (self.get_options().hedge_delay, self.build_retry_policy());
         let request = |index| self.fetch_finality(index, Some(height), level);
         self.endpoints
             .request_with_hedging(hedge_delay, &AtomicUsize::new(0), Some(&should_retry), request)

@@ -207,7 +207,16 @@ async fn assert_search_outlasts_refusals(status: u16, code: &'static str) {
 
 #[tokio::test]
 async fn a_search_that_begins_during_a_rate_limit_outlasts_it() {
-    let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::Refusing(429, "http_429")], get_options());
+    assert_search_outlasts_initial_refusals(429, "http_429").await;
+}
+
+#[tokio::test]
+async fn a_search_that_begins_at_a_cut_off_validator_behind_a_load_balancer_outlasts_it() {
+    assert_search_outlasts_initial_refusals(503, "no_quorum").await;
+}
+
+async fn assert_search_outlasts_initial_refusals(status: u16, code: &'static str) {
+    let (client, [endpoint]) = start_endpoints(&CHAIN, [Behavior::Refusing(status, code)], get_options());
     let search = tokio::spawn(async move { get_outcome(&client, "absent").await });
     while endpoint.state.requests.lock().len() < 6 && !search.is_finished() {
         tokio::time::sleep(SHORT_TIMEOUT).await;
