@@ -141,6 +141,11 @@ pub enum Event {
         start_us: i64,
         end_us: i64,
     },
+    /// This host's wall clock was set forward by `step_us`, or back, after it had shown `time_us`.
+    ClockStep {
+        time_us: i64,
+        step_us: i64,
+    },
     /// The CRC-32 of all earlier lines. It is not among the events of a [`History`].
     Checksum(u32),
     /// The run reached its end on this host, and its disks were audited.
@@ -277,6 +282,8 @@ pub struct HostUsage {
     pub cpu_utilization: f64,
     pub steal_fraction: Option<f64>,
     pub harness_cpu_cores: f64,
+    /// The CPU quota of the cgroup, if it has one.
+    pub quota_cores: Option<f64>,
 }
 
 /// What one host measured of the network between the validators.

@@ -48,6 +48,13 @@ pub fn format_summary(summary: &Summary) -> String {
     lines.extend(list_load_lines(summary));
     lines.extend(list_network_lines(summary));
     lines.extend(list_resource_lines(summary));
+    lines.extend(summary.hosts.iter().filter(|host| !host.is_synchronized()).map(|host| {
+        format!(
+            "host {} is UNSYNCHRONIZED: it never had the time of host 0, so the latencies do not count for a \
+             verdict. Open base_port for UDP between the hosts",
+            host.index
+        )
+    }));
     lines.extend(list_fault_lines(summary));
     lines.join("\n")
 }
@@ -219,7 +226,7 @@ fn list_fault_lines(summary: &Summary) -> Vec<String> {
     let format_time =
         |time_s: Option<f64>| time_s.map_or("not observed".into(), |time_s| format!("{time_s:.2} s"));
     let mut lines = Vec::new();
-    for fault in summary.faults.iter().filter(|fault| fault.catch_up_s.is_some()) {
+    for fault in summary.faults.iter().filter(|fault| fault.expects_catch_up || fault.catch_up_s.is_some()) {
         let (kind, count) = (&fault.kind, fault.target_count);
         lines.push(format!("{kind} of {count} validators: catch-up {}", format_time(fault.catch_up_s)));
     }

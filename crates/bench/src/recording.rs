@@ -1,6 +1,11 @@
 //! The histories of all hosts of one run, and the facts that both the summary and the check derive from them.
 
-use std::{collections::BTreeSet, ops::Range, path::PathBuf, sync::OnceLock};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
 use anyhow::{Context, ensure};
 
@@ -19,7 +24,7 @@ use crate::{
 };
 
 pub struct Recording {
-    pub(crate) plan: Plan,
+    pub(crate) plan: Arc<Plan>,
     /// Ordered by host, and then by age.
     pub(crate) histories: Vec<History>,
     faults: AppliedFaults,
@@ -100,7 +105,7 @@ impl Recording {
                 header.host
             );
         }
-        let plan = Plan::new(first.scenario.clone(), first.hosts.clone())?;
+        let plan = Arc::new(Plan::new(first.scenario.clone(), first.hosts.clone())?);
         let histories = remove_copies(histories)?;
         let faults = AppliedFaults::collect(&plan, &histories);
         Ok(Self { plan, histories, faults, transactions: OnceLock::new() })
@@ -178,6 +183,39 @@ impl Recording {
     /// Iterates over the times in which the harness of any host did not run.
     pub(crate) fn iter_pauses(&self) -> impl Iterator<Item = Range<i64>> {
         self.histories.iter().flat_map(History::iter_pauses)
+    }
+
+    /// Iterates over `(host, time_us, step_us)` of each [`Event::ClockStep`].
+    pub(crate) fn iter_clock_steps(&self) -> impl Iterator<Item = (usize, i64, i64)> {
+        self.iter_events().filter_map(|(host, event)| match *event {
+            Event::ClockStep { time_us, step_us } => Some((host, time_us, step_us)),
+            _ => None,
+        })
+    }
+
+    /// Whether `host` has ever had the time of host 0.
+    pub(crate) fn is_synchronized(&self, host: usize) -> bool {
+        host == 0
+            || self.iter_events().any(|(other, event)| other == host && matches!(event, Event::Clock { .. }))
+    }
+
+    /// Returns the recording as if the clients had been interrupted at `end_us`.
+    pub(crate) fn truncate_at(&self, end_us: i64) -> Self {
+        let is_kept = |event: &&Event| match event {
+            Event::Observation(observation) => observation.time_us < end_us,
+            Event::Probe(probe) => probe.sent_us.max(probe.ended_us) < end_us,
+            Event::Refusal(refusal) => refusal.time_us < end_us,
+            Event::DiskAtKill { time_us, .. } => *time_us < end_us,
+            Event::Finished => false,
+            _ => true,
+        };
+        let histories = self.histories.iter().map(|History { header, events }| History {
+            header: header.clone(),
+            events: events.iter().filter(is_kept).cloned().collect(),
+        });
+        let (plan, histories) = (self.plan.clone(), Vec::from_iter(histories));
+        let faults = AppliedFaults::collect(&plan, &histories);
+        Self { plan, histories, faults, transactions: OnceLock::new() }
     }
 
     /// Returns when a fault next restarted `validator` after `time_us`.

@@ -24,5 +24,5 @@ pub use ports::PortRange;
 pub use prepare::{Layout, LocalValidator, prepare};
 pub use probe::{fetch_diagnostics, fetch_status, is_ready, put_faults, reset_maxima};
 pub use process::{is_hangup_ignored, spawn_child};
-pub use resources::{check_resources, raise_descriptor_limit};
+pub use resources::{check_resources, raise_descriptor_limit, read_cpu_quota_cores};
 pub use spec::{ClusterSpec, Link, NetworkSpec, ValidatorSpec};

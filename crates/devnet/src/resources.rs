@@ -118,12 +118,51 @@ fn read_free_disk(directory: &Path) -> Option<u64> {
     Some(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
+/// Returns the CPU quota of this process's cgroups. Unlike `available_parallelism`, it can be less than 1.
+pub fn read_cpu_quota_cores() -> Option<f64> {
+    find_cgroup_minimum("cpu", read_quota_millicores).map(|millicores| millicores as f64 / 1e3)
+}
+
+fn read_quota_millicores(cgroup: &Path) -> Option<u64> {
+    let (quota_us, period_us): (u64, u64) = match fs::read_to_string(cgroup.join("cpu.max")) {
+        Ok(text) => {
+            let (quota, period) = text.trim().split_once(' ')?;
+            (quota.parse().ok()?, period.parse().ok()?)
+        }
+        Err(_) => {
+            (read_number(cgroup.join("cpu.cfs_quota_us"))?, read_number(cgroup.join("cpu.cfs_period_us"))?)
+        }
+    };
+    quota_us.saturating_mul(1000).checked_div(period_us)
+}
+
 /// Returns the least value of `read_value` over this process's cgroups and their ancestors, version 1 or 2.
 fn find_cgroup_minimum(controller: &str, read_value: impl Fn(&Path) -> Option<u64>) -> Option<u64> {
     let text = fs::read_to_string("/proc/self/cgroup").ok()?;
     let cgroups = text.lines().filter_map(|line| {
         let (name, path) = line.split_once(':')?.1.split_once(':')?;
-        (name.is_empty() || name == controller).then(|| PathBuf::from(format!("/sys/fs/cgroup/{name}{path}")))
+        (name.is_empty() || name.split(',').any(|name| name == controller))
+            .then(|| PathBuf::from(format!("/sys/fs/cgroup/{name}{path}")))
     });
     cgroups.filter_map(|cgroup| cgroup.ancestors().filter_map(&read_value).min()).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cpu_quota_is_read_from_cgroups_of_both_versions() {
+        for (name, text, expected_millicores) in [
+            ("cpu.max", "25000 50000\n", Some(500)),
+            ("cpu.max", "max 100000\n", None),
+            ("cpu.cfs_quota_us", "25000\n", Some(250)),
+            ("cpu.cfs_quota_us", "-1\n", None),
+        ] {
+            let cgroup = tempfile::tempdir().unwrap();
+            fs::write(cgroup.path().join("cpu.cfs_period_us"), "100000\n").unwrap();
+            fs::write(cgroup.path().join(name), text).unwrap();
+            assert_eq!(read_quota_millicores(cgroup.path()), expected_millicores, "{name}: {text}");
+        }
+    }
 }

@@ -17,7 +17,10 @@ mod page;
 pub mod results;
 mod verdict;
 
-use std::path::Path;
+use std::{fs, io, path::Path};
+
+use anyhow::Context;
+use serde_json::Value;
 
 pub use confidence::MIN_ROUND_COUNT;
 pub use files::{
@@ -34,6 +37,7 @@ pub fn write_report(directory: &Path, run_set: &RunSet, criteria: Criteria) -> a
     anyhow::ensure!(!run_set.runs.is_empty(), "no run has results, so there is nothing to report");
     let mut groups = group::group_runs(&run_set.runs);
     let verdict = verdict::decide_verdict(&mut groups, &run_set.failures, criteria);
+    delete_numbered_curves(directory).with_context(|| format!("cannot write to {}", directory.display()))?;
     files::write_file(directory, "report.html", page::render_report(&groups, &run_set.failures, &verdict))?;
     files::write_file(directory, "report.json", export::format_json(&groups, &run_set.failures, &verdict)?)?;
     files::write_file(directory, "report.csv", export::format_points(&groups)?)?;
@@ -47,4 +51,17 @@ pub fn write_report(directory: &Path, run_set: &RunSet, criteria: Criteria) -> a
         files::write_file(directory, &name, page::render_curve(group, criteria))?;
     }
     Ok(verdict)
+}
+
+/// Deletes `finality-N.svg` for each setup of the earlier report in `directory`, if there is one.
+fn delete_numbered_curves(directory: &Path) -> io::Result<()> {
+    let path = Some(directory.join("report.json")).filter(|path| path.is_file());
+    let report: Option<Value> = path.and_then(|path| serde_json::from_slice(&fs::read(path).ok()?).ok());
+    let setup_count = report.unwrap_or_default()["setups"].as_array().map_or(0, Vec::len);
+    (2..=setup_count).try_for_each(|number| {
+        match fs::remove_file(directory.join(format!("finality-{number}.svg"))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    })
 }

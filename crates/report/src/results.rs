@@ -402,6 +402,9 @@ pub struct FaultOutcome {
     pub end_s: Option<f64>,
     /// The time from the end of the fault until all its targets were ready and at the tip.
     pub catch_up_s: Option<f64>,
+    /// Whether the fault has ended, and its targets had to catch up.
+    #[serde(default)]
+    pub expects_catch_up: bool,
 }
 
 /// An interval in which faults and exits left fewer than t validators able to reach each other.
@@ -470,6 +473,16 @@ pub struct HostSummary {
     /// The round-trip time of the sample behind `clock_offset_ms`. Half of it bounds the error. It is `None`
     /// on host 0, and on a host that never reached host 0.
     pub clock_round_trip_ms: Option<f64>,
+    /// Whether its wall clock was set during the run.
+    #[serde(default)]
+    pub has_clock_step: bool,
+}
+
+impl HostSummary {
+    /// Whether it has ever had the time of host 0.
+    pub fn is_synchronized(&self) -> bool {
+        self.index == 0 || self.clock_round_trip_ms.is_some()
+    }
 }
 
 /// A run that was attempted and has no results.

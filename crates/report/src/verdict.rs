@@ -109,6 +109,7 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
     let share_cost_ms = compute_median(point.runs.iter().map(|run| run.serial_share_cost_ms));
     let stated_cost_ms = point.runs[0].scenario["combine"]["share_cost_ms"].as_f64().unwrap_or(0.0);
     let [measured, stated] = [share_cost_ms, stated_cost_ms].map(format_number);
+    let iter_hosts = || point.runs.iter().flat_map(|run| &run.hosts);
     let disqualifications = [
         (
             point.has_few_rounds(),
@@ -124,6 +125,8 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
             point.runs.iter().any(|run| has_early_clocks(run)),
             "wrong clocks may have shortened the latencies".into(),
         ),
+        (iter_hosts().any(|host| !host.is_synchronized()), "a host never had the time of host 0".into()),
+        (iter_hosts().any(|host| host.has_clock_step), "a host's clock was stepped".into()),
         (
             point.runs.iter().any(|run| lacks_stated_delays(run)),
             "the real network lacked the delays that the scenario states".into(),

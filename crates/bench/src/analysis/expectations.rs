@@ -130,8 +130,10 @@ pub(super) fn evaluate_expectations(
         .chain(lower_bounds)
         .chain(expect.settled.iter().flat_map(|settled| measure_settled(settled, analysis, summary)))
         .map(|(key, limit, value)| (key.to_owned(), limit, value));
+    // A step of a clock changes the latencies, the load and the measured window.
+    let has_valid_times = recording.iter_clock_steps().next().is_none();
     let expectations = limits.chain(sender_bounds).filter_map(|(key, limit, measured)| {
-        let limit = limit?;
+        let (limit, measured) = (limit?, measured.filter(|_| has_valid_times));
         let is_met = measured.is_some_and(|value| {
             if key.trim_start_matches("settled.").starts_with("min_") {
                 value >= limit

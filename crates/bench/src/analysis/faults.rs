@@ -25,6 +25,7 @@ pub(super) fn summarize_faults(recording: &Recording) -> Vec<FaultOutcome> {
         target_count: actual.targets.len(),
         start_s: actual.start_us.map(convert_to_seconds),
         end_s: actual.end_us.map(convert_to_seconds),
+        expects_catch_up: actual.has_catch_up && actual.end_us.is_some() && !actual.targets.is_empty(),
         catch_up_s: find_slowest(
             (recording.get_fault_parts().iter().filter(|(other, _)| other == index)).map(|(_, part)| {
                 compute_elapsed_s(part.end_us, recording.find_catch_up_us(*index, &part.targets))

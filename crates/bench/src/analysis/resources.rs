@@ -189,7 +189,7 @@ pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {
         let validator_cores = divide_or_zero(validator_cpu_us.sum::<u64>() as f64 / 1e6, usage.span_s);
         let own_utilization = divide_or_zero(
             validator_cores + usage.harness_cpu_cores,
-            history.header.hardware.core_count as f64,
+            usage.quota_cores.unwrap_or(f64::INFINITY).min(history.header.hardware.core_count as f64),
         );
         let cpu_utilization = usage.cpu_utilization.max(own_utilization);
         Some(HostSummary {
@@ -204,6 +204,7 @@ pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {
             clock_offset_ms: convert_offset(offsets.last()),
             clock_drift_ms: convert_offset(offsets.iter().max()) - convert_offset(offsets.iter().min()),
             clock_round_trip_ms: round_trips.last().copied().map(convert_to_ms),
+            has_clock_step: recording.iter_clock_steps().any(|(host, ..)| host == index),
         })
     };
     (0..recording.plan.get_host_count()).filter_map(describe_host).collect()

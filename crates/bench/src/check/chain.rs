@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tiercert_client::Height;
 use tiercert_crypto::{Verifier, VerifyError};
+use tiercert_report::results::Violation;
 use tiercert_types::{Hash, Level};
 
 use super::{
@@ -93,7 +94,35 @@ fn is_premature(recording: &Recording, observation: &Observation) -> bool {
         && lead_us - SLOT_TOLERANCE_US > compute_quorum_lead_us(recording, observation)
 }
 
-/// Each stream has consecutive heights from 1 on, increasing slots, and no premature block.
+/// Describes the premature blocks that the observers on `host` saw.
+fn iter_premature_blocks(recording: &Recording, host: usize) -> impl Iterator<Item = String> {
+    let histories = recording.histories.iter().filter(move |history| history.header.host == host);
+    histories.flat_map(|history| &history.events).filter_map(|event| match event {
+        Event::Observation(observation) if is_premature(recording, observation) => {
+            let slot = observation.finality.header.slot;
+            Some(format!("{} was final before its slot {slot}", describe_observation(observation)))
+        }
+        _ => None,
+    })
+}
+
+/// No block is premature by the clock of host 0.
+pub(super) fn check_slot_times(recording: &Recording, violations: &mut Violations) {
+    for host in (0..recording.plan.get_host_count()).filter(|&host| recording.is_synchronized(host)) {
+        iter_premature_blocks(recording, host).for_each(|message| violations.add("P3", message));
+    }
+}
+
+/// Returns P3 if a block was premature by the clock of a host that never had the time of host 0.
+pub(super) fn find_unverified_slot_time(recording: &Recording) -> Option<Violation> {
+    (0..recording.plan.get_host_count()).filter(|&host| !recording.is_synchronized(host)).find_map(|host| {
+        let finding = iter_premature_blocks(recording, host).next()?;
+        let message = format!("{finding}, by the clock of host {host}, which never had the time of host 0");
+        Some(Violation { promise: "P3".into(), message })
+    })
+}
+
+/// Each stream has consecutive heights from 1 on, and increasing slots.
 pub(super) fn check_order(recording: &Recording, violations: &mut Violations) {
     for history in &recording.histories {
         let mut previous_blocks = HashMap::new();
@@ -106,8 +135,6 @@ pub(super) fn check_order(recording: &Recording, violations: &mut Violations) {
                 format!("follows height {previous_height}")
             } else if previous.is_some_and(|(_, previous_slot)| slot <= previous_slot) {
                 format!("has slot {slot}, which is not after its parent's")
-            } else if is_premature(recording, observation) {
-                format!("was final before its slot {slot}")
             } else {
                 continue;
             };

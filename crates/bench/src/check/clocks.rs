@@ -2,6 +2,9 @@
 
 use std::cmp::Reverse;
 
+use tiercert_report::results::Violation;
+
+use super::violations::format_time;
 use crate::{history::Observation, plan::PlannedFault, recording::Recording, scenario::FaultKind};
 
 /// A voter accepts a slot that is this far ahead of its clock.
@@ -37,4 +40,22 @@ pub(super) fn compute_quorum_lead_us(recording: &Recording, observation: &Observ
 /// Returns the greatest injected clock error by which a validator may have been behind.
 pub(super) fn compute_max_lag_us(recording: &Recording) -> i64 {
     recording.get_faults().iter().map(|(_, fault)| -fault.spec.offset_ms.unwrap_or(0).min(0) * 1000).sum()
+}
+
+/// Returns the least time that an event after a step of a host's clock can have. Every lower time precedes all steps.
+pub(super) fn find_valid_end_us(recording: &Recording) -> Option<i64> {
+    recording.iter_clock_steps().map(|(_, time_us, step_us)| time_us.saturating_add(step_us.min(0))).min()
+}
+
+/// Returns P5 if a step of a host's clock has ended the checks that compare times.
+pub(super) fn find_unverified_times(recording: &Recording) -> Option<Violation> {
+    let (host, time_us, step_us) = recording.iter_clock_steps().next()?;
+    let [time, step, end] = [time_us, step_us, find_valid_end_us(recording)?].map(format_time);
+    Some(Violation {
+        promise: "P5".into(),
+        message: format!(
+            "the clock of host {host} was stepped by {step} at {time}, so refusals, halts, slot times, stale \
+             answers and store votes were not judged from {end} on"
+        ),
+    })
 }

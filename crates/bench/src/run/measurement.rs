@@ -6,12 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use tiercert_types::Level;
 
 use super::{
     TICK, context::Context, load::Load, observer::Observers, pause_detector::start_pause_detector,
-    session::Session, subscriber::Subscribers, timeline::Timeline, validators::Validators,
+    session::Session, step_detector::StepDetector, subscriber::Subscribers, timeline::Timeline,
+    validators::Validators,
 };
 use crate::{coordination::Sample, history::Event, time::convert_to_seconds};
 
@@ -23,7 +24,34 @@ pub(super) fn measure_run(
     context: &Arc<Context>,
     validators: &mut Validators,
     join_time_us: Option<i64>,
+    mut step_detector: StepDetector,
     has_writer_failed: impl Fn() -> bool,
+) -> anyhow::Result<()> {
+    // With a fixed start time the other hosts go on, and need this host's validators.
+    let is_independent = session.get_start_time_ms().is_some();
+    let mut check_harness = || {
+        if let Some(step_us) = step_detector.poll(context) {
+            let message =
+                format!("the clock of this host was stepped by {:+.3} s", convert_to_seconds(step_us));
+            if !is_independent {
+                bail!("{message}, so the times of the run are invalid");
+            }
+            tracing::warn!("{message}");
+        }
+        ensure!(!has_writer_failed(), "the history cannot be written");
+        Ok(())
+    };
+    record_clock(context);
+    let result = run_timeline(session, context, validators, join_time_us, &mut check_harness);
+    result.and(check_harness())
+}
+
+fn run_timeline(
+    session: &mut Session,
+    context: &Arc<Context>,
+    validators: &mut Validators,
+    join_time_us: Option<i64>,
+    mut check_harness: impl FnMut() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let scenario = &context.plan.scenario;
     let _pause_detector = start_pause_detector(context)?;
@@ -34,7 +62,7 @@ pub(super) fn measure_run(
     let (mut supervision_time, mut progress_time) = (Instant::now(), Instant::now());
     loop {
         session.check_abort().inspect_err(|_| timeline.record_exits())?;
-        ensure!(!has_writer_failed(), "the history cannot be written");
+        check_harness().inspect_err(|_| timeline.record_exits())?;
         let is_past_deadline = context.get_time_us() > scenario.get_last_deadline_us();
         timeline.run_due_steps()?;
         // With a fixed start time, this host cannot tell whether others still need its validators.
@@ -71,6 +99,10 @@ fn report_progress(context: &Context, observers: &Observers) {
         format!(", the last full block's slot was {:.1} s ago", convert_to_seconds(time_us - slot_time_us))
     });
     tracing::info!("{:.0} of {} s{age}", convert_to_seconds(time_us), context.plan.scenario.duration_s);
+    record_clock(context);
+}
+
+fn record_clock(context: &Context) {
     if let Some(Sample { offset_us, round_trip_us, .. }) = context.clock.get_sample() {
         context.recorder.record(Event::Clock { offset_us, round_trip_us });
     }

@@ -17,6 +17,7 @@ mod prober;
 mod sampler;
 mod session;
 mod setup;
+mod step_detector;
 mod subscriber;
 pub(crate) mod system;
 mod timeline;
@@ -44,6 +45,7 @@ use self::{
     measurement::measure_run,
     network_meter::NetworkMeter,
     setup::{ClusterDirectory, Endpoints},
+    step_detector::StepDetector,
     timeline::get_reading_lead_us,
     validators::Validators,
 };
@@ -230,6 +232,8 @@ impl PreparedRun {
         let genesis = strip_genesis(layout.genesis.clone());
         let data_directories =
             layout.validators.iter().map(|(&index, local)| (index, local.data_dir.clone())).collect();
+        wait_until(session, &self.clock, self.endpoints.spec.genesis_time_ms as i64 * 1000)?;
+        let step_detector = StepDetector::new(&self.clock);
         let (start_time_us, startup) = self.launch_validators(session)?;
         let elapsed_us =
             start_time_us + convert_to_us(plan.scenario.warmup_s) - genesis.genesis_time_ms as i64 * 1000;
@@ -261,8 +265,10 @@ impl PreparedRun {
             recorder,
             final_transactions: Default::default(),
         });
-        let mut measure_and_audit = || {
-            measure_run(session, &context, &mut self.validators, self.join_time_us, || writer.is_finished())?;
+        let measure_and_audit = || {
+            measure_run(session, &context, &mut self.validators, self.join_time_us, step_detector, || {
+                writer.is_finished()
+            })?;
             // The last barrier reports a lost host, after the remaining ones have delivered their histories.
             session.wait_for_hosts().map(drop).or_else(|_| session.check_abort())?;
             for exit in self.validators.cluster.kill_all() {
@@ -285,7 +291,6 @@ impl PreparedRun {
 
     /// Returns the Unix time at which the warm-up starts, and how long the cluster took to start.
     fn launch_validators(&mut self, session: &mut Session) -> anyhow::Result<(i64, Option<Startup>)> {
-        wait_until(session, &self.clock, self.endpoints.spec.genesis_time_ms as i64 * 1000)?;
         if session.get_host() != 0 && session.shared.is_some() {
             self.clock.wait_for_samples()?;
         }

@@ -88,6 +88,7 @@ impl HostReading {
             steal_fraction: (total_ticks > 0)
                 .then(|| self.steal_ticks.saturating_sub(start.steal_ticks) as f64 / total_ticks as f64),
             harness_cpu_cores: self.harness_cpu_us.saturating_sub(start.harness_cpu_us) as f64 / 1e6 / span_s,
+            quota_cores: tiercert_devnet::read_cpu_quota_cores(),
         }
     }
 }

@@ -255,3 +255,53 @@ fn partition_demands_a_refusal_only_if_the_hosts_agree_on_its_targets() {
         assert_eq!(unverified.iter().any(|entry| entry.promise == "P5"), !is_violation, "{unverified:?}");
     }
 }
+
+#[test]
+fn forward_step_of_the_clock_excuses_only_a_later_halt() {
+    let mut run = create_halted_run(&[]);
+    run.add_event(Event::ClockStep { time_us: 30_400_000, step_us: 29_000_000 });
+    run.assert_violation("availability", "halted");
+    run.add_event(Event::ClockStep { time_us: 400_000, step_us: 29_000_000 });
+    run.assert_no_violation();
+    assert!(run.summarize().unverified[0].message.contains("host 0 was stepped by 29.000 s"));
+}
+
+#[test]
+fn backward_step_of_the_clock_excuses_only_times_that_may_follow_it() {
+    let mut run = Run::new();
+    run.get_observation(Level::Full, 4).time_us = 1_000_000;
+    run.assert_violation("P3", "before its slot");
+    run.add_event(Event::ClockStep { time_us: 1_650_000, step_us: -700_000 });
+    run.assert_no_violation();
+    run.get_observation(Level::Full, 3).time_us = 949_999;
+    run.assert_violation("P3", "before its slot");
+    run.get_observation(Level::Full, 4).finality.preliminary.signature = Default::default();
+    run.assert_violation("P3", "does not verify");
+    (0..4).for_each(|index| run.shorten_disk(index, 3));
+    run.assert_violation("P4", "found on 0 disks");
+}
+
+#[test]
+fn no_limit_is_met_after_a_step_of_the_clock() {
+    let mut run = Run::new();
+    run.history.header.scenario.expect.max_round_ms = Some(1000.0);
+    assert!(run.summarize().expectations[0].is_met);
+    run.add_event(Event::ClockStep { time_us: 0, step_us: -20_000 });
+    let summary = run.summarize();
+    assert!(!summary.expectations[0].is_met && summary.hosts[0].has_clock_step);
+}
+
+#[test]
+fn premature_block_is_unverified_only_on_a_host_without_the_time_of_host_0() {
+    let mut run = Run::new();
+    run.override_scenario(&["load.transactions_per_second=0"]);
+    let (mut histories, mut observation) = (run.split_history(), run.get_observation(Level::Full, 1).clone());
+    observation.time_us = -100_000;
+    histories[1].events.push(Event::Observation(Box::new(observation)));
+    let summary = summarize_histories(histories.clone());
+    assert!(tiercert_bench::format_summary(&summary).contains("host 1 is UNSYNCHRONIZED"));
+    assert_eq!((summary.violations.len(), &*summary.unverified[0].promise), (0, "P3"));
+    histories[1].events.push(Event::Clock { offset_us: 0, round_trip_us: 1000 });
+    let summary = summarize_histories(histories);
+    assert_eq!((&*summary.violations[0].promise, summary.unverified.len()), ("P3", 0));
+}

@@ -296,3 +296,29 @@ fn fault_without_a_target_meets_no_limit_on_its_effect() {
         assert_eq!([limits["max_time_to_normal_s"].1, limits["max_p99_ratio"].1], [expected; 2]);
     }
 }
+
+#[test]
+fn run_that_fills_a_quota_below_one_core_is_saturated() {
+    for (quota_cores, is_saturated) in [(None, false), (Some(0.6), false), (Some(0.5), true)] {
+        let mut run = Run::new();
+        run.history.header.hardware.core_count = 1;
+        let usage = HostUsage { span_s: 2.0, harness_cpu_cores: 0.48, quota_cores, ..Default::default() };
+        run.add_event(Event::HostUsage(usage));
+        assert_eq!(run.summarize().resources.host_saturated, is_saturated, "quota_cores {quota_cores:?}");
+    }
+}
+
+#[test]
+fn text_names_a_catch_up_that_was_not_observed() {
+    for end_us in [None, Some(1_000_000)] {
+        let mut run = Run::new();
+        run.inject_fault(
+            r#"{ kind = "kill", target.count = 1, at_s = 0.5, duration_s = 0.5 }"#,
+            &[3],
+            500_000,
+            end_us,
+        );
+        let text = tiercert_bench::format_summary(&run.summarize());
+        assert_eq!(text.contains("kill of 1 validators: catch-up not observed"), end_us.is_some(), "{text}");
+    }
+}

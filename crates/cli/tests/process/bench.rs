@@ -187,6 +187,37 @@ fn pause_of_the_harness_counts_against_the_latency() {
     assert!(bench.read_events("history-0-0.jsonl.gz").iter().any(is_pause));
 }
 
+/// Adds `STEP_S` to the wall clock while the file `stepped` exists.
+const CLOCK_STEP_SOURCE: &str = r#"
+    #include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        int result = syscall(SYS_clock_gettime, clock, time);
+        if (clock == CLOCK_REALTIME && access("stepped", F_OK) == 0) time->tv_sec += STEP_S;
+        return result;
+    }
+"#;
+
+#[test]
+fn step_of_the_clock_fails_the_run_and_breaks_no_promise() {
+    for step_s in [-5, 100] {
+        let bench = Bench::new("");
+        fs::write(bench.workspace.get_path("step.c"), CLOCK_STEP_SOURCE).unwrap();
+        let script = format!(
+            "cc -shared -fPIC -DSTEP_S={step_s} -o step.so step.c && export LD_PRELOAD=$PWD/step.so && \
+             exec \"$0\" bench run scenario.toml --out out --set duration_s=30"
+        );
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, EXECUTABLE]);
+        let mut process = bench.workspace.spawn_command(command);
+        bench.wait_until_measuring("history-0-0.jsonl.gz");
+        fs::write(bench.workspace.get_path("stepped"), "").unwrap();
+        process.assert_exit(1, "the clock of this host was stepped by");
+        bench.workspace.spawn("bench check out").assert_exit(1, "a promise is unverified");
+    }
+}
+
 #[test]
 fn validator_that_is_killed_from_outside_is_a_violation_and_is_reported_with_its_log() {
     let bench = Bench::new("");

@@ -65,8 +65,7 @@ pub fn render_method(group: &Group) -> Markup {
     let find_maximum = |get_value: fn(&HostSummary) -> f64| {
         format_number(hosts.iter().map(|host| get_value(host)).fold(0.0, f64::max))
     };
-    let unsynchronized_count =
-        hosts.iter().filter(|host| host.index > 0 && host.clock_round_trip_ms.is_none()).count();
+    let unsynchronized_count = hosts.iter().filter(|host| !host.is_synchronized()).count();
     let get_setting =
         |pointer| run.scenario.pointer(pointer).and_then(Value::as_f64).map_or("–".into(), format_number);
     let round_counts = group.points.iter().map(|point| point.round_count as f64);

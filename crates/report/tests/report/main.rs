@@ -117,6 +117,7 @@ fn create_bad_share_runs() -> Vec<Summary> {
                 start_s: None,
                 end_s: None,
                 catch_up_s: None,
+                expects_catch_up: false,
             }];
             run.combine.cpu_ms_per_block = cost_ms * (1.0 + slope * fraction * probability);
             runs.push(run);
@@ -171,6 +172,37 @@ fn disqualified_result_is_inconclusive_whether_it_meets_the_target_or_not() {
     }
     build_pair(20_000.0, |run| run.layout.deadline_ms = 500)
         .assert_verdict(Answer::Inconclusive, "before they reach");
+}
+
+#[test]
+fn result_with_an_unsynchronized_or_stepped_clock_does_not_count() {
+    for (full_ms, expected_answer) in [(500.0, Answer::Yes), (5000.0, Answer::No)] {
+        let build_with = |change_host: fn(&mut HostSummary)| {
+            let mut runs =
+                [Batch, Individual].map(|mode| distribute_run(create_steady_run(mode, full_ms), 3));
+            runs.iter_mut().for_each(|run| run.hosts[0].clock_round_trip_ms = None);
+            runs.iter_mut().for_each(|run| change_host(&mut run.hosts[2]));
+            Report::build(&runs)
+        };
+        build_with(|_| {}).assert_verdict(expected_answer, "the target");
+        build_with(|host| host.clock_round_trip_ms = None)
+            .assert_verdict(Answer::Inconclusive, "never had the time of host 0");
+        build_with(|host| host.has_clock_step = true)
+            .assert_verdict(Answer::Inconclusive, "clock was stepped");
+    }
+}
+
+#[test]
+fn report_deletes_the_curves_of_setups_that_it_no_longer_has() {
+    let runs = ["first", "second"]
+        .map(|name| [10, 50].map(|size| rename_run(create_run(size, Batch, 1, 9, |_| 400.0), name)));
+    let report = Report::build(runs.as_flattened());
+    let directory = report.directory.path();
+    fs::copy(directory.join("finality-2.svg"), directory.join("finality-2027.svg")).unwrap();
+    ["run2", "run3"].into_iter().for_each(|name| fs::remove_dir_all(directory.join(name)).unwrap());
+    build_report(directory);
+    let names = ["finality.svg", "finality-2.svg", "finality-2027.svg"];
+    assert_eq!(names.map(|name| directory.join(name).exists()), [true, false, true]);
 }
 
 #[test]
@@ -343,6 +375,7 @@ fn latencies_that_early_clocks_may_have_shortened_do_not_count() {
             start_s: None,
             end_s: None,
             catch_up_s: None,
+            expects_catch_up: false,
         };
         build_pair(500.0, |run| run.faults.push(fault)).assert_verdict(expected_answer, "500 ms");
     }

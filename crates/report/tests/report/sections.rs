@@ -29,6 +29,7 @@ fn offline_validators_make_every_region_critical() {
         start_s: None,
         end_s: None,
         catch_up_s: None,
+        expects_catch_up: false,
     });
     let report = Report::build(&[run]);
     report.assert_page_contains(
@@ -94,6 +95,7 @@ fn every_fault_that_keeps_a_process_down_for_the_whole_window_counts_as_offline(
             start_s,
             end_s,
             catch_up_s: None,
+            expects_catch_up: false,
         });
         let page = Report::build(&[run]).read_file("report.html");
         assert_eq!(page.contains("2% of the validators offline"), is_offline, "{kind}");
@@ -112,7 +114,14 @@ fn fault_counts_as_offline_by_its_planned_start() {
         let mut run = create_steady_run(Batch, 400.0);
         run.scenario["faults"] = faults.clone();
         let (kind, start_s) = ("kill".into(), Some(start_s));
-        run.faults.push(FaultOutcome { kind, target_count: 20, start_s, end_s: None, catch_up_s: None });
+        run.faults.push(FaultOutcome {
+            kind,
+            target_count: 20,
+            start_s,
+            end_s: None,
+            catch_up_s: None,
+            expects_catch_up: false,
+        });
         let page = Report::build(&[run]).read_file("report.html");
         assert_eq!(page.contains("2% of the validators offline"), is_offline, "{faults} at {start_s:?}");
     }
