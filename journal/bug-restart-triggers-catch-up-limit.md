@@ -21,5 +21,28 @@ That is what the simulator shows. The finder's runs were not repeated.
 **Cost.** A region that is really too slow asks 4 s later. With UDP blocked, its catch-up takes 138 s in the median and 168 s at worst of four seeds, against 107 and 133 s before this
 and the [change of the deadlines](bug-hedges-delay-full-blocks.md).
 
-**Open.** One slow sample is enough, so a long catch-up on a link with little to spare can still ask: 1 of 4 seeds after an absence of 80 s, at 2.5 MB/s on 100 Mbit/s.
-So does one that loses its answers for some seconds: `one_slow_sample_of_a_catch_up_does_not_limit_the_blocks` is an expected failure. No fix was tried.
+## One slow sample was enough
+
+**Symptom.** A catch-up that lost its answers for some seconds limited the blocks until its end, and for 45 s or more after it, also on a fast link.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| The wait for the first answer counted as a slow transfer | After an absence, the first sample starts with the first stored block, which may take 40 slots |
+| Later samples had no effect | Both limits follow the bytes that are fetched after the slow sample |
+| The last report stayed in force for 18 slots | It is withdrawn |
+
+| Simulated restart at 2.5 MB/s, median refusals in 4 seeds | Before | After |
+|---|---|---|
+| Answers lost for 12 s, 1 Gbit/s: during the catch-up; in the next 20 s | 2,602; 1,676 | 0; 0 |
+| For 6 s, 100 Mbit/s | 3,691; 1,755 | 3,327; 8 |
+| For 22 s, 1 Gbit/s | 5,175; 1,496 | 3,122; 165 |
+
+**What failed.** Requiring a second slow sample of 10 slots prolonged the catch-up with UDP blocked from 114 to 167 s.
+
+**Tests.** `one_slow_sample_of_a_catch_up_does_not_limit_the_blocks`, `catch_up_that_recovers_from_an_outage_leaves_no_limit` and `limits_follow_the_rate_after_the_slow_sample`.
+
+**Cost.** A region that is really too slow asks later, by the time to its first block.
+
+**Unchanged.** A lagging region reports a quarter of its link for new blocks. That is the rest of the refusals at 100 Mbit/s.

@@ -25,6 +25,8 @@ const REPORT_LIFETIME_SLOTS: u64 = REPORTED_VIEW_COUNT + 2;
 /// Likewise in a catch-up, where the sender learns of new views only between two stored blocks.
 const CATCH_UP_VIEW_COUNT: u64 = 16;
 const CATCH_UP_LIFETIME_SLOTS: u64 = CATCH_UP_VIEW_COUNT + 2;
+/// The `body_bytes` of a report that withdraws the earlier ones.
+const UNLIMITED_BYTES: u32 = u32::MAX;
 const PROPOSAL_COUNT: usize = 5;
 /// A proposer sends each byte about this many times.
 const SLOW_PROPOSER_DIVISOR: usize = 3;
@@ -65,9 +67,11 @@ pub fn report_limit(limit: usize, chain: &Chain, context: &Context, outbox: &mut
     send_report(Message::BlockLimit { body_bytes }, REPORTED_VIEW_COUNT, chain, context, outbox);
 }
 
-/// Reports that this validator's catch-up needs blocks of at most `limit` bytes.
-pub fn report_catch_up_limit(limit: usize, chain: &Chain, context: &Context, outbox: &mut Outbox) {
-    let report = Message::CatchUpLimit { body_bytes: limit as u32 };
+/// Reports that this validator's catch-up needs blocks of at most `limit` bytes. `None` withdraws that.
+pub fn report_catch_up_limit(limit: Option<usize>, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    let report = Message::CatchUpLimit {
+        body_bytes: limit.and_then(|limit| limit.try_into().ok()).unwrap_or(UNLIMITED_BYTES),
+    };
     send_report(report, CATCH_UP_VIEW_COUNT, chain, context, outbox);
 }
 
@@ -100,7 +104,8 @@ impl RegionLimits {
     /// The lowest limit that `reporter` asks for at `now_us`.
     fn get_reported_bytes(&self, reporter: ValidatorIndex, now_us: u64) -> Option<u32> {
         let reports = [&self.reports, &self.catch_up_reports].map(|reports| reports.get(&reporter));
-        reports.into_iter().flatten().filter(|report| now_us < report.1).map(|report| report.0).min()
+        let limits = reports.into_iter().flatten().filter(|report| now_us < report.1).map(|report| report.0);
+        limits.min().filter(|&body_bytes| body_bytes != UNLIMITED_BYTES)
     }
 
     /// The limit for this validator's proposal. What slows all regions is part of its own estimate instead.

@@ -29,7 +29,7 @@ pub struct HistoryFetcher {
     buffer: BTreeMap<Height, StoredBlock>,
     pub buffer_bytes: usize,
     /// The memory of all blocks that have arrived.
-    received_bytes: u64,
+    pub received_bytes: u64,
     highest_requested: Height,
     /// The full height at which the validator is slightly behind, and since when it leaves that to the overlay.
     grace: Option<(Height, u64)>,

@@ -291,11 +291,36 @@ fn restart_at_the_peak_load_does_not_limit_the_blocks() {
     check_restart_without_limit(0);
 }
 
-/// A known issue: `journal/bug-restart-triggers-catch-up-limit.md`.
 #[test]
-#[should_panic(expected = "misses in")]
 fn one_slow_sample_of_a_catch_up_does_not_limit_the_blocks() {
     check_restart_without_limit(6);
+}
+
+/// The outage outlasts the wait for the first block, so the blocks are limited. Its link then proves fast enough for the load.
+#[test]
+fn catch_up_that_recovers_from_an_outage_leaves_no_limit() {
+    run_trials(2, |trial| {
+        let mut run = Run::start(trial, Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) }, None)?;
+        let senders = [Sender::new(0..4, 1_600_000, MEDIUM_BYTES)];
+        let reports = record_messages(&mut run.simulation, |_, message| {
+            matches!(message, Message::CatchUpLimit { .. }).then_some(())
+        });
+        run.simulation.crash(4);
+        run.apply_load(&senders, 20)?;
+        run.simulation.start(4);
+        run.simulation.drop_traffic(&[0, 1, 2, 3], &[4], &[Traffic::Blocks], 22 * SECOND);
+        for _ in 0..60 {
+            if run.simulation.get_state(4) != Some(State::Ready) {
+                run.apply_load(&senders, 1)?;
+            }
+        }
+        assert_eq!(run.simulation.get_state(4), Some(State::Ready));
+        assert!(!reports.take().is_empty(), "the outage caused no CatchUpLimit");
+        run.apply_load(&senders, 3)?;
+        let load_percent = 100 * run.apply_load(&senders, 5)? / senders[0].bytes_per_second;
+        run.trial.record_figure("percent below the load", 100u64.saturating_sub(load_percent), 10);
+        Ok(())
+    });
 }
 
 /// With this loss, TCP carries less than the chain adds.
