@@ -190,16 +190,21 @@ impl HeightIndex {
         Ok(heights)
     }
 
-    /// Returns the heights whose entries point into `segments`. It reads the whole file, except for corrupt pages.
-    pub fn find_heights(&self, segments: &RangeSet<u32>) -> Result<RangeSet<u64>> {
+    /// Returns the heights whose entries point into `segments`.
+    fn find_heights(&self, segments: &RangeSet<u32>) -> Result<RangeSet<u64>> {
+        self.filter_heights(|extent| segments.contains(&extent.segment))
+    }
+
+    /// Reads the whole file, except for corrupt pages.
+    pub fn filter_heights(&self, mut is_match: impl FnMut(Extent) -> bool) -> Result<RangeSet<u64>> {
         let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());
         visit_readable_pages(&file, |offset, page| {
             let entries = page.chunks_exact(ENTRY_BYTES as usize);
-            let numbers = Vec::from_iter(entries.map(|entry| decode_extent(entry).segment));
+            let matches = Vec::from_iter(entries.map(|entry| is_match(decode_extent(entry))));
             let mut height = offset / ENTRY_BYTES + 1;
-            for run in numbers.chunk_by(u32::eq) {
+            for run in matches.chunk_by(bool::eq) {
                 let end = height + run.len() as u64;
-                heights.extend(segments.contains(&run[0]).then_some(height..end));
+                heights.extend(run[0].then_some(height..end));
                 height = end;
             }
             Ok(())

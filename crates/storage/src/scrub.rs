@@ -1,18 +1,19 @@
 //! Reads the whole log in steps, so that damage is found while peers can still repair it.
 
-use std::{ops::Range, path::Path, time::Duration};
+use std::{collections::BTreeSet, ops::Range, path::Path, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
 use tiercert_types::Height;
 
 use crate::{
-    directory::{get_sealed_name, list_sealed_segments},
+    directory::{get_sealed_name, list_sealed_segments, sync_parent},
     error::{Result, tolerate_corruption},
     file::NamedFile,
+    format::Extent,
     reader::{MIN_SCRUB_BYTES, Reader},
     scan::has_intact_headers,
-    sealed::{MissingSegments, find_missing_segments, find_pending_heights},
+    sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_sealed_tip_heights},
     value_file::{read_value_file, write_value_file},
 };
 
@@ -30,11 +31,12 @@ const ACTIVE_CHECK_STEPS: u64 = 5;
 const UNCACHED_CHECK_STEPS: u64 = 12 * ACTIVE_CHECK_STEPS;
 const PROGRESS_NAME: &str = "scrub.progress";
 
-/// What outlasts a restart. The scrub never syncs it, since its loss only repeats work.
+/// What outlasts a restart. The scrub syncs it only for new damage, since any other loss only repeats work.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Progress {
     /// The height at which an unfinished pass continues, or zero.
     next_height: Height,
+    /// Includes the heights whose repair is in the active segment, with which it can be lost.
     damaged: Vec<Range<u64>>,
     suspects: Vec<Range<u64>>,
     /// They stay missing after their repair, and their heights are suspects only once.
@@ -98,15 +100,38 @@ fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) {
     }
 }
 
-/// Returns the heights whose index entries lead to no present segment up to `active_number`. It reads no block.
+/// Finds the sealed segments that end before an index entry does.
+struct TruncationCheck<'a> {
+    directory: &'a Path,
+    /// The latest segment that was examined, and its length if it is sealed. Consecutive heights share it.
+    segment: (u32, Option<u64>),
+    truncated_numbers: BTreeSet<u32>,
+}
+
+impl TruncationCheck<'_> {
+    fn is_truncated(&mut self, extent: Extent) -> bool {
+        if self.segment.0 != extent.segment {
+            let metadata = self.directory.join(get_sealed_name(extent.segment)).metadata();
+            self.segment = (extent.segment, metadata.ok().map(|metadata| metadata.len()));
+        }
+        let end = u64::from(extent.offset) + u64::from(extent.length);
+        let is_truncated = self.segment.1.is_some_and(|length| length < end);
+        self.truncated_numbers.extend(is_truncated.then_some(extent.segment));
+        is_truncated
+    }
+}
+
+/// Returns the heights whose index entries lead into no present segment up to `active_number`. It reads no block.
 fn find_absent_heights(
     reader: &Reader,
-    missing: &MissingSegments,
+    (missing, truncation): (&MissingSegments, &mut TruncationCheck),
     active_number: u32,
 ) -> Result<RangeSet<u64>> {
     let mut present_numbers = RangeSet::from_iter(std::iter::once(1..active_number.saturating_add(1)));
     missing.numbers.iter().for_each(|gap| present_numbers.remove(gap.clone()));
-    let mut located = reader.0.index.find_heights(&present_numbers)?;
+    let mut located = reader.0.index.filter_heights(|extent| {
+        present_numbers.contains(&extent.segment) && !truncation.is_truncated(extent)
+    })?;
     located.extend(reader.0.catalog.lock().recent.keys().map(|height| height.0..height.0 + 1));
     Ok(located.gaps(&(1..reader.get_tip_height().0 + 1)).collect())
 }
@@ -122,14 +147,24 @@ impl Scrubber {
         let (active, _) =
             reader.0.catalog.lock().synced.expect("the writer publishes its segment at the start");
         let missing = find_missing_segments(&reader.0.directory, &active)?;
+        let directory = &reader.0.directory;
+        let mut truncation =
+            TruncationCheck { directory, segment: (0, None), truncated_numbers: BTreeSet::new() };
+        let has_truncation = list_sealed_tip_heights(directory, &active).into_iter().any(|height| {
+            reader.0.index.read_extent(height).is_ok_and(|extent| truncation.is_truncated(extent))
+        });
         // These checks have no limit, which intact or already repaired heights could use up. They include known gaps,
         // whose repairs may have been lost with the active segment.
-        if is_index_suspect || !missing.numbers.is_empty() {
-            restore_damage(&reader, find_absent_heights(&reader, &missing, active.number)?);
+        if is_index_suspect || has_truncation || !missing.numbers.is_empty() {
+            restore_damage(
+                &reader,
+                find_absent_heights(&reader, (&missing, &mut truncation), active.number)?,
+            );
         }
-        for gap in &missing.numbers {
+        let successors = truncation.truncated_numbers.into_iter().map(|number| number.saturating_add(1));
+        for number in missing.numbers.iter().map(|gap| gap.end).chain(successors) {
             // A body stays in its segment when the block becomes final in a later one.
-            let heights = tolerate_corruption(find_pending_heights(&reader.0.directory, gap.end, &active))?;
+            let heights = tolerate_corruption(find_pending_heights(directory, number, &active))?;
             if let Some(heights) = heights.filter(|heights| !heights.is_empty()) {
                 reader.scrub_range(Height(heights.start)..=Height(heights.end - 1), u64::MAX)?;
             }
@@ -215,12 +250,22 @@ impl Scrubber {
     }
 
     fn store_progress(&mut self) -> Result<()> {
-        let damaged = self.reader.0.catalog.lock().damaged.iter().cloned().collect();
+        let catalog = self.reader.0.catalog.lock();
+        let indexed_height = catalog.synced.map_or(Height::ZERO, |(header, _)| header.tip_height);
+        let mut heights = catalog.damaged.clone();
+        heights.extend(catalog.recent.range(..=indexed_height).map(|(height, _)| height.0..height.0 + 1));
+        drop(catalog);
+        let stored_heights = collect_ranges(&self.stored_progress.damaged);
+        let has_new_damage = heights.iter().any(|range| stored_heights.gaps(range).next().is_some());
+        let damaged = heights.into_iter().collect();
         let suspects = self.suspects.iter().cloned().collect();
         let next_height = self.pass.as_ref().map_or(Height::ZERO, |pass| pass.next_height);
         let progress = Progress { next_height, damaged, suspects, missing: self.missing.clone() };
         if progress != self.stored_progress {
-            write_progress(&self.reader.0.directory, &progress)?;
+            let file = write_progress(&self.reader.0.directory, &progress)?;
+            if has_new_damage {
+                file.sync().and_then(|()| sync_parent(&file.path))?;
+            }
             self.stored_progress = progress;
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::{ops::Range, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::Height;
 
 use crate::{
     directory::{ACTIVE_NAME, Directory, get_sealed_name, list_sealed_segments},
@@ -87,6 +88,14 @@ pub fn find_missing_segments(directory: &Path, active: &SegmentHeader) -> Result
     let numbers = gaps.clone().map(|pair| pair[0] + 1..pair[1]).collect();
     let ranges = gaps.filter_map(|pair| Some(get_tip_height(pair[0])? + 1..get_tip_height(pair[1])? + 1));
     Ok(MissingSegments { numbers, heights: ranges.filter(|range| !range.is_empty()).collect() })
+}
+
+/// Returns the tip at the end of each of the newest sealed segments.
+pub fn list_sealed_tip_heights(directory: &Path, active: &SegmentHeader) -> Vec<Height> {
+    let numbers = (2..active.number).rev().take(CHECKED_SEGMENT_COUNT);
+    let headers =
+        numbers.filter_map(|number| Some(find_sealed_segment(directory, number, active.identity).ok()??.1));
+    headers.chain([*active]).map(|header| header.tip_height).filter(|&height| height > Height::ZERO).collect()
 }
 
 /// Returns a range with the height of each block that was stored, and not yet final, when segment `number` began.

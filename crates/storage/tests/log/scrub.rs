@@ -291,3 +291,28 @@ fn final_block_whose_frame_header_is_damaged_is_known_at_the_start() {
     flip_bit(&log, ACTIVE, (index * FRAME_HEADER_BYTES + 20) as u64);
     assert_eq!(run_steps(&log, 0), [Height(2)]);
 }
+
+#[test]
+fn blocks_of_a_truncated_segment_are_known_at_the_start() {
+    let log = TestLog::create_with_heights(100, 100);
+    let empty_progress = [0; 24];
+    log.write_file(
+        "scrub.progress",
+        &[&crc32fast::hash(&empty_progress).to_le_bytes()[..], &empty_progress].concat(),
+    );
+    let bytes = log.read_file(&get_sealed_name(2));
+    log.write_file(&get_sealed_name(2), &bytes[..get_data_length(&bytes) / 2]);
+    let (known_heights, expected) = (run_steps(&log, 0), find_damaged_heights(&log.open().1));
+    assert!(!expected.is_empty() && known_heights == expected, "{known_heights:?} of {expected:?}");
+}
+
+#[test]
+fn block_whose_repair_is_lost_with_the_active_segment_is_known_again_at_the_start() {
+    let log = create_long_log();
+    damage_height(&log, 3);
+    assert_eq!(run_steps(&log, 1), [Height(3)]);
+    log.open().0.append(&build_finals(vec![Height(3)])).unwrap();
+    assert_eq!(run_steps(&log, 1), []);
+    log.remove_file(ACTIVE);
+    assert_eq!(run_steps(&log, 0), [Height(3)]);
+}

@@ -51,3 +51,19 @@ fn start_syncs_every_file_of_a_copy_and_its_parent_directory() {
         }
     }
 }
+
+#[test]
+fn scrub_syncs_its_progress_only_for_new_damage() {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 7);
+    let (_writer, reader, _) = log.open();
+    let mut scrubber = tiercert_storage::Scrubber::start(reader.clone()).unwrap();
+    let mut is_progress_synced = || {
+        SYNCED_PATHS.set(Some(Vec::new()));
+        scrubber.run_step().unwrap();
+        SYNCED_PATHS.take().unwrap().iter().any(|path| path.ends_with("scrub.progress"))
+    };
+    assert!(!is_progress_synced());
+    log.remove_file(&get_sealed_name(1));
+    assert!(!find_damaged_heights(&reader).is_empty());
+    assert_eq!([is_progress_synced(), is_progress_synced()], [true, false]);
+}
