@@ -10,5 +10,4 @@
 
 **Tests.** `rollback_to_before_a_start_without_a_new_floor_is_outdated` in `copies.rs`, and `wrong_or_unreadable_floor_file_stops_the_start_and_is_not_written` in `restores.rs`.
 
-**Cost.** One more sync at each start. A file of the earlier layout, which no release has, is ignored once. A log that is behind only by its segment number stays a copy, but may reach that
-number afterwards, and `mark-current` then accepts it.
+**Cost.** One more sync at each start. A file of the earlier layout, which no release has, is ignored once. The segment number had [further defects](bug-floor-file-segment-number.md).

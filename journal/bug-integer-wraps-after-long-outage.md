@@ -20,6 +20,6 @@ wraps after an outage or a pause of 13 days. The admission window, or one sample
 
 **Rejected.** Overflow checks in the release. A panic aborts, so an overflow in an estimate, which all validators compute alike, would stop all of them at once.
 
-**Tests.** `restart_after_ten_years_overflows_nothing` and `pause_of_ten_years_overflows_nothing` each panic without the fix. The first product that they meet hides the three in `arrivals.rs`.
+**Tests.** `restart_after_ten_years_overflows_nothing` and `pause_of_ten_years_overflows_nothing` each panic without the fix. They do so in `admission.rs` and `capacity.rs`. The three products in `arrivals.rs` were found by reading.
 
 **Cost.** Four divisions of 128 bits for each block.

@@ -163,7 +163,7 @@ impl NodeConfig {
         check_range("index", self.index, 0..=last_index)?;
         check_range("the port of listen_address", self.listen_address.port(), 1..=u16::MAX)?;
         let [floor_path, data_path] =
-            [self.floor_file.as_ref(), Some(&self.data_dir)].map(|path| std::path::absolute(path?).ok());
+            [self.floor_file.as_ref(), Some(&self.data_dir)].map(|path| resolve_path(path?));
         if floor_path.zip(data_path).is_some_and(|(floor_path, data_path)| floor_path.starts_with(data_path))
         {
             return Err("floor_file must be outside data_dir".into());
@@ -199,4 +199,11 @@ impl NodeConfig {
             check_range("an item of development.faults.blocked_peers", peer, 0..=last_index)
         })
     }
+}
+
+/// Resolves `..` and symbolic links, as far as `path` exists.
+fn resolve_path(path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors()
+        .find_map(|prefix| Some(prefix.canonicalize().ok()?.join(path.strip_prefix(prefix).ok()?)))
 }

@@ -13,6 +13,8 @@ pub fn mark_log_restored(config_path: &Path) -> Result<()> {
     let cause = "there is no vote log to mark. If the disk is not mounted, mount it and repeat this command. A validator \
                  that starts with an empty data directory needs no mark";
     let (mut writer, _) = open_log(&config)?.ok_or_else(|| Error::reject_file(&config.data_dir, cause))?;
+    // The mark adds a segment, which could hide that the log is behind. An unusable floor file must not prevent the mark.
+    let _ = writer.attach_floor_file(config.get_floor_path());
     Ok(writer.set_restored(true)?)
 }
 

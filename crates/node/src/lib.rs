@@ -93,10 +93,10 @@ pub fn run(config_path: &Path) -> Result<()> {
         use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
     })?;
     writer.check_floor_file()?;
-    // No backup from before this start can pass for the new file. A start that fails above adds no segment. Nor does a
-    // lost or copied log: its backup is never resumed, and a later segment would outdate a repeated copy of the original.
+    // No backup from before the next vote can pass for the new file. A lost or copied log needs none: its backup is never
+    // resumed, and a later segment would outdate a repeated copy of the original.
     if !durable_state.is_lost && !durable_state.is_copy {
-        writer.start_segment()?;
+        writer.request_segment();
     }
     let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
     scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;

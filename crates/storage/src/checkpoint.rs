@@ -19,6 +19,8 @@ pub struct Checkpoint {
     pub state: DurableState,
     /// Whether the operator has marked the log as restored. It matters only while `state.is_copy` holds.
     pub is_restored: bool,
+    /// Likewise, whether the log has been found behind the floor file.
+    pub is_outdated: bool,
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
     /// The blocks that are not final and gave a read error. They stay referenced, since that error may pass.
@@ -44,7 +46,7 @@ impl Checkpoint {
             checkpoint_end: 0,
             tip_height: state.get_tip_height(),
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
-            origin: Origin::read(&file, state, self.is_restored)?,
+            origin: Origin::read(&file, state, self.is_restored, self.is_outdated)?,
         };
         let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;

@@ -65,6 +65,11 @@ impl FloorFile {
         self.write_content(self.position, true).map_err(to_unwritable_error)
     }
 
+    /// Has the next [`Self::store_position`] write, even without a new floor.
+    pub fn request_write(&mut self) {
+        self.written_floor = None;
+    }
+
     /// Stores `position`, which must be durable in the log, if it is the first of this process or has a new floor.
     pub fn store_position(&mut self, position: LogPosition) -> Result<()> {
         let is_new_floor = self.written_floor.replace(position.0) != Some(position.0);

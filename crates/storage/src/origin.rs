@@ -22,11 +22,23 @@ pub enum Origin {
     /// The segment continues a log that its operator has marked as restored.
     Restored,
     BtrfsFile(BtrfsIdentity),
+    /// The segment continues a log that was behind the floor file, however many segments it has gained since.
+    Outdated {
+        is_restored: bool,
+    },
 }
 
 impl Origin {
     /// Returns the origin of a new segment in `file`, whose checkpoint is `state`.
-    pub fn read(file: &NamedFile, state: &DurableState, is_restored: bool) -> Result<Self> {
+    pub fn read(
+        file: &NamedFile,
+        state: &DurableState,
+        is_restored: bool,
+        is_outdated: bool,
+    ) -> Result<Self> {
+        if state.is_copy && is_outdated {
+            return Ok(Self::Outdated { is_restored });
+        }
         if state.is_copy {
             return Ok(if is_restored { Self::Restored } else { Self::Copy });
         }
@@ -52,7 +64,7 @@ impl Origin {
                 identity.differs_from(actual)
             }
             Self::BtrfsFile(identity) => BtrfsIdentity::read(file)? != Some(identity),
-            Self::Copy | Self::Restored => true,
+            Self::Copy | Self::Restored | Self::Outdated { .. } => true,
         })
     }
 }

@@ -104,11 +104,14 @@ fn recover_active(
     reader.0.catalog.lock().active = Some((header.number, file.clone()));
     let (mut checkpoint, is_intact) = replay_segment(&reader, &header, &scan)?;
     checkpoint.state.is_copy = header.origin.is_copy(&file, &checkpoint.state)?;
-    checkpoint.is_restored = matches!(header.origin, Origin::Restored);
+    checkpoint.is_restored =
+        matches!(header.origin, Origin::Restored | Origin::Outdated { is_restored: true });
+    checkpoint.is_outdated = matches!(header.origin, Origin::Outdated { .. });
     let open_segment = || NamedFile::open(path.clone(), File::options().read(true).write(true));
     if checkpoint.state.is_copy {
         // A later start may lack the evidence. A new segment would outdate a repeated copy of the original.
-        header.origin = Origin::read(&file, &checkpoint.state, checkpoint.is_restored)?;
+        header.origin =
+            Origin::read(&file, &checkpoint.state, checkpoint.is_restored, checkpoint.is_outdated)?;
         header.write_durably(&open_segment()?)?;
     }
     if is_intact && !scan.has_lost_frames {

@@ -39,6 +39,7 @@ pub struct Writer {
     bytes_written: u64,
     failure: Option<String>,
     floor_file: Option<FloorFile>,
+    is_segment_requested: bool,
     directory: Directory,
 }
 
@@ -63,6 +64,7 @@ impl Writer {
             bytes_written: 0,
             failure: None,
             floor_file: None,
+            is_segment_requested: false,
             directory,
         };
         writer.publish_synced_offset();
@@ -73,11 +75,11 @@ impl Writer {
     /// that file shows that the validator has used a later log. This one is then durably marked as a copy.
     pub fn attach_floor_file(&mut self, path: PathBuf) -> Result<bool> {
         let floor_file = self.floor_file.insert(FloorFile::read(path, self.appender.header.identity)?);
-        let state = &mut self.checkpoint.state;
-        let is_outdated =
-            !state.is_lost && floor_file.exceeds_position((state.floor, self.appender.header.number));
-        if is_outdated && !state.is_copy {
-            state.is_copy = true;
+        let Checkpoint { state, is_outdated: was_outdated, .. } = &mut self.checkpoint;
+        let number = if *was_outdated { 0 } else { self.appender.header.number };
+        let is_outdated = !state.is_lost && floor_file.exceeds_position((state.floor, number));
+        if is_outdated && !*was_outdated {
+            (state.is_copy, *was_outdated) = (true, true);
             self.start_segment()?;
         }
         Ok(is_outdated)
@@ -126,6 +128,11 @@ impl Writer {
     /// it in its origin.
     pub fn start_segment(&mut self) -> Result<()> {
         self.run_or_poison(Self::change_segment)
+    }
+
+    /// As [`Self::start_segment`], but only before the next vote or floor. Until then, an earlier copy is current.
+    pub fn request_segment(&mut self) {
+        self.is_segment_requested = true;
     }
 
     /// Durably marks the log as restored, which makes it a copy, or as neither restored nor a copy.
@@ -178,6 +185,9 @@ impl Writer {
     }
 
     fn append_record(&mut self, record: &Record) -> Result<()> {
+        if self.is_segment_requested && matches!(record, Record::Vote(_) | Record::Floor(_)) {
+            self.change_segment()?;
+        }
         if matches!(record, Record::Floor(_)) {
             self.begin_replacement()?;
         }
@@ -210,6 +220,11 @@ impl Writer {
     }
 
     fn change_segment(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.is_segment_requested)
+            && let Some(floor_file) = &mut self.floor_file
+        {
+            floor_file.request_write();
+        }
         self.appender.seal()?;
         let SegmentHeader { identity, number, .. } = self.appender.header;
         self.appender = self.checkpoint.start_segment(

@@ -216,9 +216,35 @@ fn wrong_or_unreadable_floor_file_stops_the_start_and_is_not_written() {
     let (config, key_path) =
         (fs::read_to_string(&config_path).unwrap(), config_path.with_file_name("vote.key"));
     let key = fs::read(&key_path).unwrap();
-    for (floor_file, exit_code) in [("vote.key/floor", 1), ("vote.key", 2), ("data/lock", 2)] {
+    std::os::unix::fs::symlink("data", config_path.with_file_name("link")).unwrap();
+    fs::create_dir(config_path.with_file_name("other")).unwrap();
+    let cases = [
+        ("vote.key/floor", 1),
+        ("vote.key", 2),
+        ("data/lock", 2),
+        ("link/floor", 2),
+        ("other/../data/floor", 2),
+    ];
+    for (floor_file, exit_code) in cases {
         fs::write(&config_path, format!("floor_file = \"{floor_file}\"\n{config}")).unwrap();
         cluster.workspace.spawn(&format_command(&cluster, "node", 0)).assert_exit(exit_code, "floor_file");
     }
     assert_eq!(fs::read(key_path).unwrap(), key);
+}
+
+#[test]
+fn start_without_a_vote_leaves_an_earlier_copy_current() {
+    let mut cluster = TestCluster::start(4);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+    cluster.processes.kill(&ALL);
+    create_backup(&cluster, 0);
+    let mut process = cluster.workspace.spawn(&format_command(&cluster, "node", 0));
+    wait_for_vote_log(&cluster, 0, VoteLogState::Unconfirmed);
+    // The exit syncs the log.
+    process.send_signal(rustix::process::Signal::INT);
+    process.assert_exit(0, "");
+    restore_backup(&cluster, 0);
+    cluster.workspace.run(&format_command(&cluster, "mark-current", 0));
+    cluster.restart(&[0, 1, 2]);
+    cluster.save_transaction(0, "after");
 }

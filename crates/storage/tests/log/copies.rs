@@ -247,3 +247,37 @@ fn rollback_to_before_a_start_without_a_new_floor_is_outdated() {
     assert!(start_validator());
     assert!(log.open().2.is_copy);
 }
+
+#[test]
+fn outdated_log_stays_outdated_after_further_segments() {
+    let parent = tempfile::tempdir().unwrap();
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    fs::create_dir(parent.path().join("image")).unwrap();
+    copy_files(&parent.path().join("disk"), &parent.path().join("image"));
+    let add_segment =
+        |name| open(&parent.path().join(name), CHAIN_ID, VALIDATOR_INDEX).unwrap().0.start_segment();
+    add_segment("disk").unwrap();
+    run_with_floor_file(parent.path(), "disk", &[]);
+    for _ in 0..3 {
+        assert!(run_with_floor_file(parent.path(), "image", &[]));
+        add_segment("image").unwrap();
+    }
+    run_with_floor_file(parent.path(), "image", &[Record::Floor(View(9))]);
+    assert!(!run_with_floor_file(parent.path(), "image", &[]));
+}
+
+#[test]
+fn copy_is_outdated_by_the_first_vote_of_a_start_and_not_by_an_idle_sync() {
+    let parent = tempfile::tempdir().unwrap();
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    fs::create_dir(parent.path().join("copy")).unwrap();
+    copy_files(&parent.path().join("disk"), &parent.path().join("copy"));
+    let (mut writer, ..) = open(&parent.path().join("disk"), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+    writer.attach_floor_file(parent.path().join("floor")).unwrap();
+    writer.request_segment();
+    writer.sync().unwrap();
+    assert!(!run_with_floor_file(parent.path(), "copy", &[]));
+    let vote = tiercert_types::Vote { view: View(4), kind: tiercert_types::VoteKind::Skip };
+    writer.append(&[Record::Vote(vote)]).and_then(|()| writer.sync()).unwrap();
+    assert!(run_with_floor_file(parent.path(), "copy", &[]));
+}
