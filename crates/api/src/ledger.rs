@@ -70,7 +70,8 @@ struct Chain {
     chain_time: Option<ChainTime>,
     health: Health,
     ready_until: Instant,
-    health_updated_at: Instant,
+    /// `None` until the protocol thread has run.
+    health_updated_at: Option<Instant>,
     is_shutting_down: bool,
     /// Both queues hold consecutive heights and end at the preliminary height.
     finalities: VecDeque<Arc<RecentFinality>>,
@@ -96,7 +97,7 @@ impl Chain {
     }
 
     fn is_health_expired(&self) -> bool {
-        self.health_updated_at.elapsed() > MAX_HEALTH_AGE
+        self.health_updated_at.is_some_and(|time| time.elapsed() > MAX_HEALTH_AGE)
     }
 
     fn get_height(&self, level: Level) -> Height {
@@ -157,7 +158,7 @@ impl Ledger {
                 chain_time: None,
                 health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
                 ready_until: Instant::now(),
-                health_updated_at: Instant::now(),
+                health_updated_at: None,
                 is_shutting_down: false,
                 finalities: VecDeque::new(),
                 blocks: VecDeque::new(),
@@ -222,7 +223,7 @@ impl Ledger {
         if chain.health != *health {
             chain.health = health.clone();
         }
-        (chain.ready_until, chain.health_updated_at) = (ready_until, Instant::now());
+        (chain.ready_until, chain.health_updated_at) = (ready_until, Some(Instant::now()));
         drop(chain);
         if must_notify {
             self.notify_all_levels();
@@ -249,7 +250,7 @@ impl Ledger {
         let chain = self.chain.lock();
         let (progress, health) = (chain.get_progress(), &chain.health);
         let [preliminary_height, full_height, saved_height] = progress.heights.map(|height| height.0);
-        let is_blocked = chain.health_updated_at.elapsed() > MAX_MARGIN_AGE;
+        let is_blocked = chain.health_updated_at.is_none_or(|time| time.elapsed() > MAX_MARGIN_AGE);
         // Readiness, which has its own expiry, shows a quorum and no more.
         let is_outdated = is_blocked && progress.state != State::Ready;
         let (max_margin, down_validators) = match is_outdated {
@@ -272,7 +273,7 @@ impl Ledger {
             down_validators,
             quorum_margin: Some(health.quorum_margin.min(max_margin)),
             clock_error_ms: if chain.is_health_expired() { 0 } else { health.clock_error_ms },
-            vote_log: Some(health.vote_log),
+            vote_log: chain.health_updated_at.map(|_| health.vote_log),
         };
         (progress, status)
     }

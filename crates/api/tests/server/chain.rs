@@ -240,3 +240,14 @@ async fn the_reason_the_clock_error_and_the_overload_expire_without_the_protocol
     let submission = build_submission("", &build_transactions(1, 8)[0]);
     validator.send(submission).await.assert_error(503, "no_quorum");
 }
+
+#[tokio::test]
+async fn the_status_has_no_vote_log_and_no_quorum_before_the_protocol_thread_has_run() {
+    let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let (_writer, reader, _) =
+        tiercert_storage::open(directory.path(), chain.genesis.chain_id, ValidatorIndex(0)).unwrap();
+    let ledger =
+        tiercert_api::Ledger::new(chain.genesis, ValidatorIndex(0), reader, Default::default(), None);
+    let status = ledger.get_status();
+    assert_eq!((status.vote_log, status.quorum_margin), (None, Some(-1)));
+}
