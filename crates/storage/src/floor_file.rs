@@ -33,8 +33,8 @@ pub struct FloorFile {
     /// Whether a lost or copied log may have become current without having stored its position.
     is_replacing: bool,
     is_parent_synced: bool,
-    /// The floor whose write this process has last attempted.
-    written_floor: Option<View>,
+    /// The last position whose write has failed, which is not attempted again.
+    failed_position: Option<LogPosition>,
 }
 
 impl FloorFile {
@@ -48,7 +48,7 @@ impl FloorFile {
                 .map_err(|cause| Error::UnreadableFloorFile { cause: cause.to_string() })?
                 .filter(|(owner, ..)| *owner == (identity.chain_id, identity.validator_index))
                 .unwrap_or_default();
-        Ok(Self { path, identity, position, is_replacing, is_parent_synced: false, written_floor: None })
+        Ok(Self { path, identity, position, is_replacing, is_parent_synced: false, failed_position: None })
     }
 
     pub fn exceeds_position(&self, position: LogPosition) -> bool {
@@ -65,18 +65,16 @@ impl FloorFile {
         self.write_content(self.position, true).map_err(to_unwritable_error)
     }
 
-    /// Has the next [`Self::store_position`] write, even without a new floor.
-    pub fn request_write(&mut self) {
-        self.written_floor = None;
-    }
-
-    /// Stores `position`, which must be durable in the log, if it is the first of this process or has a new floor.
+    /// Makes the file hold `position`, which must be durable in the log. Every sync calls it, and so precedes every vote.
     pub fn store_position(&mut self, position: LogPosition) -> Result<()> {
-        let is_new_floor = self.written_floor.replace(position.0) != Some(position.0);
         if self.is_replacing {
             return self.write_content(position, false).map_err(to_unwritable_error);
         }
-        if is_new_floor && let Err(error) = self.write_content(position, false) {
+        if position != self.position
+            && Some(position) != self.failed_position
+            && let Err(error) = self.write_content(position, false)
+            && self.failed_position.replace(position).is_none()
+        {
             tracing::warn!(
                 "{error}. This validator will not start on an empty, damaged or copied data directory: set `floor_file` \
                  to a writable path outside the data disk"

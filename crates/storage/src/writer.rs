@@ -220,11 +220,7 @@ impl Writer {
     }
 
     fn change_segment(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.is_segment_requested)
-            && let Some(floor_file) = &mut self.floor_file
-        {
-            floor_file.request_write();
-        }
+        self.is_segment_requested = false;
         self.appender.seal()?;
         let SegmentHeader { identity, number, .. } = self.appender.header;
         self.appender = self.checkpoint.start_segment(

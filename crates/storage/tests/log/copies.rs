@@ -281,3 +281,27 @@ fn copy_is_outdated_by_the_first_vote_of_a_start_and_not_by_an_idle_sync() {
     writer.append(&[Record::Vote(vote)]).and_then(|()| writer.sync()).unwrap();
     assert!(run_with_floor_file(parent.path(), "copy", &[]));
 }
+
+/// The start on the empty mount point makes the next one write the floor file before its new segment.
+#[test]
+fn floor_file_holds_the_position_of_the_log_after_each_sync() {
+    let parent = tempfile::tempdir().unwrap();
+    let start_validator = |name| {
+        let (mut writer, ..) = open(&parent.path().join(name), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+        writer.attach_floor_file(parent.path().join("floor")).unwrap();
+        writer.check_floor_file().unwrap();
+        writer
+    };
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+    drop(start_validator("mount-point"));
+    let mut writer = start_validator("disk");
+    for snapshot in ["first", "second"] {
+        fs::create_dir(parent.path().join(snapshot)).unwrap();
+        copy_files(&parent.path().join("disk"), &parent.path().join(snapshot));
+        writer.start_segment().and_then(|()| writer.sync()).unwrap();
+        assert!(
+            run_with_floor_file(parent.path(), snapshot, &[]),
+            "the {snapshot} snapshot passes for current"
+        );
+    }
+}
