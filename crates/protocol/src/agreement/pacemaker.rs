@@ -32,6 +32,12 @@ fn get_next_slot_us(slot: Slot, context: &Context) -> u64 {
     context.now.to_monotonic_us(context.config.slots.get_time_ms(slot + 1))
 }
 
+/// The least wait for a proposal after entering a view. The proof may reach the proposer one delay later, and the
+/// proposal takes another. Up to a delay of 150 ms, every timeout covers that.
+fn get_min_proposal_wait_us(context: &Context) -> u64 {
+    2 * context.timeouts.delay_us + 125_000
+}
+
 /// The slot of the current view's parent. A prepared block that has not arrived is later than the latest one held.
 fn get_parent_slot(chain: &Chain) -> Slot {
     chain.get_latest().block.header.slot + Slot::from(matches!(chain.get_missing(), Some(Missing::Block(_))))
@@ -60,7 +66,7 @@ impl Pacemaker {
         self.slowness.record_wait(skipped_at_us.saturating_sub(start_us), timeout_us);
         // On a healthy network, a proposal that reaches too few costs their timeout and a round of skip votes.
         let skipped_by_us = start_us
-            + timeouts.proposal_us
+            + timeouts.proposal_us.max(get_min_proposal_wait_us(context))
             + self.slowness.get_confirmed_slack_us(timeouts.proposal_us)
             + 3 * timeouts.delay_us;
         let has_proposer_failed = chain.get_tree().get_skip_proof(self.view).is_some()
@@ -156,6 +162,8 @@ impl Pacemaker {
             Arrival::Complete => timeouts.view_us,
             Arrival::Partial => timeouts.body_us,
         };
+        let arrival_us = self.started_at_us + get_min_proposal_wait_us(context);
+        let timeout_us = timeout_us.max(arrival_us.saturating_sub(proposal_time_us));
         let (now_us, is_absent) =
             (context.now.monotonic_us, self.is_proposer_absent(proposals, chain, context));
         let is_running =

@@ -100,3 +100,50 @@ fn region_that_falls_silent_costs_at_most_1500_ms() {
         Ok(())
     });
 }
+
+/// Every link between regions takes `max_delay_ms`.
+fn build_distant_config(regions: Vec<usize>, max_delay_ms: u64) -> Config {
+    let mut config = Config { models_connections: true, ..Config::new(regions.len()) };
+    config.delays_ms.iter_mut().flatten().for_each(|delay_ms| *delay_ms = (*delay_ms).min(1) * max_delay_ms);
+    (config.regions, config.parameters.max_delay_ms) = (regions, max_delay_ms);
+    config
+}
+
+/// Two regions are a quorum, so one of them holds a proof a whole delay before the proposer's region does.
+#[test]
+fn links_within_max_delay_cause_no_view_timeout() -> TestResult {
+    let mut failures = Vec::new();
+    for (max_delay_ms, block_interval_ms) in
+        [(300, 50), (500, 500), (1000, 500), (1000, 1700), (1000, 10_000)]
+    {
+        let config = build_distant_config(vec![0, 0, 0, 1, 1, 2, 2], max_delay_ms);
+        let mut simulation = Simulation::new(Config { block_interval_ms, ..config });
+        let count_timeouts = |simulation: &Simulation| -> u64 {
+            (0..7).map(|process| get_diagnostics(simulation, process).statistics.view_timeouts).sum()
+        };
+        simulation.run_for(30 * SECOND)?;
+        let first_count = count_timeouts(&simulation);
+        simulation.run_for(60 * SECOND)?;
+        let timeout_count = count_timeouts(&simulation) - first_count;
+        failures.extend((timeout_count > 0).then_some((max_delay_ms, block_interval_ms, timeout_count)));
+    }
+    assert_eq!(failures, [], "max_delay_ms, block_interval_ms and the view timeouts in 60 s");
+    Ok(())
+}
+
+/// Validators whose roots differ can expect different proposers, and such a view lasts for its whole timeout.
+#[test]
+fn return_of_two_validators_on_links_of_1_s_causes_no_gap_over_8300_ms() {
+    run_trials(24, |trial| {
+        let config = build_distant_config(vec![0, 0, 0, 1, 1, 2, 2], 1000);
+        let mut simulation = Simulation::new(Config { seed: trial.rng.random(), ..config });
+        simulation.run_for(trial.rng.random_range(30 * SECOND..40 * SECOND))?;
+        let stopped = trial.select(0..7, 2);
+        stopped.iter().for_each(|&process| simulation.crash(process));
+        simulation.run_for(40 * SECOND)?;
+        stopped.iter().for_each(|&process| simulation.start(process));
+        let gap_ms = simulation.measure_max_gap_us(60 * SECOND)? / MILLISECOND;
+        trial.record_figure("longest gap (ms)", gap_ms, 8300);
+        Ok(())
+    });
+}
