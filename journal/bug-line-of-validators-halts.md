@@ -1,4 +1,4 @@
-# A quorum that is linked only as a line halts (open)
+# A quorum that is linked only as a line halts (reduced)
 
 **Found by** an independent test of the fixes for wrong answers, by a model. ccefac8 has it too.
 
@@ -11,7 +11,27 @@ region. A collector passes no vote on, so progress is certain only if one valida
 
 **Promise.** The brief demands a halt without a quorum, and no progress on a line. The documents promise it for "t connected, correct validators", and P5 counts links through others, so this is a bug.
 
-**Fix.** None was built. Relaying votes would not suffice: shares, merge requests, nonces and surveys each need direct links too, and a proposal must cross the line within a view timeout. A general
-relay needs a signature on each message, since only the transport authenticates a sender, and a defence against replays. The [margin](bug-margin-allows-halting-stop.md) no longer allows a stop that leaves such a graph.
+**Fix.** Relaying votes would not suffice: shares, merge requests, nonces and surveys need direct links too, so no validator would become ready. `routing.rs` therefore carries any message.
+After 6 s without a saved block, each of up to 16 validators asks its peers for their routes every 2.2 s. While those lead to a quorum and its direct links do not, it sends a
+signed copy of each message along the shortest route. The signature covers the chain, both ends, a recent nonce of the destination's process and a sequence number.
+Probes are never routed, so the [margin](bug-margin-allows-halting-stop.md) still allows no stop that leaves such a graph.
 
-**Test.** `quorum_in_a_line_topology_makes_progress` in `crates/sim/tests/simulator/outages.rs` is expected to fail.
+| Simulated, from 60 s after the cut, 3 seeds | Blocks in 120 slots | Submissions accepted |
+|---|---|---|
+| A line or ring of 5 in 7, a line of all 7, a ring of 4 in 5 | 120 | 100% |
+| A ring of 11 in 16 | 72 to 78 | 99% |
+| A line of 11 in 16, which is 0.8 s long | 41 to 45 | 2 to 3% |
+
+With blocks of 50 ms, one of the four lines in 7 made progress but stayed unready. On real processes the line of five resumed after 13 s, and then saved 59 blocks in 30 s and finalized
+302 of 302 submissions. At 1 MB/s it saved 31 blocks, and accepted and finalized half.
+
+**Cost.** Three peer messages and a budget account. In an outage, each validator of a small set sends up to 14 more messages a second. Nothing is sent while direct links give finality.
+
+**Still open.**
+
+| Case | Why | Test that is expected to fail |
+|---|---|---|
+| More than 16 validators | Asking all peers would make the cost of every outage grow with n | `line_in_a_set_of_17_validators_makes_progress` |
+| Faulty validators answer the queries, or attract the routes | They pass for a direct quorum or for a relay. Flooding each message over all links would tolerate them, and multiply the traffic by the number of links | `line_makes_progress_beside_faulty_validators_that_answer_queries` |
+
+**Tests.** `quorum_in_a_line_topology_makes_progress`, and `routing.rs` for restarts, the margin, the end of routing, forgeries and replays.

@@ -50,6 +50,8 @@ pub enum Account {
     Transactions,
     /// Relaying, signing and verifying a witness's evidence for a starter that does not reach it.
     Evidence,
+    /// Verifying routed messages, and passing them on.
+    Routing,
 }
 
 impl Account {
@@ -60,7 +62,7 @@ impl Account {
             Self::Requests => 16,
             Self::Evidence => 4,
             Self::Surveys | Self::PeriodicSurveys | Self::InvalidShares => 2,
-            Self::Transfers | Self::Unneeded | Self::Transactions => 1,
+            Self::Transfers | Self::Unneeded | Self::Transactions | Self::Routing => 1,
         }
     }
 }
@@ -103,7 +105,7 @@ impl Ledger {
 #[derive(Default)]
 pub struct Budget {
     /// By account.
-    ledgers: [Ledger; 9],
+    ledgers: [Ledger; 10],
     /// The highest heights of each peer's shares and of its merge requests.
     highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }
@@ -152,10 +154,13 @@ impl Budget {
             | Probe { .. }
             | ResendRequest { .. }
             | ClockRequest { .. }
+            | RouteQuery { .. }
+            | Routes { .. }
             | RecoveryRequest { .. } => {
                 return Some(Account::Requests);
             }
             EvidenceRequest(_) | SignedEvidence(_) => return Some(Account::Evidence),
+            Routed(_) => return Some(Account::Routing),
             _ => return None,
         };
         let highest_height = &mut self.highest_heights.entry(sender).or_default()[kind];

@@ -17,8 +17,8 @@ use crate::{
     data::{Proposals, is_scheduled},
     keys::Verifier,
     message::{
-        BlockParts, FullProof, Hop, Message, Proposal, RecoveryResponse, ShareRoute, SignedEvidence,
-        VerifiedMessage, VerifiedProposal,
+        BlockParts, FullProof, Hop, MAX_OVERHEAD_BYTES, Message, Proposal, RecoveryResponse, Route,
+        ShareRoute, SignedEvidence, VerifiedMessage, VerifiedProposal,
     },
     overlay::{context::Context, goal::Goal, outbox::Outbox, results::Results},
     recovery::Surveys,
@@ -171,6 +171,21 @@ impl Ingress<'_> {
             Message::RecoveryResponse(response) => {
                 response.certificates.len() <= 3 && response.evidence.len() <= 3
             }
+            Message::Routes { routes, .. } => {
+                routes.len() <= *validator_count
+                    && routes.iter().all(|Route { destination, path, .. }| {
+                        destination.as_usize() < *validator_count
+                            && is_set(path)
+                            && path.contains(sender)
+                            && path.contains(*destination)
+                    })
+            }
+            Message::Routed(message) => {
+                message.origin.max(message.destination).as_usize() < *validator_count
+                    && message.origin != message.destination
+                    && usize::from(message.hop_count) < *validator_count
+                    && (message.is_bulk || message.payload.len() <= MAX_OVERHEAD_BYTES)
+            }
             Message::EvidenceRequest(request) => is_relay_hop(request.requester, request.witness),
             Message::SignedEvidence(SignedEvidence { requester, witness, response, .. }) => {
                 is_relay_hop(*witness, *requester)
@@ -243,6 +258,8 @@ impl Ingress<'_> {
             }
             // Its requester admits the response as a message of the witness, after verifying the signature.
             Message::SignedEvidence(evidence) => Message::SignedEvidence(evidence),
+            // Likewise, its destination admits the payload as a message of the origin.
+            Message::Routed(message) => Message::Routed(message),
             // The others carry no certificate and no block.
             Message::FinalRequest { from_height, block_count } => {
                 Message::FinalRequest { from_height, block_count }
@@ -287,6 +304,8 @@ impl Ingress<'_> {
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::EvidenceRequest(request) => Message::EvidenceRequest(request),
+            Message::RouteQuery { nonce } => Message::RouteQuery { nonce },
+            Message::Routes { nonce, routes } => Message::Routes { nonce, routes },
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },
             Message::ClockResponse { nonce, wall_us } => Message::ClockResponse { nonce, wall_us },
         })

@@ -18,7 +18,7 @@ use tiercert_types::{
 
 use crate::{
     config::Config,
-    message::{Fact, FullProof, SignedEvidence, VerifiedProposal},
+    message::{Fact, FullProof, RoutedMessage, SignedEvidence, VerifiedProposal},
 };
 
 /// In a smaller set, computing a hint costs more than all its recipients save.
@@ -174,6 +174,10 @@ impl Verifier {
         )
     }
 
+    pub fn verify_routed_message(&self, message: &RoutedMessage) -> bool {
+        self.verify_digest(message.origin, &message.compute_digest(&self.config.chain_id), &message.signature)
+    }
+
     /// Adds disjoint `parts`, and finds the invalid ones.
     pub fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
         self.count_check().aggregate(statement, parts)
@@ -273,6 +277,10 @@ impl Signer {
 
     pub fn sign_evidence(&self, evidence: &mut SignedEvidence) {
         evidence.signature = self.scheme.sign_digest(&evidence.compute_digest(&self.chain_id));
+    }
+
+    pub fn sign_routed_message(&self, message: &mut RoutedMessage) {
+        message.signature = self.scheme.sign_digest(&message.compute_digest(&self.chain_id));
     }
 
     pub fn sign_answer(&self, root: &Hash, fact: &Fact) -> Signature {

@@ -32,6 +32,7 @@ mod overlay;
 mod presigning;
 mod readiness;
 mod recovery;
+mod routing;
 mod schedule;
 mod sync;
 mod threshold;
@@ -48,7 +49,8 @@ pub use job::{Job, JobResult};
 pub use message::{
     AnswerGroup, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MAX_ANSWER_BYTES,
     MergeRequest, Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit,
-    RequestKind, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit, VerifiedMessage,
+    RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
+    VerifiedMessage,
 };
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

@@ -34,7 +34,7 @@ pub const MAX_ANSWER_BYTES: usize = 3 << 20;
 /// The most blocks in one answer.
 pub const MAX_ANSWER_BLOCKS: u32 = 64;
 /// The size of any message apart from the block body or the stripe in it.
-const MAX_OVERHEAD_BYTES: usize = 256 << 10;
+pub(crate) const MAX_OVERHEAD_BYTES: usize = 256 << 10;
 
 /// A block whose body has not been checked against its header. It is encoded like a [`Block`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -255,10 +255,43 @@ impl SignedEvidence {
     }
 }
 
+/// The sender passes a [`RoutedMessage`] for `destination` on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    pub destination: ValidatorIndex,
+    /// A recent one of `destination`.
+    pub nonce: Hash,
+    /// The validators from the sender through `destination`.
+    pub path: Bitmap,
+}
+
+/// The encoded message `payload`, on its way through other validators.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoutedMessage {
+    pub origin: ValidatorIndex,
+    pub destination: ValidatorIndex,
+    /// That of the [`Route`]. With `sequence`, it prevents replays.
+    pub nonce: Hash,
+    pub sequence: u64,
+    pub is_bulk: bool,
+    pub payload: Bytes,
+    pub signature: TransportSignature,
+    /// The relays so far. It is not signed, and ends a loop.
+    pub hop_count: u16,
+}
+
+impl RoutedMessage {
+    /// Returns the digest that the origin signs.
+    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        let header = encode(&(self.origin, self.destination, self.nonce, self.sequence, self.is_bulk));
+        Hash::compute(&[b"tiercert/v3/routed", &chain_id.0, &header, &self.payload])
+    }
+}
+
 /// `C` is a certificate, `F` a [`FullProof`] and `B` a block. The defaults are their unverified forms.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
-    // The first three tags are the only ones of messages that may be large.
+    // Only the first three kinds and `Routed` may be large.
     Final {
         block: B,
         proof: F,
@@ -410,6 +443,15 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     EvidenceRequest(EvidenceRequest),
     /// Returns through the same relay.
     SignedEvidence(SignedEvidence),
+    RouteQuery {
+        nonce: Hash,
+    },
+    /// Answers the query with `nonce`.
+    Routes {
+        nonce: Hash,
+        routes: Vec<Route>,
+    },
+    Routed(RoutedMessage),
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;
@@ -451,13 +493,21 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
 
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Final { .. } | Self::Block(_) | Self::Stripes { .. } | Self::Transactions { .. })
+        matches!(
+            self,
+            Self::Final { .. }
+                | Self::Block(_)
+                | Self::Stripes { .. }
+                | Self::Transactions { .. }
+                | Self::Routed(RoutedMessage { is_bulk: true, .. })
+        )
     }
 }
 
 impl Message {
     const FINAL_TAG: u8 = 0;
     const STRIPE_TAG: u8 = 2;
+    const ROUTED_TAG: u8 = 41;
 
     pub fn from_stripe(proposal: Arc<Proposal>, index: u8, bytes: Bytes) -> Self {
         Self::Stripes {
@@ -505,7 +555,7 @@ impl Message {
     }
 
     pub fn decode_with_hint(mut bytes: &[u8]) -> io::Result<(Self, Option<Hint>)> {
-        let is_large = bytes.first().is_some_and(|&tag| tag <= Self::STRIPE_TAG);
+        let is_large = bytes.first().is_some_and(|&tag| tag <= Self::STRIPE_TAG || tag == Self::ROUTED_TAG);
         let max_size = if is_large { Self::MAX_SIZE } else { MAX_OVERHEAD_BYTES };
         if bytes.len() > max_size {
             let message =
@@ -564,6 +614,21 @@ mod tests {
         {
             assert!(Message::decode(&invalid).is_err());
         }
+    }
+
+    #[test]
+    fn routed_message_may_be_large() {
+        let message = Message::Routed(RoutedMessage {
+            origin: ValidatorIndex(0),
+            destination: ValidatorIndex(1),
+            nonce: Hash::default(),
+            sequence: 0,
+            is_bulk: true,
+            payload: vec![0; MAX_BLOCK_BYTES].into(),
+            signature: Default::default(),
+            hop_count: 0,
+        });
+        assert!(Message::decode(&message.encode()).is_ok_and(|decoded| decoded == message));
     }
 
     #[test]

@@ -34,6 +34,7 @@ use crate::{
     presigning::Presigning,
     readiness::Readiness,
     recovery::{ClusterStatus, Surveys},
+    routing::Router,
     sync::{Fetcher, ViewStatus},
     threshold::Threshold,
     time::{Time, Timers},
@@ -59,6 +60,7 @@ pub struct Validator {
     transactions: Transactions,
     fetcher: Fetcher,
     surveys: Surveys,
+    router: Router,
     freshness: Freshness,
     readiness: Readiness,
     /// That of `readiness`, with the state of the vote log.
@@ -114,6 +116,7 @@ impl Validator {
             proposals: Proposals::default(),
             transactions: Transactions::new(config.clone()),
             fetcher: Fetcher::default(),
+            router: Router::new(seed),
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
             health: readiness.get_health().clone(),
             readiness,
@@ -261,7 +264,21 @@ impl Validator {
             .take_output()
             .or_else(|| self.log.take_output().inspect(|output| disk_rate.record_output(output, now_us)))
             .or_else(|| self.threshold.take_job().map(Output::Job))
-            .or_else(|| self.outbox.take_output())
+            .or_else(|| self.take_network_output())
+    }
+
+    fn take_network_output(&mut self) -> Option<Output> {
+        let output = self.outbox.take_output()?;
+        if let Output::Send { recipients, bytes, is_bulk } = &output {
+            self.router.send_copies(
+                recipients,
+                (bytes, *is_bulk),
+                &self.signer,
+                &self.context,
+                &mut self.outbox,
+            );
+        }
+        Some(output)
     }
 
     /// The monotonic time by which to advance again, valid after [`Validator::advance`] returned `false`.
@@ -532,6 +549,7 @@ impl Validator {
     }
 
     fn advance_recovery(&mut self) {
+        self.router.poll(self.chain.get_highest_saved(), &self.context, &mut self.outbox);
         if self.is_quorum_running() && !self.surveys.is_starting() {
             let get_signed_time_us = |peer| self.surveys.get_signed_time_us(peer, &self.context);
             self.overlay.links.poll(get_signed_time_us, &self.context, &mut self.outbox);

@@ -13,6 +13,7 @@ use crate::{
     },
     overlay::goal::Goal,
     recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
+    routing::ROUTED_MESSAGE_US,
     sync::serve_blocks,
 };
 
@@ -236,6 +237,21 @@ impl Validator {
                     &self.context,
                     &mut self.outbox,
                 )
+            }
+            Message::RouteQuery { nonce } => self.router.handle_query(sender, nonce, context, outbox),
+            Message::Routes { nonce, routes } => self.router.handle_routes(sender, &nonce, routes, context),
+            Message::Routed(message) => {
+                self.budget.charge_work(
+                    Account::Routing,
+                    sender,
+                    ROUTED_MESSAGE_US,
+                    context.now.monotonic_us,
+                );
+                if let Some((origin, payload)) =
+                    self.router.handle_message(message, &self.verifier, context, outbox)
+                {
+                    self.handle_bytes(origin, &payload);
+                }
             }
             Message::ClockRequest { nonce } => {
                 outbox.send([sender], Message::ClockResponse { nonce, wall_us: context.now.wall_us })

@@ -32,6 +32,7 @@ mod relayed_evidence;
 mod restart;
 mod roles;
 mod round_interference;
+mod routing;
 mod seeds;
 mod shared_links;
 mod signed_input;

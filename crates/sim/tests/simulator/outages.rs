@@ -119,9 +119,8 @@ fn saved_height_survives_a_power_cut_without_a_quorum() {
     }
 }
 
-/// A known issue: `journal/bug-line-of-validators-halts.md`. The quorum has only the links 0-1, 1-2, 2-3 and 3-4.
+/// The quorum has only the links 0-1, 1-2, 2-3 and 3-4.
 #[test]
-#[should_panic(expected = "a new block at level saved")]
 fn quorum_in_a_line_topology_makes_progress() {
     let config = Config { regions: vec![0, 1, 2, 0, 1, 2, 0], ..Config::new(7) };
     let mut simulation = start_cluster(config).unwrap();

@@ -6,8 +6,8 @@ use tiercert_crypto::{CheckedShare, Share};
 use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{
     AnswerGroup, BlockId, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MergeRequest,
-    Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Scope,
-    ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
+    Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route,
+    RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ByteArray, Certificate, FullCertificate, Hash, Header, Height, Statement,
@@ -15,7 +15,7 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "6cb05eae14a45d3758a4730fb8436abe7a054f68f940533d0a2709c3419e55ba")];
+const DIGESTS: [(u32, &str); 1] = [(4, "8e41eddba834d3933d8b1211c8ffdc89501f320aa425e2342b2bfb01f023651c")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3, term: Some(8) }, path.clone());
@@ -134,6 +134,21 @@ fn build_samples() -> Vec<Message> {
                 evidence: vec![certificate.clone()],
             },
             signature: ByteArray([35; _]),
+        }),
+        Message::RouteQuery { nonce },
+        Message::Routes {
+            nonce,
+            routes: vec![Route { destination: proposer, nonce: block_hash, path: Bitmap::full(5) }],
+        },
+        Message::Routed(RoutedMessage {
+            origin: proposer,
+            destination: ValidatorIndex(36),
+            nonce,
+            sequence: 37,
+            is_bulk: true,
+            payload: "payload".into(),
+            signature: ByteArray([38; _]),
+            hop_count: 39,
         }),
         Message::ClockRequest { nonce },
         Message::ClockResponse { nonce, wall_us: 28 },

@@ -1,0 +1,148 @@
+//! A quorum in which no validator reaches t-1 others directly.
+
+use tiercert_crypto::Scheme;
+use tiercert_protocol::{Message, RoutedMessage};
+use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
+use tiercert_types::{ByteArray, Hash, Level, State};
+
+use crate::{signed_input::derive_scheme, support::*};
+
+const LINE: [usize; 5] = [0, 1, 2, 3, 4];
+
+/// Stops the processes from `length` on, and leaves only the links between consecutive ones.
+fn start_line(validator_count: usize, length: usize) -> Result<Simulation, Violation> {
+    let regions = Vec::from_iter((0..validator_count).map(|process| process % 3));
+    let mut simulation = start_cluster(Config { regions, ..Config::new(validator_count) })?;
+    (length..validator_count).for_each(|process| simulation.crash(process));
+    for sender in 0..length {
+        let recipients = Vec::from_iter((0..length).filter(|process| process.abs_diff(sender) > 1));
+        drop_traffic(&mut simulation, &[sender], &recipients, &Traffic::ALL);
+    }
+    simulation.run_for(40 * SECOND)?;
+    Ok(simulation)
+}
+
+fn count_routing_messages(simulation: &mut Simulation, duration_us: u64) -> Result<[usize; 2], Violation> {
+    let kinds = record_messages(simulation, |_, message| match message {
+        Message::RouteQuery { .. } => Some(0),
+        Message::Routed(_) => Some(1),
+        _ => None,
+    });
+    simulation.run_for(duration_us)?;
+    let kinds = kinds.take();
+    Ok([0, 1].map(|expected| kinds.iter().filter(|&&kind| kind == expected).count()))
+}
+
+#[test]
+fn each_validator_of_a_line_restarts_and_finalizes_a_transaction() -> TestResult {
+    let mut simulation = start_line(7, 5)?;
+    for process in LINE {
+        restart_processes(&mut simulation, &[process]);
+        wait_until_ready(&mut simulation, &LINE, 90 * SECOND)?;
+        let (transaction, block_count) =
+            (simulation.create_transaction(100, 60_000), simulation.get_chain().len());
+        assert_eq!(simulation.submit(process, &transaction), Some(Ok(())));
+        simulation.wait_until("the transaction is final", 30 * SECOND, |simulation| {
+            simulation.get_chain()[block_count..].iter().any(|block| !block.transaction_ids.is_empty())
+        })?;
+    }
+    Ok(())
+}
+
+/// A stop of validator 3 would halt the chain.
+#[test]
+fn routes_add_nothing_to_the_quorum_margin() -> TestResult {
+    let mut simulation = start_line(7, 7)?;
+    for process in (0..7).cycle().take(28) {
+        simulation.wait_for_new_block(&[process], Level::Saved, 10 * SECOND)?;
+        let health = simulation.get_validator(process).unwrap().get_health();
+        assert!(health.quorum_margin <= 0, "validator {process}: {health:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn routing_ends_when_the_line_breaks_or_the_links_return() -> TestResult {
+    let mut simulation = start_line(7, 5)?;
+    simulation.pause(2);
+    simulation.run_for(3 * SECOND)?;
+    assert!([0, 1, 3, 4].iter().all(|&process| simulation.get_state(process) != Some(State::Ready)));
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(count_routing_messages(&mut simulation, 10 * SECOND)?[1], 0);
+    simulation.resume(2);
+    wait_until_ready(&mut simulation, &LINE, 60 * SECOND)?;
+    simulation.network.drop_rules.clear();
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(count_routing_messages(&mut simulation, 30 * SECOND)?, [0, 0]);
+    Ok(())
+}
+
+/// Validator 1 relays a clock request from validator 4 to validator 0, whose response shows that it was accepted.
+#[test]
+fn relay_can_neither_forge_nor_repeat_a_message() -> TestResult {
+    const NONCE: Hash = ByteArray([7; _]);
+    let mut simulation = start_line(7, 5)?;
+    let originals = record_messages(&mut simulation, |sender, message| match message {
+        Message::Routed(routed) if sender == 4 && routed.destination == to_index(0) => Some(routed.clone()),
+        _ => None,
+    });
+    simulation
+        .wait_until("validator 4 sends to validator 0", 10 * SECOND, |_| !originals.borrow().is_empty())?;
+    let (original, chain_id) = (originals.take().remove(0), simulation.get_genesis().chain_id);
+    let payload: Message = Message::ClockRequest { nonce: NONCE };
+    let request = RoutedMessage { payload: payload.encode(), ..original };
+    let sign_request = |signer, chain_id: &Hash, sequence: u64| {
+        let routed = RoutedMessage { sequence: u64::MAX - sequence, ..request.clone() };
+        RoutedMessage {
+            signature: derive_scheme(&simulation, signer).sign_digest(&routed.compute_digest(chain_id)),
+            ..routed
+        }
+    };
+    let [genuine, delayed] = [0, 1].map(|sequence| sign_request(4, &chain_id, sequence));
+    let forgeries = [
+        RoutedMessage { sequence: u64::MAX, ..request.clone() },
+        RoutedMessage { sequence: u64::MAX - 2, ..genuine.clone() },
+        sign_request(1, &chain_id, 0),
+        sign_request(4, &Hash::compute(&[b"another chain"]), 0),
+    ];
+    let responses = record_messages(&mut simulation, |_, message| {
+        matches!(message, Message::ClockResponse { nonce: NONCE, .. }).then_some(())
+    });
+    let count_responses = |simulation: &mut Simulation, routed: &RoutedMessage| {
+        simulation.deliver_message(to_index(1), 0, Message::Routed(routed.clone()));
+        simulation.run_for(10 * MILLISECOND).map(|()| responses.take().len())
+    };
+    for (index, forgery) in forgeries.iter().enumerate() {
+        assert_eq!(count_responses(&mut simulation, forgery)?, 0, "forgery {index}");
+    }
+    assert_eq!(count_responses(&mut simulation, &genuine)?, 1);
+    for _ in 0..3 {
+        assert_eq!(count_responses(&mut simulation, &genuine)?, 0);
+        simulation.run_for(SECOND)?;
+    }
+    restart_processes(&mut simulation, &[0]);
+    for _ in 0..60 {
+        simulation.run_for(SECOND)?;
+        assert_eq!(count_responses(&mut simulation, &delayed)?, 0, "the nonce of an earlier process counts");
+    }
+    Ok(())
+}
+
+/// A known issue: `journal/bug-line-of-validators-halts.md`.
+#[test]
+#[should_panic(expected = "a new block at level saved")]
+fn line_in_a_set_of_17_validators_makes_progress() {
+    start_line(17, 12).unwrap().wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
+}
+
+/// Likewise. Validators 5 and 6 answer route queries and cast no vote.
+#[test]
+#[should_panic(expected = "a new block at level saved")]
+fn line_makes_progress_beside_faulty_validators_that_answer_queries() {
+    let mut simulation = start_line(7, 5).unwrap();
+    let traffic = Vec::from_iter(Traffic::ALL.into_iter().filter(|&traffic| traffic != Traffic::Other));
+    drop_traffic(&mut simulation, &[5, 6], &LINE, &traffic);
+    [5, 6].into_iter().for_each(|process| simulation.start(process));
+    simulation.run_for(30 * SECOND).unwrap();
+    simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
+}
