@@ -14,11 +14,11 @@ use std::{
 use axum::{
     BoxError,
     body::{Body, HttpBody},
-    http::{Request, Response, header},
+    http::{HeaderMap, Request, Response, StatusCode, header},
 };
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
-use h2::{Reason, RecvStream, server::SendResponse};
+use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, SizeHint};
 use tokio::sync::oneshot;
@@ -65,11 +65,13 @@ pub(crate) async fn serve_http2<F: Future<Output = io::Result<Response<Body>>> +
     poll_fn(|context| {
         while let Poll::Ready(stream) = connection.poll_accept(context)? {
             let Some((request, responder)) = stream else { return Poll::Ready(Ok(())) };
-            // The library has validated that field.
-            let content_length = request.headers().get(header::CONTENT_LENGTH);
-            let remaining_bytes = content_length.and_then(|value| value.to_str().ok()?.parse().ok());
+            let remaining_bytes = parse_content_length(request.headers());
+            let expectation =
+                request.headers().get(header::EXPECT).filter(|_| !request.body().is_end_stream());
+            let expects_continue =
+                expectation.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
             let response = service(request.map(|stream| Body::new(RequestBody { stream, remaining_bytes })));
-            let (future, handle) = abortable(send_response(responder, response));
+            let (future, handle) = abortable(send_response(responder, response, expects_continue));
             tokio::spawn(STREAM_HANDLE.scope(handle, future));
         }
         ended_requests.finish_poll();
@@ -82,32 +84,65 @@ pub(crate) async fn serve_http2<F: Future<Output = io::Result<Response<Body>>> +
 async fn send_response(
     mut responder: SendResponse<Bytes>,
     response: impl Future<Output = io::Result<Response<Body>>>,
+    expects_continue: bool,
 ) -> Result<(), BoxError> {
+    // A request that is refused at once gets no 100.
+    let reset = async {
+        if expects_continue {
+            responder.send_informational(Response::builder().status(StatusCode::CONTINUE).body(())?)?;
+        }
+        Err(h2::Error::from(poll_fn(|context| responder.poll_reset(context)).await?).into())
+    };
     let response = tokio::select! {
         biased;
         response = response => response,
-        reason = poll_fn(|context| responder.poll_reset(context)) => return Err(h2::Error::from(reason?).into()),
+        result = reset => return result,
     };
-    let (mut parts, body) =
+    let (mut parts, mut body) =
         response.inspect_err(|_| responder.send_reset(Reason::INTERNAL_ERROR))?.into_parts();
     parts.headers.insert(header::DATE, httpdate::fmt_http_date(SystemTime::now()).try_into()?);
-    let mut body = SequentialBody { body, written: None };
-    let mut has_ended = body.is_end_stream();
-    let mut stream = responder.send_response(Response::from_parts(parts, ()), has_ended)?;
-    while !has_ended {
+    let (is_written, content_length) = (body.is_end_stream(), parse_content_length(&parts.headers));
+    let stream = responder.send_response(Response::from_parts(parts, ()), is_written)?;
+    let (mut response, mut sent_bytes) = (ResponseStream { stream, is_written }, 0);
+    while !response.is_written {
+        let stream = &mut response.stream;
         let frame = tokio::select! {
             biased;
             reason = poll_fn(|context| stream.poll_reset(context)) => return Err(h2::Error::from(reason?).into()),
             frame = body.frame() => frame,
         };
         let frame = frame.transpose().inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
-        has_ended = frame.is_none() || body.is_end_stream();
+        let has_ended = frame.is_none() || body.is_end_stream();
         // No response has trailers.
         let chunk = frame.and_then(|frame| frame.into_data().ok()).unwrap_or_default();
-        // The library queues a chunk until the stream has credit, and a `SequentialBody` yields no other meanwhile.
-        stream.send_data(chunk, has_ended)?;
+        sent_bytes += chunk.len() as u64;
+        // HAProxy delays the last chunk by 200 ms if a separate frame ends the stream.
+        let is_last = has_ended || content_length == Some(sent_bytes);
+        let (sender, written) = oneshot::channel::<()>();
+        stream.send_data(attach_guard(chunk, sender), is_last)?;
+        // The library queues the chunk until the stream has credit, and the task must remain to be aborted.
+        let _ = written.await;
+        response.is_written = is_last;
     }
     Ok(())
+}
+
+fn parse_content_length(headers: &HeaderMap) -> Option<u64> {
+    headers.get(header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+}
+
+/// Resets its stream if it is dropped early. The library does that only until the last chunk is queued.
+struct ResponseStream {
+    stream: SendStream<Bytes>,
+    is_written: bool,
+}
+
+impl Drop for ResponseStream {
+    fn drop(&mut self) {
+        if !self.is_written {
+            self.stream.send_reset(Reason::CANCEL);
+        }
+    }
 }
 
 struct RequestBody {
@@ -133,38 +168,5 @@ impl HttpBody for RequestBody {
 
     fn size_hint(&self) -> SizeHint {
         self.remaining_bytes.map_or_else(SizeHint::default, SizeHint::with_exact)
-    }
-}
-
-/// Yields each chunk, and its end, once the previous chunk is written. So the stream's task outlives its last chunk.
-struct SequentialBody {
-    body: Body,
-    /// Its sender is dropped with the previous chunk.
-    written: Option<oneshot::Receiver<()>>,
-}
-
-impl HttpBody for SequentialBody {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        if let Some(written) = &mut self.written {
-            let _ = ready!(Pin::new(written).poll(context));
-            self.written = None;
-        }
-        Pin::new(&mut self.body).poll_frame(context).map_ok(|frame| {
-            frame.map_data(|chunk| {
-                let (sender, receiver) = oneshot::channel();
-                self.written = Some(receiver);
-                attach_guard(chunk, sender)
-            })
-        })
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.written.is_none() && self.body.is_end_stream()
     }
 }

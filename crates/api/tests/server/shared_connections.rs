@@ -131,7 +131,7 @@ async fn a_connection_whose_socket_is_always_full_is_not_charged_for_its_past() 
         let mut header = [0; 9];
         timeout(TEST_TIMEOUT, socket.read_exact(&mut header)).await.unwrap().unwrap();
         socket.read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()]).await.unwrap();
-        if header[3] == DATA && header[4] & END_STREAM == 0 {
+        if header[3] == DATA && header[..3] != [0; 3] {
             request_count = 1;
             // The reader is slower than the server.
             tokio::time::sleep(Duration::from_micros(1)).await;
@@ -306,8 +306,10 @@ async fn exchange_batches(validator: &Validator, stream_count: u32, frames: &[Fr
     const BATCH_LENGTH: u32 = 40;
     let mut socket = send_raw(validator, "").await;
     socket.set_nodelay(true).unwrap();
-    socket.write_all(&encode_connection(0, &[])).await.unwrap();
-    for first_index in (0..stream_count).step_by(BATCH_LENGTH as usize) {
+    // Until its first valid request, a connection lasts only `io_timeout_ms`.
+    let request = encode_connection(1, &[build_headers("HEAD", "/v1/status", 0, END_STREAM)]);
+    exchange_bytes(&mut socket, &request, 1, HEADERS).await;
+    for first_index in (1..=stream_count).step_by(BATCH_LENGTH as usize) {
         let mut bytes = Vec::new();
         for index in first_index..first_index + BATCH_LENGTH {
             bytes.extend(frames.iter().flat_map(|frame| encode_frame(frame, 2 * index + 1)));
@@ -359,4 +361,33 @@ async fn padded_empty_frames_are_ignored_and_their_credit_is_returned() {
         }
     }
     assert_eq!(credit_bytes, FRAME_COUNT * 256);
+}
+
+/// HAProxy holds the body back for 200 ms if an empty frame ends it.
+#[tokio::test]
+async fn the_last_chunk_of_a_response_ends_its_stream() {
+    let mut validator = Validator::start();
+    validator.save_block(None, &build_transactions(1, 20_000));
+    for path in ["/v1/status", "/v1/blocks/1"] {
+        let mut socket = send_raw(&validator, "").await;
+        let mut bytes = encode_connection(1, &[build_headers("GET", path, 0, END_STREAM)]);
+        bytes.extend(encode_frame(&(WINDOW_UPDATE, 0, 65_535u32.to_be_bytes().into()), 1));
+        socket.write_all(&bytes).await.unwrap();
+        let mut header = [0; 9];
+        while header[3..5] != [DATA, END_STREAM] {
+            timeout(TEST_TIMEOUT, socket.read_exact(&mut header)).await.unwrap().unwrap();
+            socket.read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()]).await.unwrap();
+        }
+        assert_ne!(header[..3], [0; 3], "the last frame of {path} is empty");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_expects_100_continue_gets_it() {
+    let validator = Validator::start_with_limits(Limits { io_timeout_ms: 600_000, ..Limits::default() });
+    let (mut socket, mut request) =
+        (send_raw(&validator, "").await, build_headers("POST", "/v1/transactions", 0, 0));
+    request.2.extend(b"\0\x06expect\x0c100-Continue");
+    exchange_bytes(&mut socket, &encode_connection(1, &[request]), 1, HEADERS).await;
+    exchange_bytes(&mut socket, &encode_frame(&(DATA, END_STREAM, vec![b'{']), 1), 1, HEADERS).await;
 }
