@@ -21,6 +21,9 @@ const STALL_DIVISOR: usize = 16;
 /// The transfer to a quorum takes at most this multiple of the dispersion at one validator. The rest of a duration is
 /// delay, whatever its cause: a late proposer, a wrong clock, or a slow disk or processor.
 const MAX_DISPERSION_FACTOR: u64 = 8;
+/// A sample exceeds this percentage of its block's size only as if the transfer took the next one of the steady dispersion.
+const MAX_UNCONFIRMED_GROWTH_PERCENT: u64 = 150;
+const STEADY_TRANSFER_PERCENT: u64 = 170;
 /// The link limit of a fast link, in multiples of the initial limit. On a slower one, blocks have too few stripes for a
 /// precise steady dispersion.
 const FAST_LINK_FACTOR: u64 = 12;
@@ -76,8 +79,12 @@ impl Delivery {
         };
         let excess_us = self.duration_us.saturating_sub(delay_us);
         let Some(dispersion_us) = self.dispersion_us else { return scale_body(excess_us) };
+        // The excess of a small block is within the error of `delay_us`.
+        let max_bytes = scale_body(self.steady_dispersion_us.unwrap_or(0) * STEADY_TRANSFER_PERCENT / 100)
+            .max(self.body_bytes * MAX_UNCONFIRMED_GROWTH_PERCENT / 100);
         // Only half of the dispersion is measured.
         scale_body(excess_us.max((dispersion_us / 2).min(self.duration_us)))
+            .min(max_bytes)
             .max(scale_body(MAX_DISPERSION_FACTOR * dispersion_us).min(max_inferred_bytes))
     }
 }

@@ -363,7 +363,6 @@ fn overload_with_blocks_every_5_s_leaves_validators_ready() {
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn start_of_an_overload_lets_no_transaction_with_a_lifetime_of_6_s_expire() {
     run_trials(64, |trial| {
         let sender = Sender::new(trial.select(0..13, 1), 5_000_000, MEDIUM_BYTES);
