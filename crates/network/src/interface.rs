@@ -27,6 +27,7 @@ pub enum Priority {
     Control,
     Bulk,
     /// Stored blocks for a peer that catches up. They yield to `Bulk` likewise, and keep no order as datagrams.
+    /// `Bulk` messages to another region that overtake them for 1 s without a pause are dropped.
     Stored,
 }
 

@@ -5,7 +5,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -21,6 +21,33 @@ const MIN_SHARED_BYTES: usize = 4096;
 const LARGE_MESSAGE_DIVISOR: usize = 8;
 /// An empty lane keeps an allocation for this many messages.
 const IDLE_LANE_CAPACITY: usize = 4;
+/// How long bulk messages to another region may overtake a stored block without a pause.
+const MAX_STARVATION_DURATION: Duration = Duration::from_secs(1);
+
+/// Detects a TCP connection that carries less than the live blocks. Its peer can use none of them before it has the stored
+/// ones, which would never be sent.
+#[derive(Clone, Copy, Default)]
+pub enum Starvation {
+    #[default]
+    Absent,
+    Since(Instant),
+    /// Lasts until no stored block is queued.
+    Detected,
+}
+
+impl Starvation {
+    /// Call it between messages, with the lanes that are not empty. Returns whether to drop the bulk messages.
+    pub fn record_lanes(&mut self, has_bulk: bool, has_stored: bool, now: Instant) -> bool {
+        *self = match *self {
+            Self::Detected if has_stored => Self::Detected,
+            _ if !(has_bulk && has_stored) => Self::Absent,
+            Self::Since(start) if now - start > MAX_STARVATION_DURATION => Self::Detected,
+            Self::Since(start) => Self::Since(start),
+            _ => Self::Since(now),
+        };
+        matches!(self, Self::Detected)
+    }
+}
 
 struct QueuedMessage {
     due: Instant,
@@ -53,6 +80,7 @@ struct PeerQueue {
     lanes: [Lane; 3],
     /// The lane whose first message is being written.
     current_lane: Option<usize>,
+    starvation: Starvation,
 }
 
 pub struct SendQueues {
@@ -121,6 +149,18 @@ impl SendQueues {
         Some((message.due, message.payload.bytes.len()))
     }
 
+    /// Drops the bulk messages of `peer` during a [`Starvation`], and returns their number.
+    pub fn drop_starving_messages(&mut self, peer: ValidatorIndex, now: Instant) -> u64 {
+        let PeerQueue { lanes: [_, bulk, stored], current_lane, starvation } = &mut self.peers[peer];
+        let [has_bulk, has_stored] = [bulk, stored].map(|lane| lane.get_due_message(now).is_some());
+        let is_starved = current_lane.is_none() && starvation.record_lanes(has_bulk, has_stored, now);
+        let mut message_count = 0;
+        while is_starved && self.remove_first(peer, Priority::Bulk as usize) {
+            message_count += 1;
+        }
+        message_count
+    }
+
     /// Returns the message to write next and whether it is a bulk message, and the same one again until
     /// `finish_message`. Without `allows_bulk`, no bulk message is returned.
     pub fn select_message(
@@ -129,7 +169,7 @@ impl SendQueues {
         allows_bulk: bool,
         now: Instant,
     ) -> Option<(&Payload, bool)> {
-        let PeerQueue { lanes, current_lane } = &mut self.peers[peer];
+        let PeerQueue { lanes, current_lane, .. } = &mut self.peers[peer];
         let has_due_message = |lane: &Lane| lane.get_due_message(now).is_some();
         let lane_index = current_lane.or_else(|| lanes.iter().position(has_due_message))?;
         let is_bulk = lane_index == Priority::Bulk as usize;
@@ -149,6 +189,7 @@ impl SendQueues {
     /// Drops the messages of `peer`, and returns their number.
     pub fn clear_peer(&mut self, peer: ValidatorIndex) -> u64 {
         self.peers[peer].current_lane = None;
+        self.peers[peer].starvation = Starvation::Absent;
         let mut message_count = 0;
         for priority in [Priority::Control, Priority::Bulk, Priority::Stored] {
             while self.remove_first(peer, priority as usize) {

@@ -132,6 +132,9 @@ impl Engine {
                     break;
                 }
                 self.queues.finish_message(peer);
+                if self.peers[peer].is_cross_region {
+                    self.statistics.dropped_messages += self.queues.drop_starving_messages(peer, now);
+                }
                 (connection.has_carried_message, connection.active_at) = (true, now);
             }
             if batch.is_empty() {

@@ -229,7 +229,8 @@ impl VirtualNetwork {
     }
 
     fn get_stream(&mut self, from: usize, to: usize) -> &mut Stream {
-        self.nodes[from].streams.entry(to).or_default()
+        let regions = &self.links.topology.node_regions;
+        self.nodes[from].streams.entry(to).or_insert_with(|| Stream::new(regions[from] != regions[to]))
     }
 
     fn get_delay(&self, from: usize, to: usize) -> Duration {

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{Priority, fan_out::Progress};
+use crate::{Priority, fan_out::Progress, send_queue::Starvation};
 
 /// Linux's values.
 const INITIAL_WINDOW: f64 = 10.0;
@@ -42,6 +42,8 @@ pub struct Segment {
 pub struct Stream {
     /// The frames of which no byte was sent, by priority.
     lanes: [VecDeque<Frame>; 3],
+    /// `None` within a region.
+    starvation: Option<Starvation>,
     /// The other undelivered frames, each with its end offset.
     frames: VecDeque<(usize, Frame)>,
     next_offset: usize,
@@ -62,6 +64,10 @@ pub struct Stream {
 }
 
 impl Stream {
+    pub fn new(is_cross_region: bool) -> Self {
+        Self { starvation: is_cross_region.then_some(Starvation::Absent), ..Self::default() }
+    }
+
     pub fn push_frame(&mut self, frame: Frame, priority: Priority, now: Instant) {
         match self.acknowledged_at {
             _ if self.in_flight_count > 0 => {}
@@ -102,6 +108,13 @@ impl Stream {
 
     fn create_segment(&mut self, max_bytes: usize, now: Instant) -> Option<Segment> {
         if self.next_offset == self.end_offset {
+            let [_, bulk, stored] = &mut self.lanes;
+            if let Some(starvation) = &mut self.starvation
+                && starvation.record_lanes(!bulk.is_empty(), !stored.is_empty(), now)
+            {
+                self.unacknowledged_bytes -=
+                    bulk.drain(..).map(|frame| frame.get_wire_bytes()).sum::<usize>();
+            }
             let frame = self.lanes.iter_mut().find_map(VecDeque::pop_front)?;
             self.end_offset += frame.get_wire_bytes();
             self.frames.push_back((self.end_offset, frame));

@@ -132,3 +132,25 @@ async fn answers_survive_slow_uplinks_a_stalled_sender_and_a_stalled_receiver() 
         assert_stalled_receiver_is_not_reset()
     );
 }
+
+#[tokio::test]
+async fn only_bulk_messages_to_another_region_are_dropped_for_a_starved_stored_block() {
+    const BULK_COUNT: usize = 250;
+    for (to, is_cross_region) in [(1, true), (2, false)] {
+        let mut cluster = Cluster::new(3);
+        start_nodes(&mut cluster, 8 * MIB);
+        cluster.connect_nodes(0, to).await;
+        cluster.nodes[to as usize].is_paused = true;
+        let network = &cluster.nodes[0].network;
+        (0..BULK_COUNT)
+            .for_each(|_| network.enqueue(ValidatorIndex(to), vec![0; 64 << 10].into(), Priority::Bulk));
+        network.enqueue(ValidatorIndex(to), Bytes::from_static(b"stored"), Priority::Stored);
+        cluster.run_step().await;
+        cluster.run_for(1200).await;
+        cluster.nodes[to as usize].is_paused = false;
+        cluster.run_until(|cluster| cluster.get_payloads(to as usize).contains(&"stored".into())).await;
+        let dropped_count = cluster.get_statistics(0).dropped_messages as usize;
+        assert_eq!(dropped_count > 0, is_cross_region);
+        assert_eq!(cluster.get_payloads(to as usize).len() + dropped_count, BULK_COUNT + 1);
+    }
+}

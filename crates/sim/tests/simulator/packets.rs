@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::{RngExt, seq::IndexedRandom};
 use tiercert_network::testing::{ExcessPolicy, Path, Topology, VirtualNetwork};
 use tiercert_sim::{Config, MILLISECOND, SECOND, Violation};
+use tiercert_types::Level;
 
 use crate::{
     load::*,
@@ -80,5 +81,31 @@ fn a_load_that_fits_is_served_as_datagrams_with_little_loss() {
         );
         run.check_finality(&Vec::from_iter(0..VALIDATOR_COUNT))?;
         run.finish_without_refusal(1500)
+    });
+}
+
+/// TCP carries the stored blocks here, but not the stripes of the live ones with their parity. The outage is 40 heights.
+#[test]
+fn region_does_not_fall_further_behind_with_udp_blocked_and_1_percent_loss() {
+    run_trials(4, |trial| {
+        let config = Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) };
+        let path = Path { loss_probability: 0.01, ..Path::default() };
+        let policy = ExcessPolicy::Queue(Duration::from_millis(50));
+        let mut run = start_on_links(trial, config, &[1000; 3], path, policy)?;
+        let senders = [Sender::new(0..4, 250_000, MEDIUM_BYTES)];
+        run.simulation.crash(4);
+        run.apply_load(&senders, 20)?;
+        run.simulation.network.packet_network.as_mut().unwrap().block_datagrams();
+        run.simulation.start(4);
+        run.apply_load(&senders, 60)?;
+        let mut total_lag = 0;
+        for _ in 0..60 {
+            run.apply_load(&senders, 1)?;
+            let [height, lagging_height] =
+                [0, 4].map(|process| run.simulation.get_height(process, Level::Full));
+            total_lag += height.distance_from(lagging_height);
+        }
+        run.trial.record_figure("mean heights behind in the second minute", total_lag / 60, 40);
+        Ok(())
     });
 }
