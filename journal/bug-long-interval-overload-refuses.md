@@ -23,6 +23,9 @@ Seeds with such refusals, of 8, with four validators and a load of half the link
 `long_interval_refuses_nothing_from_the_start_of_a_load_at_one_validator` fails with 250 ms. With 375 ms it fails since 66be44c, which the table predates.
 An ordinary load matters more than these brief refusals.
 
-**Not tried.** A lower target with an unchanged initial limit, or a slower growth of the first estimates.
+**Reduced** by a [slower growth of the first estimates](bug-admission-refuses-load-that-fits.md). At 5 s and 20 Mbit/s, 0 of 32 seeds miss with the load at one validator or at all,
+where 15 did at one. At 2 s with the load at all, 4 of 32 still miss.
+
+**Not tried.** A lower target with an unchanged initial limit.
 
 **Test.** `overload_leaves_validators_ready_at_long_intervals` in `crates/sim/tests/simulator/nonces.rs` is expected to fail.

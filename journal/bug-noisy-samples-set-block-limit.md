@@ -18,4 +18,6 @@ Applying it on slow links too raised the misses at 5 Mbit/s from 2 to 9 of 64 se
 - At 5 Mbit/s the first full blocks have 51 KB, where 35 KB fit. In 2 of 64 seeds the farthest region is then not ready for up to 0.5 s:
   `first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s` searches up to 512 seeds for one.
 - With f late validators the limit still takes several seconds to reach the load, and transactions are refused meanwhile:
-  `slow_proposers_cause_no_refusal_at_the_start_of_a_load`.
+  `slow_proposers_cause_no_refusal_at_the_start_of_a_load`. In three of four traces the first block had a steady dispersion of 70 to 275 ms, as on a slow link,
+  and the refusals began with it. Admission that counts on blocks of 0.8 or 2 MB once the stripes show a fast link lowers the median from 92 refusals to 10 or 5,
+  but 12 or 9 of 16 seeds still miss. It was not kept: stripes behind a policer show a fast link too, and a refusal is better than an expiry.

@@ -220,8 +220,8 @@ fn survey_makes_no_old_block_recent() -> TestResult {
 }
 
 /// Submits half the link rate to the first `entry_count` of four validators, which must stay ready.
-fn check_readiness_under_overload(block_interval_ms: u64, entry_count: usize) {
-    run_trials(get_seed_count(), |trial| {
+fn check_readiness_under_overload(block_interval_ms: u64, entry_count: usize, seed_count: u64) {
+    run_trials(seed_count, |trial| {
         let config = Config { block_interval_ms, ..Config::new(4) };
         let sender = Sender { lifetime_ms: 60_000, ..Sender::new(0..entry_count, 1_250_000, 4000..=4000) };
         let mut run = Run { max_latency_ms: sender.lifetime_ms, ..Run::start(trial, config, Some(20))? };
@@ -233,11 +233,18 @@ fn check_readiness_under_overload(block_interval_ms: u64, entry_count: usize) {
     });
 }
 
-/// An open bug: see `journal/bug-long-interval-overload-refuses.md`.
+#[test]
+fn overload_of_half_the_link_rate_leaves_validators_ready_with_blocks_every_5_s() {
+    for entry_count in [1, 4] {
+        check_readiness_under_overload(5000, entry_count, get_seed_count());
+    }
+}
+
+/// An open bug: see `journal/bug-long-interval-overload-refuses.md`. About one in 8 seeds of the first case misses.
 #[test]
 #[should_panic(expected = "misses in")]
 fn overload_leaves_validators_ready_at_long_intervals() {
-    for (block_interval_ms, entry_count) in [(5000, 1), (5000, 4), (2000, 4), (2000, 1)] {
-        check_readiness_under_overload(block_interval_ms, entry_count);
+    for (block_interval_ms, entry_count) in [(2000, 4), (2000, 1), (5000, 1), (5000, 4)] {
+        check_readiness_under_overload(block_interval_ms, entry_count, 64);
     }
 }
