@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Height, ValidatorIndex};
 
-use crate::{overlay::context::Context, timeouts::FAILURE_US};
+use crate::{
+    overlay::context::Context,
+    timeouts::{FAILURE_US, SUSPICION_US},
+};
 
 /// The coordinator that requested a merger's sum for one block, and so had reports of t shares.
 #[derive(Clone, Copy)]
@@ -12,6 +15,8 @@ pub enum Requester {
     /// A recipient of the first attempt, before any timeout.
     Regular,
     Substitute(ValidatorIndex),
+    /// A regular one has requested a sum too. It may only have been slow, and two coordinators double the merges.
+    TentativeSubstitute(ValidatorIndex),
 }
 
 #[derive(Default)]
@@ -39,6 +44,9 @@ impl MergeHistory {
             Some(Requester::Regular) => self.substitute_coordinator = None,
             Some(Requester::Substitute(peer)) => {
                 self.substitute_coordinator = Some((peer, context.get_deadline_us(FAILURE_US)))
+            }
+            Some(Requester::TentativeSubstitute(peer)) => {
+                self.substitute_coordinator = Some((peer, context.get_deadline_us(SUSPICION_US)))
             }
             None => {}
         }

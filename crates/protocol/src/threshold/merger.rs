@@ -22,6 +22,8 @@ use crate::{
 
 /// From this repetition on, the report also goes to fallback coordinators.
 const FALLBACK_ATTEMPT: u32 = 4;
+/// From this repetition on, a regular coordinator that has requested a sum is assumed not to complete its merge.
+const FAILED_ATTEMPT: u32 = 2;
 
 struct MirroredShare {
     /// Its checker, or the merger that relayed it.
@@ -44,8 +46,9 @@ pub struct Merger {
     coordinators: BTreeSet<ValidatorIndex>,
     /// Those of them that the routes selected before any timeout.
     regular_coordinators: BTreeSet<ValidatorIndex>,
-    /// Whether one of those has requested a sum before any timeout, and the first other one that has requested a sum.
+    /// Whether one of those has requested a sum before any timeout.
     has_regular_request: bool,
+    /// The last other one that has requested a sum, since the merges of earlier ones have not completed in time.
     substitute: Option<ValidatorIndex>,
     /// The latest request of each coordinator, in order of arrival.
     requests: VecDeque<(ValidatorIndex, MergeRequest)>,
@@ -157,18 +160,20 @@ impl Merger {
             self.requests.retain(|(other, _)| *other != coordinator);
             self.requests.push_back((coordinator, request));
             if !self.regular_coordinators.contains(&coordinator) {
-                self.substitute.get_or_insert(coordinator);
+                self.substitute = Some(coordinator);
             } else if self.reports.iter().all(|(_, transmission)| transmission.get_attempt() == 0) {
                 self.has_regular_request = true;
             }
         }
     }
 
-    /// Returns `None` if both kinds have requested a sum. A false report makes a regular coordinator request one for a
-    /// merge that it cannot complete, so that does not show the substitute to be unneeded.
+    /// A false report makes a regular coordinator request a sum for a merge that it cannot complete. So if both kinds have
+    /// requested one, only repeated timeouts show which is needed.
     pub fn get_requester(&self) -> Option<Requester> {
+        let has_failed = self.reports.iter().any(|(_, report)| report.get_attempt() >= FAILED_ATTEMPT);
         match (self.has_regular_request, self.substitute) {
-            (true, None) => Some(Requester::Regular),
+            (true, None) if !has_failed => Some(Requester::Regular),
+            (true, Some(substitute)) if has_failed => Some(Requester::TentativeSubstitute(substitute)),
             (false, Some(substitute)) => Some(Requester::Substitute(substitute)),
             _ => None,
         }

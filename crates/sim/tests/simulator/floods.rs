@@ -1,5 +1,10 @@
 //! What f validators can cause together: checks, answers and delay.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::mpsc,
+};
+
 use tiercert_protocol::{BlockParts, Message};
 use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Tactics, Traffic, Violation};
 use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View};
@@ -187,5 +192,56 @@ fn false_reports_do_not_displace_a_substitute_coordinator() -> TestResult {
             "global_merge {global_merge}: {before:?}, then {during:?}"
         );
     }
+    Ok(())
+}
+
+fn build_single_region() -> Config {
+    Config { regions: vec![0; 10], delays_ms: vec![vec![1]], ..Config::new(10) }
+}
+
+/// Returns the first two candidates for the coordinator, in the order in which mergers report to them.
+fn find_first_coordinators() -> Result<Vec<usize>, Violation> {
+    let mut simulation = start_cluster(build_single_region())?;
+    let all = list_others(&simulation, &[]);
+    drop_traffic(&mut simulation, &all, &all, &[Traffic::Merging]);
+    let (sender, receiver) = mpsc::channel();
+    simulation.observer = Some(Box::new(move |_, _, recipients, message| {
+        if matches!(message, Message::HeldShares { .. }) {
+            recipients.iter().for_each(|recipient| sender.send(recipient.as_usize()).unwrap());
+        }
+    }));
+    simulation.run_for(2 * SECOND)?;
+    let mut seen = BTreeSet::new();
+    Ok(receiver.try_iter().filter(|&process| seen.insert(process)).take(2).collect())
+}
+
+/// Two coordinators request sums that never arrive, as after false reports. They pass on the certificates of others, so
+/// they never count as failed.
+#[test]
+fn requests_of_failing_coordinators_do_not_cause_two_failovers_at_every_height() -> TestResult {
+    let failing = find_first_coordinators()?;
+    let mut simulation = start_cluster(build_single_region())?;
+    let attempts = record_messages(&mut simulation, move |sender, message| match message {
+        Message::MergeRequest { request, .. } if failing.contains(&sender) => Some(request.attempt),
+        _ => None,
+    });
+    simulation.network.filter = Some(Box::new(
+        move |message| !matches!(message, Message::PartialSum { attempt, .. } if attempts.borrow().contains(attempt)),
+    ));
+    simulation.run_for(10 * SECOND)?;
+    let first_index = simulation.deliveries.len();
+    simulation.run_for(20 * SECOND)?;
+    let list_times_us = |level| {
+        let deliveries = simulation.deliveries[first_index..].iter();
+        let own = deliveries.filter(|delivery| (delivery.process, delivery.level) == (0, level));
+        BTreeMap::from_iter(own.map(|delivery| (delivery.height, delivery.time_us)))
+    };
+    let preliminary_us = list_times_us(Level::Preliminary);
+    let merges = list_times_us(Level::Full).into_iter();
+    let mut merges_ms = Vec::from_iter(
+        merges.filter_map(|(height, time_us)| Some((time_us - preliminary_us.get(&height)?) / MILLISECOND)),
+    );
+    merges_ms.sort_unstable();
+    assert!(merges_ms[merges_ms.len() / 2] < 600, "most merges wait for two timeouts: {merges_ms:?}");
     Ok(())
 }
