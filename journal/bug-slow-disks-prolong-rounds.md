@@ -21,7 +21,21 @@ The real run before the fix used a release build, and the one after it a debug b
 
 **Test.** `slow_links::overload_of_slow_disks_keeps_rounds_within_1500_ms`.
 
-**Open.** An independent test of the storage, by a model, overloaded four validators of one region, of which one was down and one wrote 1 MB/s. Rounds took up to 8.6 s throughout,
-because only a proposer's own disk limits its block. No fix was built. The reports of regions do not cover one validator among several, so each validator would have to report its disk,
-and proposers would follow the rate that all but f reach, with those that are down among the f.
-`overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms` in `crates/sim/tests/simulator/admission.rs` is expected to fail.
+## One slow disk that the quorum needs (fixed for up to 16 validators)
+
+**Found by** an independent test of the storage, by a model. It overloaded four validators of one region, of which one was down and one wrote 1 MB/s. Rounds took up to 8.6 s throughout.
+
+**Cause.** Only a proposer's own disk limited its block.
+
+**Fix.** A validator that has measured a rate sends it to its peers. Each one ranks the validators that it reaches, where one without a report counts as fast, and follows the t-th.
+Reachability comes from its own probes, which no gatherer can forge. In the simulator, the slowest round after the first 15 s is 173 ms.
+
+**Rejected on paper.** Inferring the rate from the time to the prepare proof: faulty aggregators can prolong that. Limiting blocks while surveys list fewer than t voters: the slow validator
+counts again as soon as the blocks are small.
+
+**Cost.** While a disk is measurably slow, its validator sends up to 15 messages of 5 bytes in 4 slots. A faulty validator that the quorum needs can hold blocks at 134 KiB, and could also halt the chain.
+
+**Tests.** `admission::overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms` and `slow_links::false_disk_rates_do_not_limit_the_load`.
+
+**Open.** Larger sets neither probe nor connect to all peers, and reports from every validator of a shared disk would open n connections each. No fix was built for them.
+`slow_links::overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_ms` is expected to fail.

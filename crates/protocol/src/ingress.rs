@@ -300,6 +300,7 @@ impl Ingress<'_> {
             Message::SpaceClaim => Message::SpaceClaim,
             Message::Handover => Message::Handover,
             Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
+            Message::DiskRate { bytes_per_ms } => Message::DiskRate { bytes_per_ms },
             Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },

@@ -452,6 +452,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         routes: Vec<Route>,
     },
     Routed(RoutedMessage),
+    /// To all validators of a small set: the rate at which the sender's disk syncs blocks.
+    DiskRate {
+        bytes_per_ms: u32,
+    },
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

@@ -514,6 +514,7 @@ impl Validator {
         let Self { chain, context, outbox, .. } = self;
         let proposal_time_us = self.agreement.get_proposal_time_us(chain, context);
         let valid_block = self.agreement.get_valid_block(chain);
+        self.transactions.capacity.disk_rate.poll(&self.overlay.links, context, outbox);
         self.transactions.poll((proposal_time_us, valid_block), &self.proposals, chain, context, outbox);
         self.proposals.poll(chain, context, outbox);
         self.overlay.prepare_next_views(

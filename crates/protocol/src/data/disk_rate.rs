@@ -1,12 +1,19 @@
 //! Measures the rate at which this validator's disk syncs blocks.
 //!
 //! A voter syncs each block before it votes. The time of that shows in no spacing of stripes, and no peer can affect it.
+//!
+//! In a small set, all validators are connected and report their rates to each other. A report counts only if no quorum
+//! is left without its sender and the slower ones, so f faulty validators alone lower no limit.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::{FinalBlock, Hash, Record};
+use tiercert_types::{FinalBlock, Hash, Record, ValidatorIndex};
 
-use crate::interface::{Output, SyncId};
+use crate::{
+    interface::{Output, SyncId},
+    message::Message,
+    overlay::{context::Context, links::Links, outbox::Outbox},
+};
 
 const SAMPLE_COUNT: usize = 32;
 /// This many of the largest syncs are compared with as many of the smallest.
@@ -15,6 +22,14 @@ const COMPARED_COUNT: usize = 4;
 const MIN_TRANSFER_US: u64 = 20_000;
 /// A smaller body does not explain a slow sync.
 const MIN_BODY_BYTES: u64 = 64 << 10;
+/// Reports are this many block intervals apart, and at least `MIN_REPORT_PERIOD_US`.
+const REPORT_PERIOD_SLOTS: u64 = 4;
+const MIN_REPORT_PERIOD_US: u64 = 2_000_000;
+const REPORT_LIFETIME_PERIODS: u64 = 3;
+
+fn get_report_period_us(context: &Context) -> u64 {
+    (REPORT_PERIOD_SLOTS * context.timeouts.block_interval_us).max(MIN_REPORT_PERIOD_US)
+}
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -39,6 +54,11 @@ pub struct DiskRate {
     /// The latest first.
     samples: VecDeque<Sample>,
     bytes_per_ms: Option<u64>,
+    /// The latest rate of each peer, and the monotonic time at which it expires.
+    reports: BTreeMap<ValidatorIndex, (u32, u64)>,
+    next_report_at_us: u64,
+    /// The lowest reported rate in the fastest quorum.
+    quorum_bytes_per_ms: Option<u64>,
 }
 
 impl DiskRate {
@@ -76,9 +96,40 @@ impl DiskRate {
         self.bytes_per_ms = self.compute_bytes_per_ms();
     }
 
-    /// `None` unless the size of the bodies explains the duration of the syncs.
+    /// The lower of this validator's rate and the quorum's. `None` unless the size of the bodies explains the duration of
+    /// the syncs.
     pub fn get_bytes_per_ms(&self) -> Option<u64> {
-        self.bytes_per_ms
+        self.bytes_per_ms.into_iter().chain(self.quorum_bytes_per_ms).min()
+    }
+
+    pub fn record_report(&mut self, sender: ValidatorIndex, bytes_per_ms: u32, context: &Context) {
+        let expires_at_us = context.get_deadline_us(REPORT_LIFETIME_PERIODS * get_report_period_us(context));
+        self.reports.insert(sender, (bytes_per_ms, expires_at_us));
+    }
+
+    /// Sends this validator's report if it is due, and updates the quorum's rate.
+    pub fn poll(&mut self, links: &Links, context: &Context, outbox: &mut Outbox) {
+        let now_us = context.now.monotonic_us;
+        self.reports.retain(|_, (_, expires_at_us)| now_us < *expires_at_us);
+        self.quorum_bytes_per_ms = None;
+        if self.bytes_per_ms.is_none() && self.reports.is_empty() {
+            return;
+        }
+        let mut peers = links.list_reached_peers(context);
+        peers.retain(|&peer| !context.failures.is_unreachable(peer));
+        if let Some(rate) =
+            self.bytes_per_ms.filter(|_| !peers.is_empty() && self.next_report_at_us <= now_us)
+        {
+            self.next_report_at_us = now_us + get_report_period_us(context);
+            let bytes_per_ms = rate.try_into().unwrap_or(u32::MAX);
+            outbox.send(peers.iter().copied(), Message::DiskRate { bytes_per_ms });
+        }
+        let reported =
+            peers.iter().filter_map(|peer| self.reports.get(peer)).map(|&(rate, _)| u64::from(rate));
+        let mut rates = Vec::from_iter(reported.chain(self.bytes_per_ms));
+        rates.sort_unstable();
+        let spare_count = (peers.len() + 1).saturating_sub(context.config.threshold);
+        self.quorum_bytes_per_ms = rates.get(spare_count).copied();
     }
 
     /// The highest rate that a large sync shows beyond the slowest small one. Smaller blocks would not shorten a latency

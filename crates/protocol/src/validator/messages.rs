@@ -47,6 +47,7 @@ impl Validator {
                 Some(
                     Message::BlockLimit { .. }
                     | Message::CatchUpLimit { .. }
+                    | Message::DiskRate { .. }
                     | Message::SpaceClaim
                     | Message::Handover
                     | Message::Nonce { hop: Hop::Direct, .. },
@@ -203,6 +204,9 @@ impl Validator {
             Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
             Message::BlockLimit { body_bytes } => {
                 self.transactions.region_limits.record_report(sender, body_bytes, context)
+            }
+            Message::DiskRate { bytes_per_ms } => {
+                self.transactions.capacity.disk_rate.record_report(sender, bytes_per_ms, context)
             }
             Message::CatchUpLimit { body_bytes } => {
                 self.transactions.region_limits.record_catch_up_report(sender, body_bytes, context)

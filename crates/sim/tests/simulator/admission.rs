@@ -406,9 +406,7 @@ fn slow_syncs_of_one_validator_cause_no_refusal_at_the_others() {
     });
 }
 
-/// A known issue: `journal/bug-slow-disks-prolong-rounds.md`.
 #[test]
-#[should_panic(expected = "misses in 2 seeds")]
 fn overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
     run_trials(2, |trial| {
         let config = build_regions(4, vec![vec![0]]).with_hosts(4, 4);

@@ -248,3 +248,46 @@ fn overload_of_slow_disks_keeps_rounds_within_1500_ms() {
         run.check_finality(&senders[0].entries)
     });
 }
+
+/// Of seven validators, f report a rate of 0. The load is four times what the smallest limit carries.
+#[test]
+fn false_disk_rates_do_not_limit_the_load() {
+    run_trials(2, |trial| {
+        let mut run =
+            Run::start(trial, Config { byzantine: vec![to_index(5), to_index(6)], ..Config::new(7) }, None)?;
+        let mut bytes_per_second = 0;
+        for _ in 0..5 {
+            for (sender, process) in (5..7).flat_map(|sender| (0..5).map(move |process| (sender, process))) {
+                run.simulation.inject_message(
+                    to_index(sender),
+                    process,
+                    Message::DiskRate { bytes_per_ms: 0 },
+                );
+            }
+            bytes_per_second = run.apply_load(&[Sender::new(0..5, 1_100_000, MEDIUM_BYTES)], 4)?;
+        }
+        run.trial.record_figure(
+            "missing bytes per second",
+            1_100_000u64.saturating_sub(bytes_per_second),
+            200_000,
+        );
+        Ok(())
+    });
+}
+
+/// A known issue: `journal/bug-slow-disks-prolong-rounds.md`. Of 19 validators, f are down.
+#[test]
+#[should_panic(expected = "misses in 1 seeds")]
+fn overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_ms() {
+    run_trials(1, |trial| {
+        let config = Config { regions: vec![0; 19], delays_ms: vec![vec![0]], ..Config::new(19) };
+        let mut run = Run::start(trial, config.with_hosts(19, 4), None)?;
+        run.simulation.hosts[2].disk_bytes_per_us = 1;
+        (13..19).for_each(|process| run.simulation.crash(process));
+        let senders = [Sender::new(0..2, 7_000_000, 30_000..=30_000)];
+        run.apply_load(&senders, 15)?;
+        run.start_us = run.simulation.get_time_us();
+        run.apply_load(&senders, 20)?;
+        run.check_finality(&senders[0].entries)
+    });
+}

@@ -15,7 +15,7 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "8e41eddba834d3933d8b1211c8ffdc89501f320aa425e2342b2bfb01f023651c")];
+const DIGESTS: [(u32, &str); 1] = [(4, "821dfb05a5c3ff37bac65d8955859c95acd2bda493a8a688f5db3c29e02ff1dc")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3, term: Some(8) }, path.clone());
@@ -158,6 +158,7 @@ fn build_samples() -> Vec<Message> {
         Message::StoredHeights { first: height, last: Height(29) },
         Message::BlockLimit { body_bytes: 30 },
         Message::CatchUpLimit { body_bytes: 33 },
+        Message::DiskRate { bytes_per_ms: 34 },
         Message::SpaceClaim,
         Message::Handover,
         Message::ProposalConfirmation(block.header.clone()),
