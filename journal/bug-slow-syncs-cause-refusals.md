@@ -1,4 +1,4 @@
-# Syncs of 350 ms or more on all validators cause 503 (reduced, still open)
+# Syncs of 350 ms or more on all validators caused 503
 
 **Found by** an independent test of the fixes for wrong answers, by a model.
 
@@ -8,7 +8,7 @@
 Since a saved certificate is [served only after its sync](bug-saved-proof-pending-after-restart.md), that path has four such records, not three. In a simulated trace it took eight syncs,
 and the nonce was up to two syncs old, which gives a limit of about 415 ms. Two mistakes added to that: a certificate waited for the previous one to be durable, and missed a sync that was already queued.
 
-**Fix,** of those two. Up to four certificates await their syncs, and one joins a queued sync.
+**First fix,** of those two. Up to four certificates await their syncs, and one joins a queued sync.
 
 Submissions with `wait=saved` that got 503, of 120, on processes with a delayed `fdatasync`. The runs alternated on a heavily loaded machine, with debug builds except for 0.3.0:
 
@@ -26,11 +26,41 @@ Submissions with `wait=saved` that got 503, of 120, on processes with a delayed 
 | Only the queue of certificates | Simulated at 400 ms, 177 of 24,000 samples are not ready. Before it was 1,436, and with both changes none |
 | A sync request for every certificate | The same gain, but `validator_whose_syncs_take_seconds_is_down` and `forged_relayed_shares_cause_no_check_for_most_blocks` failed |
 | Serve the certificate before its sync, or let readiness follow the unsynced one | Either brings back a wrong answer |
-| Fresher nonces while a view is late, or overlapping syncs | Not tried |
 
-**Still open.** The fourth record remains, so 0.3.0 still tolerates more. With syncs of 1.5 s on two of four validators, every quorum needs one of them: both releases made 11 or 12 blocks in 30 s
-and refused every submission, as the bound on staleness demands.
+## The second fix
 
-**Tests.** `slowness::syncs_of_400_ms_leave_all_validators_ready`, and the same at 500 ms, which is expected to fail. The simulator had not shown the bug because its syncs overlap. `serial_sync_us` makes them serial.
+A trace at 500 ms showed two more causes. The rule of readiness is unchanged.
 
-**Cost.** No further sync on the disk: the added request shares one that is queued.
+- A commit vote began its sync 2 ms before the next proposal arrived. So the prepare vote waited for two syncs, and so did most other records. With slow syncs, records now wait for the sync of the next prepare or skip vote.
+- A combiner sends the sum of a complete shard at once, and sent its nonces only after `batch_us`, which slow syncs raise to 430 ms. They missed the next block. They now leave before that sum.
+
+Samples that are not ready in the simulator, over 60 s and 2 seeds. Each validator's syncs take 450 to 510 ms:
+
+| Validators, delay between regions | Before | Group commit alone | Both |
+|---|---|---|---|
+| 4, none | 22.6% | 0 | 0 |
+| 4, 75 ms | 31.0% | 0 | 0.1% |
+| 7, 150 ms | 41.7% | 14.6% | 5.2% |
+| 13, the default delays | 47.5% | 0.2% | 0.2% |
+
+The same on four processes in four regions, in three runs of 30 s. The three builds ran side by side on a heavily loaded machine, and only the last is a debug build:
+
+| Each sync, delay | 0.3.0 | Before | After | Blocks before, after |
+|---|---|---|---|---|
+| 350 ms, none | 0 | 0 to 0.2% | 0 | 43, 60 |
+| 350 ms, 75 ms | 0 | 0 to 1.7% | 0 | 40, 59 |
+| 450 ms, none | 0 | 8.6 to 12.6% | 0 | 35, 61 |
+| 450 ms, 75 ms | 0 | 25.3 to 28.2% | 0.5 to 1.0% | 32, 49 |
+
+| Tried in vain | Result with four simulated validators |
+|---|---|
+| Only the earlier nonces | 6.3% at 500 ms in place of 53.7%, but 1.3% at 400 ms in place of none |
+| A wait of at most 300 ms from each request | With delays of 75 ms, the wait often ended just before the vote: 11.5% at 500 ms, against 0.8% with one more sync time |
+| Taking two outstanding requests for a queued sync | One running sync can cover both, so a late validator never idled and stayed late: 4.3% at 500 ms |
+
+**What remains.** A block is saved five to six views after its nonce, so views of about 0.7 s exhaust the 4.2 s of P5. 0.3.0 had one record less, and measured from the slot.
+With syncs of 1.5 s on two of four validators, every quorum needs one of them, and the bound demands refusals.
+
+**Tests.** `slowness::syncs_of_400_ms_leave_all_validators_ready`, the same at 500 ms, and `syncs_of_350_ms_leave_distant_validators_ready`. The simulator had not shown the bug because its syncs overlap. `serial_sync_us` makes them serial.
+
+**Cost.** No further sync or message. With syncs over 200 ms, a silent proposer delays the certificates of the previous block by up to one sync time and 300 ms.

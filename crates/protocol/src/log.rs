@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tiercert_types::{Height, Record};
+use tiercert_types::{Height, Record, Vote, VoteKind};
 
-use crate::interface::{Output, SyncId};
+use crate::{
+    interface::{Output, SyncId},
+    time::Timers,
+};
 
 /// A sync is requested at the latest after this many bytes of final blocks.
 const SYNC_INTERVAL_BYTES: usize = 4 << 20;
@@ -14,6 +17,15 @@ pub struct Log {
     outputs: VecDeque<Output>,
     requested_sync: SyncId,
     completed_sync: SyncId,
+    /// The last sync that was passed to the driver. A later request is deferred.
+    issued_sync: SyncId,
+    /// Whether `issued_sync` waits behind a running sync. The driver merges all that do.
+    is_issued_sync_queued: bool,
+    /// Whether a request is deferred until [`Log::poll_deferred_sync`] or a prepare or skip vote issues it.
+    is_deferring: bool,
+    /// The sync that covers the last prepare or skip vote, and when it completed.
+    view_vote_sync: SyncId,
+    view_vote_synced_at_us: Option<u64>,
     /// The bytes of final blocks that each outstanding sync covers, and their last height. The oldest is first.
     syncs: VecDeque<(usize, Height)>,
     appended_bytes: usize,
@@ -31,6 +43,9 @@ impl Log {
             self.appended_bytes += stored.block.body.len();
             self.appended_height = self.appended_height.max(stored.block.header.get_height());
         }
+        if let Record::Vote(Vote { kind: VoteKind::Prepare(_) | VoteKind::Skip, .. }) = record {
+            (self.view_vote_sync, self.view_vote_synced_at_us) = (self.get_next_sync(), None);
+        }
         self.outputs.push_back(Output::Append(record));
         if self.appended_bytes >= SYNC_INTERVAL_BYTES {
             self.request_sync();
@@ -40,8 +55,34 @@ impl Log {
     pub fn request_sync(&mut self) -> SyncId {
         self.requested_sync += 1;
         self.syncs.push_back((std::mem::take(&mut self.appended_bytes), self.appended_height));
-        self.outputs.push_back(Output::Sync(self.requested_sync));
+        if !self.is_deferring || self.requested_sync == self.view_vote_sync || self.is_issued_sync_queued {
+            self.issue_sync();
+        }
         self.requested_sync
+    }
+
+    fn issue_sync(&mut self) {
+        (self.is_issued_sync_queued, self.issued_sync) = (self.is_disk_busy(), self.requested_sync);
+        self.outputs.push_back(Output::Sync(self.requested_sync));
+    }
+
+    fn has_deferred_sync(&self) -> bool {
+        self.requested_sync > self.issued_sync
+    }
+
+    /// Group commit: while `is_proposal_due`, other records wait for the sync of the next prepare or skip vote, until
+    /// `max_wait_us` after that of the last one. Otherwise the vote would wait for theirs, and each view would take two syncs.
+    pub fn poll_deferred_sync(&mut self, max_wait_us: u64, is_proposal_due: bool, timers: &mut Timers) {
+        self.is_deferring = max_wait_us > 0;
+        if self.is_synced(self.view_vote_sync) {
+            self.view_vote_synced_at_us.get_or_insert(timers.now.monotonic_us);
+        }
+        if self.has_deferred_sync()
+            && (!(self.is_deferring && is_proposal_due)
+                || self.view_vote_synced_at_us.is_some_and(|time_us| timers.poll(time_us + max_wait_us)))
+        {
+            self.issue_sync();
+        }
     }
 
     /// The sync that will cover the records that are appended now.
@@ -50,6 +91,7 @@ impl Log {
     }
 
     pub fn handle_synced(&mut self, sync_id: SyncId) {
+        self.is_issued_sync_queued = false;
         while self.completed_sync < sync_id
             && let Some((_, height)) = self.syncs.pop_front()
         {
@@ -61,9 +103,14 @@ impl Log {
         self.completed_sync < self.requested_sync
     }
 
-    /// Whether a requested sync waits behind another.
+    /// Unlike [`Log::is_syncing`], this excludes a deferred request.
+    pub fn is_disk_busy(&self) -> bool {
+        self.completed_sync < self.issued_sync
+    }
+
+    /// Whether a requested sync is deferred, or waits behind another.
     pub fn has_queued_sync(&self) -> bool {
-        self.completed_sync + 1 < self.requested_sync
+        self.has_deferred_sync() || self.is_issued_sync_queued
     }
 
     pub fn is_synced(&self, sync_id: SyncId) -> bool {

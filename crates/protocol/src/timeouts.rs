@@ -24,6 +24,8 @@ const MAX_SYNC_COUNT: u64 = 8;
 const MAX_SYNC_RATIO: u64 = 16;
 /// With longer syncs, readiness has no time to spare for a delayed saved certificate.
 const MAX_SHARED_SYNC_US: u64 = 200_000;
+/// After this many longer syncs in a row, the log uses group commit.
+const SLOW_SYNC_COUNT: usize = 3;
 
 /// On a busy host every hop waits for a core, as long as this validator's timers are late. `hedge_us` and `local_us`
 /// allow for this many such waits. See `journal/simulated-hosts.md`.
@@ -215,6 +217,16 @@ impl Timeouts {
         match self.sync_samples.get_high_us() {
             sync_us @ ..=MAX_SHARED_SYNC_US => (MAX_SYNC_COUNT * sync_us).min(self.delay_us),
             _ => 0,
+        }
+    }
+
+    /// For how long any record may wait for the sync of a prepare vote: 0 unless each of the latest syncs took from 200 to
+    /// 1,500 ms. That vote follows the last one by two delays, and by one more sync if the quorum needs a later voter.
+    pub fn get_group_commit_wait_us(&self) -> u64 {
+        let sync_us = self.sync_samples.0[..SLOW_SYNC_COUNT].iter().copied().min().map_or(0, u64::from);
+        match sync_us > MAX_SHARED_SYNC_US && sync_us <= self.view_us {
+            true => sync_us + 2 * self.delay_us,
+            false => 0,
         }
     }
 

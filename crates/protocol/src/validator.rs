@@ -83,9 +83,10 @@ const MAX_SETTLED_US: u64 = 100_000;
 const MAX_IGNORED_JUMP_US: u64 = 100;
 
 /// Each step reads the chain afresh, and any change starts the list again. So the order sets only the urgency.
-const STEPS: [fn(&mut Validator); 9] = [
+const STEPS: [fn(&mut Validator); 10] = [
     Validator::advance_chain,
     Validator::advance_agreement,
+    Validator::advance_log,
     Validator::advance_overlay,
     Validator::advance_threshold,
     Validator::advance_data,
@@ -210,7 +211,7 @@ impl Validator {
         (self.deadline_us, self.settled_at) =
             (self.outbox.timers.get_deadline_us(), (!has_effect).then_some(now));
         self.awaited_at_us = (!has_effect).then_some(self.deadline_us);
-        if self.log.is_syncing() {
+        if self.log.is_disk_busy() {
             self.sync_started_at_us.get_or_insert(now.monotonic_us);
         }
         has_effect
@@ -495,7 +496,20 @@ impl Validator {
         }
     }
 
+    fn advance_log(&mut self) {
+        let Self { agreement, chain, context, .. } = self;
+        let max_wait_us = context.timeouts.get_group_commit_wait_us();
+        let is_proposal_due = agreement.is_voting(chain)
+            && agreement.get_proposal_time_us(chain, context)
+                <= context.get_deadline_us(context.timeouts.delay_us);
+        self.log.poll_deferred_sync(max_wait_us, is_proposal_due, &mut self.outbox.timers);
+    }
+
     fn advance_overlay(&mut self) {
+        // The nonces leave before the sum of their votes, which may complete the next proposer's proof.
+        if !self.surveys.is_starting() {
+            self.freshness.gatherer.poll(&self.chain, &self.context, &mut self.outbox);
+        }
         if let Some(issued_at_us) = self.surveys.get_quorum_time_us() {
             self.overlay.aggregation.record_survey(issued_at_us);
         }

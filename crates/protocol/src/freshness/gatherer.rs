@@ -65,6 +65,8 @@ pub struct ShardGatherer {
     trees: VecDeque<(SenderTree, Vec<ValidatorIndex>)>,
     /// The view of the last prepare or skip vote that caused a tree, and whether that was a skip vote.
     round: (View, bool),
+    /// The members whose vote of that round has arrived.
+    voters: BTreeSet<ValidatorIndex>,
     send_at_us: Option<u64>,
     sent_at_us: u64,
     /// Whether a member has sent a nonce without a vote since the last tree.
@@ -92,8 +94,8 @@ impl ShardGatherer {
         // In a slow view, late and repeated votes have newer nonces.
         let is_outdated = self.sent_at_us + timeouts.hedge_us * 2 / 3 < context.now.monotonic_us;
         let is_new_round = statement.get_view() == Some(view) && (round > self.round || is_outdated);
-        if is_new_round {
-            self.round = self.round.max(round);
+        if is_new_round && round > self.round {
+            (self.round, self.voters) = (round, BTreeSet::new());
         }
         // A shard that the quorum does not need may cast only commit and store votes.
         let is_idle = view > self.round.0 + 1;
@@ -102,6 +104,14 @@ impl ShardGatherer {
         }
         if self.nonces.insert(sender, nonce, context) | is_new_round | is_idle {
             self.schedule_tree(context.get_deadline_us(timeouts.batch_us));
+        }
+        // The sum of a complete shard leaves without waiting for `batch_us`, so the tree must too.
+        if statement.get_view() == Some(view) && round == self.round && self.voters.insert(sender) {
+            let roles = context.get_current_roles();
+            let is_awaited = |&member| !self.voters.contains(&member) && context.is_expected(member, &roles);
+            if self.send_at_us.is_some() && !context.config.get_shard_members().iter().any(is_awaited) {
+                self.schedule_tree(context.now.monotonic_us);
+            }
         }
     }
 

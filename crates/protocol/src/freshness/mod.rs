@@ -122,7 +122,6 @@ impl Freshness {
 
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         self.receipts.update_child(chain, context);
-        self.gatherer.poll(chain, context, outbox);
         let (timeouts, now_us) = (&context.timeouts, context.now.monotonic_us);
         let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot + 1);
         let due_at_us =

@@ -137,12 +137,20 @@ fn disk_that_is_10_times_slower_makes_no_work() -> TestResult {
 
 /// Checks each validator every 10 ms for a minute, in a cluster without delays.
 fn assert_ready_with_serial_syncs(sync_ms: u64) {
-    let mut simulation = start_cluster(Config { delays_ms: vec![vec![0; 3]; 3], ..Config::new(4) }).unwrap();
+    assert_cluster_ready_with_serial_syncs(
+        Config { delays_ms: vec![vec![0; 3]; 3], ..Config::new(4) },
+        sync_ms,
+    );
+}
+
+fn assert_cluster_ready_with_serial_syncs(config: Config, sync_ms: u64) {
+    let validator_count = config.regions.len();
+    let mut simulation = start_cluster(config).unwrap();
     simulation.processes.iter_mut().for_each(|process| process.serial_sync_us = Some(sync_ms * MILLISECOND));
     simulation.run_for(10 * SECOND).unwrap();
     let count_unready = |_| {
         simulation.run_for(10 * MILLISECOND).unwrap();
-        (0..4).filter(|&process| simulation.get_state(process) != Some(State::Ready)).count()
+        (0..validator_count).filter(|&process| simulation.get_state(process) != Some(State::Ready)).count()
     };
     assert_eq!((0..6000).map(count_unready).sum::<usize>(), 0, "samples are not ready");
 }
@@ -152,9 +160,14 @@ fn syncs_of_400_ms_leave_all_validators_ready() {
     assert_ready_with_serial_syncs(400);
 }
 
-/// A known issue: `journal/bug-slow-syncs-cause-refusals.md`.
 #[test]
-#[should_panic(expected = "samples are not ready")]
 fn syncs_of_500_ms_leave_all_validators_ready() {
     assert_ready_with_serial_syncs(500);
+}
+
+/// A view takes about 570 ms, so a nonce that misses the next block is too old.
+#[test]
+fn syncs_of_350_ms_leave_distant_validators_ready() {
+    let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
+    assert_cluster_ready_with_serial_syncs(Config { delays_ms, ..Config::new(7) }, 350);
 }
