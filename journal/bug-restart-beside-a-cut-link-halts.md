@@ -1,4 +1,4 @@
-# A restart beside a cut link halted exactly t validators
+# A restart beside a cut link halted exactly t validators (reduced)
 
 **Found by** an independent test of the core, by a model. 0.3.0 has it too.
 
@@ -22,3 +22,22 @@ running peer. The witness signs the chain, both validators, the nonce and its wh
 By the prices, f requesters that use all relays can exhaust one witness's account from about 60 validators on. That was not run, and would delay only starts that need a relay.
 
 **Tests.** `restart_beside_a_cut_link_does_not_halt_exactly_t_validators`, and `relayed_evidence.rs` for cut regions, an old log, eight forgeries and a flood.
+
+## The wait for a survey
+
+An independent test of restarts, by a model, then measured halts of 22 to 58 s with 19 validators, of which the starter reached one. The starter also needs a survey whose origin reaches both it
+and a quorum, and the origin of flat surveys is drawn from all n validators in each term.
+
+**Fix.** With up to 32 validators, a late starter also asks a random peer that it has reached, and any validator without progress serves. Its pings also go to the peers that are no witnesses.
+
+| Until the starter votes, 8 simulated runs | Median | Worst |
+|---|---|---|
+| Before | 104 s | 514 s |
+| With any origin | 11 s | 117 s |
+| Also with the pings | 9 s | 11 s |
+
+**Cost.** While such a set has no progress, a faulty validator can make each of the others begin a flat survey every 1.7 s, within the budget for surveys.
+
+**Still open.** In a larger set, those surveys would cost n connections at each validator. There the wait is one term, divided by the fraction of the validators that reach the starter and a quorum.
+
+**Tests.** `starter_with_one_link_votes_within_30_s_among_19_validators`. `starter_with_one_link_votes_within_30_s_among_34_validators` is expected to fail.

@@ -10,10 +10,10 @@ use super::{
     environment::Environment,
     gathering::{Caller, Gathering},
     periodic::find_own_term,
-    tree::{Level, get_flat_origin, get_period_us, select_origin},
+    tree::{Level, allows_any_flat_origin, get_flat_origin, get_period_us, select_origin},
 };
 use crate::{
-    message::{NoncePath, RequestKind, SurveyOptions, SurveyStep},
+    message::{Condition, NoncePath, RequestKind, SurveyOptions, SurveyStep},
     overlay::outbox::Outbox,
 };
 
@@ -92,9 +92,10 @@ impl Gatherer {
         self.gatherings.push(gathering);
     }
 
+    /// `condition` is that of this validator.
     pub fn handle_request(
         &mut self,
-        kind: RequestKind,
+        (kind, condition): (RequestKind, Condition),
         options: SurveyOptions,
         environment: Environment,
         outbox: &mut Outbox,
@@ -124,7 +125,9 @@ impl Gatherer {
                 let period_us = get_period_us(context);
                 let term = context.now.wall_us / period_us;
                 let is_origin = |term| get_flat_origin(term, &context.config) == context.config.index;
-                if (term.saturating_sub(1)..=term + 1).any(is_origin)
+                let is_substitute =
+                    condition != Condition::Running && allows_any_flat_origin(&context.config);
+                if (is_substitute || (term.saturating_sub(1)..=term + 1).any(is_origin))
                     && !self.is_gathering(Level::Flat)
                     && now_us >= self.next_flat_at_us
                 {

@@ -138,8 +138,9 @@ impl Surveys {
         self.requester.restart.as_ref().is_some_and(|restart| restart.evidence.nonce == nonce)
     }
 
-    /// Notes that the voter has seen the evidence of `witness`.
-    pub fn record_evidence(&mut self, witness: ValidatorIndex) {
+    /// Notes that the voter has seen the evidence of `witness`, which `sender` has delivered.
+    pub fn record_evidence(&mut self, witness: ValidatorIndex, sender: ValidatorIndex) {
+        self.requester.record_response(sender);
         if let Some(restart) = &mut self.requester.restart {
             restart.evidence.missing.remove(witness);
         }
@@ -153,6 +154,7 @@ impl Surveys {
         context: &Context,
     ) {
         let Some(at_us) = self.pings.get_request_time_us(nonce) else { return };
+        self.requester.record_response(sender);
         let clock = &mut self.requester.clock;
         if clock.check_ping(wall_us, self.pings.has_asked_many(), context.now) {
             self.pings.handle_response(sender, at_us, context);
@@ -239,7 +241,7 @@ impl Surveys {
         let environment = Environment { context, chain, verifier, timeout_us: pings.get_timeout_us(context) };
         match step {
             SurveyStep::Request { kind, options } => {
-                gatherer.handle_request(kind, options, environment, outbox)
+                gatherer.handle_request((kind, condition), options, environment, outbox)
             }
             SurveyStep::Call { id, scope: Scope::Validator, options } => {
                 gatherer.record_call(environment);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tiercert_types::{Hash, ValidatorIndex, View};
 
-use super::witnesses::list_witnesses;
+use super::{tree::allows_any_flat_origin, witnesses::list_witnesses};
 use crate::{
     config::Config,
     message::Message,
@@ -135,6 +135,11 @@ impl Pings {
         if attempt % OUTSIDER_PERIOD == OUTSIDER_PERIOD / 2 {
             let position = config.index.as_usize() + self.request_count / OUTSIDER_PERIOD as usize;
             recipients.push(config.topology.proposer_order[position % config.validator_count]);
+            // A starter needs one response before it can request a survey.
+            if !self.has_measurement() && allows_any_flat_origin(config) {
+                let peers = ValidatorIndex::iter_all(config.validator_count);
+                recipients.extend(peers.filter(|peer| !self.witnesses.contains(peer)));
+            }
         }
         recipients.retain(|&recipient| recipient != config.index);
         outbox.send(

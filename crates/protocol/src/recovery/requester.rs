@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, Recovery, RecoveryEvent};
-use tiercert_types::{Bitmap, Hash, Height, View};
+use tiercert_types::{Bitmap, Hash, Height, ValidatorIndex, View};
 
 use super::{
     answers::{StateGroup, get_credible_count},
@@ -90,6 +90,11 @@ impl Requester {
 
     pub fn is_survey_required(&self) -> bool {
         self.urgency == Urgency::Required
+    }
+
+    /// Notes that `peer` has answered a direct request.
+    pub fn record_response(&mut self, peer: ValidatorIndex) {
+        self.requests.responders.extend(self.restart.is_some().then_some(peer));
     }
 
     pub fn record_call(&mut self, context: &Context) {

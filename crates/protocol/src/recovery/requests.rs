@@ -2,9 +2,14 @@
 //!
 //! Every survey serves every validator. So one that is called requests nothing until that survey has ended.
 
+use std::collections::BTreeSet;
+
+use rand::seq::IteratorRandom;
+use tiercert_types::ValidatorIndex;
+
 use super::{
     environment::Environment,
-    tree::{Subset, get_flat_origin, get_max_requested_timeout_us, get_period_us},
+    tree::{Subset, allows_any_flat_origin, get_flat_origin, get_max_requested_timeout_us, get_period_us},
 };
 use crate::{
     message::{RequestKind, SurveyOptions, SurveyStep},
@@ -40,6 +45,8 @@ pub struct Requests {
     result_at_us: Option<u64>,
     /// The last term in which a survey was not required.
     term: Option<u64>,
+    /// The peers that a starter has reached directly.
+    pub responders: BTreeSet<ValidatorIndex>,
 }
 
 /// Whether this validator's region requests the survey of `term`. Regions without an active validator get no turn.
@@ -110,7 +117,15 @@ impl Requests {
             outbox,
         );
         let flat_origin = is_flat.then(|| get_flat_origin(term, &context.config));
-        environment.send_step(flat_origin, SurveyStep::Request { kind: RequestKind::Flat, options }, outbox);
+        // Beside cut links, few of the scheduled origins may reach this validator.
+        let has_substitute = is_flat && self.is_late() && allows_any_flat_origin(&context.config);
+        let substitute =
+            self.responders.iter().copied().filter(|_| has_substitute).choose(&mut context.create_rng(0));
+        environment.send_step(
+            flat_origin.into_iter().chain(substitute),
+            SurveyStep::Request { kind: RequestKind::Flat, options },
+            outbox,
+        );
     }
 
     /// The deadline is computed anew each time, so that it follows the measured timeout.

@@ -10,6 +10,9 @@ use crate::{
     overlay::context::Context,
 };
 
+/// See [`allows_any_flat_origin`].
+const MAX_FLAT_ORIGIN_COUNT: usize = 32;
+
 /// The validators that one gatherer covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Level {
@@ -45,6 +48,12 @@ pub fn get_period_us(context: &Context) -> u64 {
 /// The longest timeout for a round trip that a requester can ask of the gatherers of a tree.
 pub fn get_max_requested_timeout_us(context: &Context) -> u64 {
     context.timeouts.connect_us / 2
+}
+
+/// Whether every validator without progress serves flat surveys. A faulty one can then make all do so at once, which
+/// only a set of about one shard can afford.
+pub fn allows_any_flat_origin(config: &Config) -> bool {
+    config.validator_count <= MAX_FLAT_ORIGIN_COUNT
 }
 
 pub fn get_flat_origin(term: u64, config: &Config) -> ValidatorIndex {

@@ -335,6 +335,6 @@ impl Validator {
             }
         }
         response.certificates.iter().for_each(|certificate| self.accept_certificate(certificate, sender));
-        self.surveys.record_evidence(witness);
+        self.surveys.record_evidence(witness, sender);
     }
 }

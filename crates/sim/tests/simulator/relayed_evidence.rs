@@ -1,11 +1,12 @@
 //! A starter gets the evidence of a witness that it does not reach through a relay, which can only omit it.
 
+use rand::RngExt;
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{EvidenceRequest, Message, SignedEvidence};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{Hash, VoteLogState};
+use tiercert_types::{Hash, VoteLogState, get_threshold};
 
-use crate::{signed_input::derive_scheme, support::*};
+use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 
 const STARTER: ProcessId = 0;
 const WITNESS: ProcessId = 1;
@@ -149,4 +150,36 @@ fn flood_of_requests_does_not_pass_the_relay_or_block_a_start() -> TestResult {
     assert!((1..=40).contains(&relayed_count), "{relayed_count} requests were relayed in 40 s");
     assert!(is_voting(&simulation));
     Ok(())
+}
+
+/// Of exactly t validators, the starter reaches one. Only a survey by that one covers both the starter and a quorum.
+fn check_restart_with_one_link(validator_count: usize) {
+    run_trials(8, |trial| {
+        let (regions, threshold) =
+            (Vec::from_iter((0..validator_count).map(|process| process % 3)), get_threshold(validator_count));
+        let mut simulation =
+            start_cluster(Config { seed: trial.rng.random(), regions, ..Config::new(validator_count) })?;
+        (threshold..validator_count).for_each(|process| simulation.crash(process));
+        cut_links(&mut simulation, &[STARTER], &trial.select(1..threshold, threshold - 2));
+        simulation.run_for(trial.rng.random_range(20 * SECOND..60 * SECOND))?;
+        restart_processes(&mut simulation, &[STARTER]);
+        let end_us = simulation.get_time_us() + 60 * SECOND;
+        let halt_us = simulation.wait_until("the starter votes", 600 * SECOND, |simulation| {
+            is_voting(simulation) || simulation.get_time_us() >= end_us
+        })?;
+        trial.record_figure("until the starter votes (s)", halt_us / SECOND, 30);
+        Ok(())
+    });
+}
+
+#[test]
+fn starter_with_one_link_votes_within_30_s_among_19_validators() {
+    check_restart_with_one_link(19);
+}
+
+/// A known issue: `journal/bug-restart-beside-a-cut-link-halts.md`.
+#[test]
+#[should_panic(expected = "misses in 8 seeds")]
+fn starter_with_one_link_votes_within_30_s_among_34_validators() {
+    check_restart_with_one_link(34);
 }
