@@ -146,3 +146,18 @@ fn line_makes_progress_beside_faulty_validators_that_answer_queries() {
     simulation.run_for(30 * SECOND).unwrap();
     simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
 }
+
+/// A known issue: `journal/bug-one-remaining-link-stalls.md`. Of exactly t validators, one reaches only validator 1.
+#[test]
+#[should_panic(expected = "finality stalls")]
+fn validator_with_one_link_does_not_stall_exactly_t_of_40() {
+    let regions = Vec::from_iter((0..40).map(|process| process % 3));
+    let mut simulation = start_cluster(Config { regions, ..Config::new(40) }).unwrap();
+    (27..40).for_each(|process| simulation.crash(process));
+    let unreached = Vec::from_iter(2..27);
+    drop_traffic(&mut simulation, &[0], &unreached, &Traffic::ALL);
+    drop_traffic(&mut simulation, &unreached, &[0], &Traffic::ALL);
+    simulation.run_for(20 * SECOND).unwrap();
+    let gap_ms = simulation.measure_max_gap_us(120 * SECOND).unwrap() / MILLISECOND;
+    assert!(gap_ms <= 10_000, "finality stalls for {gap_ms} ms");
+}
