@@ -20,10 +20,12 @@ use crate::{
 const HISTORY_LENGTH: usize = 8;
 /// One block raises the delay from its region by at most this.
 const MAX_DELAY_INCREASE_US: u64 = 500;
-/// Faulty proposers can stall their own blocks. So stalls count for `STALL_VIEW_COUNT` views from the first one, and
-/// then no more until `STALL_PERIOD_VIEWS` have passed.
+/// Faulty proposers can stall their own blocks. So stalls count for `STALL_VIEW_COUNT` views from the first one, and such
+/// a period begins once in `STALL_PERIOD_VIEWS` on average.
 const STALL_VIEW_COUNT: u64 = 6;
 const STALL_PERIOD_VIEWS: u64 = 48;
+/// The periods that may follow each other at once. The start of an overload often uses one.
+const MAX_STALL_BURST_COUNT: u64 = 3;
 
 /// The latest values of one measurement.
 #[derive(Default)]
@@ -119,6 +121,8 @@ pub struct Arrivals {
     views: BTreeMap<View, ViewTimes>,
     /// The first view of the latest period of stalls.
     stall_view: Option<View>,
+    /// The view from which all `MAX_STALL_BURST_COUNT` periods are available again.
+    stall_refill_view: View,
     /// From a block's proof to its preliminary certificate.
     vote_rounds_us: Samples,
     /// From a block's slot on this validator's wall clock to its first stripe.
@@ -194,7 +198,11 @@ impl Arrivals {
         while self.views.first_key_value().is_some_and(|(&first, _)| first + (HISTORY_LENGTH as u64) < view) {
             self.views.pop_first();
         }
-        self.stall_view = self.find_stall(limit, chain, context).or(self.stall_view);
+        if let Some(first_view) = self.find_stall(limit, chain, context)
+            && self.stall_view.replace(first_view) != Some(first_view)
+        {
+            self.stall_refill_view = self.stall_refill_view.max(first_view) + STALL_PERIOD_VIEWS;
+        }
         self.views.range_mut(..view).find_map(|(&ended, times)| {
             if times.delivered_at_us.is_some()
                 || (ended + 1 == view && proposals.get_arrival(ended) != Arrival::Complete)
@@ -245,8 +253,12 @@ impl Arrivals {
                                 || train.get_dispersion_us(now_us) > Some(timeout_us))
                     })
             })?;
-        let first_view =
-            self.stall_view.filter(|&first| view < first + STALL_PERIOD_VIEWS).unwrap_or(stalled_view);
+        let is_exhausted = view + (MAX_STALL_BURST_COUNT - 1) * STALL_PERIOD_VIEWS < self.stall_refill_view;
+        let first_view = match self.stall_view {
+            Some(first) if view < first + STALL_VIEW_COUNT || is_exhausted => first,
+            Some(first) => stalled_view.max(first + (STALL_VIEW_COUNT - 1)),
+            None => stalled_view,
+        };
         (view < first_view + STALL_VIEW_COUNT).then_some(first_view)
     }
 

@@ -212,6 +212,24 @@ fn second_loss_of_capacity_after_a_minute_times_out_no_round() {
     });
 }
 
+/// The start of the overload and the first loss may each have stalled a view.
+#[test]
+fn second_loss_of_capacity_after_12_s_times_out_no_round() {
+    run_trials(2 * get_seed_count(), |trial| {
+        let senders = [Sender::new(0..6, 2_080_000, MEDIUM_BYTES)];
+        let mut run = start_run(trial, Config::new(6), &[40; 3])?;
+        for (mbit_s, duration_s) in [(40.0, 5), (4.0, 3), (40.0, 12), (4.0, 15)] {
+            let network = run.simulation.network.packet_network.as_mut().unwrap();
+            network.links.topology.node_mbit_s.fill(Some(mbit_s));
+            run.apply_load(&senders, duration_s)?;
+        }
+        let rounds =
+            measure_past_rounds(&mut run.simulation, &senders[0].entries, Level::Full, run.start_us)?;
+        run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, 10_000);
+        Ok(())
+    });
+}
+
 /// A known issue: `journal/bug-k6-halt-after-capacity-loss.md`. The limit is that of any other overload.
 #[test]
 #[should_panic(expected = "misses in 2 seeds")]
