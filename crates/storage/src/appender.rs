@@ -136,6 +136,9 @@ impl Appender {
 
     /// Writes the header of a damaged segment again, since a sealed segment without one is not read.
     pub fn rewrite_header(&mut self) -> Result<()> {
+        if self.buffer_offset == 0 {
+            self.buffer.get_bytes()[..FIRST_FRAME_OFFSET as usize].copy_from_slice(&self.header.encode());
+        }
         end_direct_io(&self.file)?;
         self.header.write_durably(&self.file)
     }

@@ -21,6 +21,8 @@ pub struct Checkpoint {
     pub is_restored: bool,
     /// Likewise, whether the log has been found behind the floor file.
     pub is_outdated: bool,
+    /// The floor and the segment number on the disk, both of which the recovery from damage can raise.
+    pub replayed_position: (View, u32),
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
     /// The blocks that are not final and gave a read error. They stay referenced, since that error may pass.

@@ -192,6 +192,7 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
         is_intact &= replay_entry(&mut checkpoint, reader, entry, extent)?;
     }
 
+    checkpoint.replayed_position = (checkpoint.state.floor, header.number);
     let state = &mut checkpoint.state;
     let readable_height = state.get_tip_height();
     if readable_height < tip_height {

@@ -11,6 +11,7 @@ use crate::{
     error::{Error, Result, tolerate_corruption},
     floor_file::FloorFile,
     format::{Entry, FinalPayload, SegmentHeader},
+    origin::Origin,
     reader::Reader,
 };
 
@@ -75,9 +76,9 @@ impl Writer {
     /// that file shows that the validator has used a later log. This one is then durably marked as a copy.
     pub fn attach_floor_file(&mut self, path: PathBuf) -> Result<bool> {
         let floor_file = self.floor_file.insert(FloorFile::read(path, self.appender.header.identity)?);
-        let Checkpoint { state, is_outdated: was_outdated, .. } = &mut self.checkpoint;
-        let number = if *was_outdated { 0 } else { self.appender.header.number };
-        let is_outdated = !state.is_lost && floor_file.exceeds_position((state.floor, number));
+        let Checkpoint { state, is_outdated: was_outdated, replayed_position, .. } = &mut self.checkpoint;
+        let position = if *was_outdated { Default::default() } else { *replayed_position };
+        let is_outdated = !state.is_lost && floor_file.exceeds_position(position);
         if is_outdated && !*was_outdated {
             (state.is_copy, *was_outdated) = (true, true);
             self.start_segment()?;
@@ -141,7 +142,13 @@ impl Writer {
             self.begin_replacement()?;
         }
         (self.checkpoint.state.is_copy, self.checkpoint.is_restored) = (is_restored, is_restored);
-        self.start_segment()
+        // A new segment would put this log ahead of its original, as only a vote may.
+        self.run_or_poison(|writer| {
+            let Checkpoint { state, is_outdated, .. } = &writer.checkpoint;
+            writer.appender.header.origin =
+                Origin::read(&writer.appender.file, state, is_restored, *is_outdated)?;
+            writer.appender.rewrite_header()
+        })
     }
 
     /// Whether the log is marked as restored, with no floor recorded since.

@@ -305,3 +305,41 @@ fn floor_file_holds_the_position_of_the_log_after_each_sync() {
         );
     }
 }
+
+#[test]
+fn marked_copy_and_its_original_are_both_current_until_one_votes() {
+    for (voting_name, idle_name) in [("disk", "copy"), ("copy", "disk")] {
+        let parent = tempfile::tempdir().unwrap();
+        let open_log = |name| {
+            let (mut writer, ..) = open(&parent.path().join(name), CHAIN_ID, VALIDATOR_INDEX).unwrap();
+            assert!(!writer.attach_floor_file(parent.path().join("floor")).unwrap(), "{name} is outdated");
+            writer
+        };
+        run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
+        fs::create_dir(parent.path().join("copy")).unwrap();
+        copy_files(&parent.path().join("disk"), &parent.path().join("copy"));
+        open_log("copy").set_restored(false).unwrap();
+        open_log("copy").check_floor_file().unwrap();
+        let mut writer = open_log(voting_name);
+        writer.start_segment().and_then(|()| writer.sync()).unwrap();
+        assert!(run_with_floor_file(parent.path(), idle_name, &[]), "{idle_name} passes for current");
+    }
+}
+
+#[test]
+fn damaged_tip_does_not_hide_that_a_log_is_outdated() {
+    let parent = tempfile::tempdir().unwrap();
+    let tip = CHAIN.build_final(1);
+    run_with_floor_file(parent.path(), "disk", &[Record::Floor(View::ZERO), Record::Final(tip.clone())]);
+    let image = parent.path().join("image");
+    fs::create_dir(&image).unwrap();
+    copy_files(&parent.path().join("disk"), &image);
+    open(&parent.path().join("disk"), CHAIN_ID, VALIDATOR_INDEX).unwrap().0.start_segment().unwrap();
+    run_with_floor_file(parent.path(), "disk", &[]);
+    let (mut bytes, header) =
+        (fs::read(image.join(ACTIVE)).unwrap(), borsh::to_vec(&tip.block.header).unwrap());
+    let offset = bytes.windows(header.len()).position(|window| window == header).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(image.join(ACTIVE), bytes).unwrap();
+    assert_eq!([(); 2].map(|()| run_with_floor_file(parent.path(), "image", &[])), [true; 2]);
+}
