@@ -334,3 +334,25 @@ tests:
       - expr: count(ALERTS{alertname="TiercertLongRoundTrip", alertstate="firing"})
         eval_time: 29m
         exp_samples: [{value: 1}]
+
+  # Validator a stays ready, and b has `wrong_clock` in every second sample.
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_clock_error_seconds{job="tiercert", instance="a"}', values: -0.4x59 -0.7x59}
+      - {series: 'tiercert_clock_error_seconds{job="tiercert", instance="b"}', values: 2x59 -1.25x59}
+      - {series: 'tiercert_not_ready{job="tiercert", instance="b", reason="wrong_clock"}', values: 0x59 1 0 1 0 1 0 1 0 1}
+    alert_rule_test: [{alertname: TiercertWrongClock, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertWrongClock", alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{value: 2}]
+
+  # Two restarts are maintenance.
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="tiercert", instance="a"}', values: 0x9 590 650x3 890+60x14}
+    alert_rule_test: [{alertname: TiercertRestartLoop, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertRestartLoop", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]

@@ -13,6 +13,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
           description: "Check the process and its log. A validator stops after a failed write or sync."
 
+      # Each restart resets the `for` of the other rules, or falls between two scrapes.
+      - alert: TiercertRestartLoop
+        expr: changes(process_start_time_seconds{job="tiercert"}[10m]) >= 4
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
+          description: "Read the end of its log, and check the host for out-of-memory kills."
+
       - alert: TiercertProtocolUnresponsive
         expr: tiercert_protocol_responsive == 0
         for: 1m
@@ -68,13 +76,14 @@ groups:
           summary: "The key of validator {{ $labels.validator }} runs in two processes"
           description: "It counts among the faulty validators. Its operator must stop one of the processes."
 
+      # A validator whose clock is over 450 ms behind can be ready, but no longer counts in the quorum margin.
       - alert: TiercertWrongClock
-        expr: tiercert_not_ready{reason="wrong_clock"} == 1
+        expr: max without (reason) (tiercert_not_ready{reason="wrong_clock"} == 1 or tiercert_clock_error_seconds < -0.45)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The clock of {{ $labels.instance }} is wrong"
-          description: "It serves no submission until the clock is corrected. tiercert_clock_error_seconds is positive if it is ahead."
+          description: "It lowers the quorum margin, and may refuse submissions, until the clock is corrected. tiercert_clock_error_seconds is positive if it is ahead."
 
       - alert: TiercertValidatorBehind
         expr: >-

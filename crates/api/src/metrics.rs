@@ -34,6 +34,11 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
     if let Some(bytes) = read_resident_bytes() {
         registry.register("process_resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
     }
+    registry.register(
+        "process_start_time_seconds",
+        "Unix time of the start",
+        ConstGauge::new(api.start_time_s),
+    );
     let own_registry = registry.sub_registry_with_prefix("tiercert");
     let status = api.ledger.get_status();
     register_chain(own_registry, api, &status);

@@ -1,6 +1,6 @@
 //! What the connections and routes of one server share.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use tiercert_types::Limits;
@@ -53,6 +53,8 @@ pub(crate) struct ApiState {
     /// Indexed by [`ErrorCode`].
     pub error_counts: [Counter; ErrorCode::TABLE.len()],
     pub eviction_count: Counter,
+    /// The Unix time at which the server started.
+    pub start_time_s: f64,
 }
 
 fn compute_connection_limit(max_connections: usize, descriptor_limit: u64, validator_count: usize) -> usize {
@@ -73,6 +75,7 @@ impl ApiState {
             limits.max_streams.saturating_add(limits.max_waits).saturating_add(MAX_SHORT_REQUESTS);
         let max_replay_bytes = limits.max_response_bytes / REPLAY_BYTES_DIVISOR;
         Self {
+            start_time_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             commands: CommandSender(commands),
             history: History::new(ledger.clone()),
             documents: Documents::new(ledger.clone(), limits.max_response_bytes - max_replay_bytes),

@@ -42,6 +42,9 @@ async fn metrics_report_the_ledger_the_protocol_and_refusals() {
         assert_eq!(validator.get_metric(series).await, Some(expected), "{series}");
     }
     assert!(validator.get_metric("process_resident_memory_bytes").await > Some(1e6));
+    let start_time_s = validator.get_metric("process_start_time_seconds").await.unwrap();
+    assert!((start_time_s - get_time_ms() as f64 / 1e3).abs() < 600.0, "{start_time_s}");
+    assert_eq!(validator.get_metric("process_start_time_seconds").await, Some(start_time_s));
 }
 
 #[tokio::test]
