@@ -146,6 +146,9 @@ impl Readiness {
         // That proof may be older than the loss, so only a block of its time shows that the quorum has returned.
         let has_returned = now.to_monotonic_us(slots.get_time_ms(tree.get_latest_block().header.slot + 1))
             >= self.resumed_at_us;
+        // The lag behind the chain varies with the latency of each block.
+        let is_still_behind = self.health.not_ready_reason == Some(NotReadyReason::WrongClock)
+            && clock.get_error_us(now) < -MAX_CLOCK_LAG_US;
         Some(if tree.get_highest_view().0 == 0 && !timers.poll(now.to_monotonic_us(slots.origin_ms)) {
             NotReadyReason::BeforeGenesis
         } else if is_behind {
@@ -154,7 +157,9 @@ impl Readiness {
             NotReadyReason::Recovering
         } else if !chain.damage.is_index_complete() {
             NotReadyReason::DamagedBlocks
-        } else if clock.get_min_lag_us(now) > MAX_CLOCK_LAG_US || clock.get_error_us(now) > MAX_CLOCK_LEAD_US
+        } else if is_still_behind
+            || clock.get_min_lag_us(now) > MAX_CLOCK_LAG_US
+            || clock.get_error_us(now) > MAX_CLOCK_LEAD_US
         {
             NotReadyReason::WrongClock
         } else if is_overdue && self.health.not_ready_reason == Some(NotReadyReason::NoQuorum) {

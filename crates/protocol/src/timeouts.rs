@@ -212,6 +212,11 @@ impl Timeouts {
             .any(|sync_us| sync_us > max_sync_us)
     }
 
+    /// The longest round trip with which a quorum that needs this validator stays ready: 833 ms, and more on slow hosts.
+    pub fn get_max_round_trip_us(&self) -> u64 {
+        ((self.staleness_us - self.block_interval_us.max(500_000)) / 3).max(2 * self.hedge_us)
+    }
+
     /// For how long a saved certificate may wait for the sync of a vote: up to 150 ms, and little on a fast disk.
     pub fn get_shared_sync_wait_us(&self) -> u64 {
         match self.sync_samples.get_high_us() {

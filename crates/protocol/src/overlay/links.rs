@@ -28,6 +28,14 @@ fn is_sampled(context: &Context) -> bool {
     context.config.validator_count > SAMPLE_SIZE + 1
 }
 
+/// A sampled peer in another region usually takes a handshake too.
+fn is_reply_timely(peer: ValidatorIndex, sent_at_us: u64, context: &Context) -> bool {
+    let needs_handshake = is_sampled(context) && !context.config.is_region_member(peer);
+    let min_timeout_us = if needs_handshake { context.timeouts.connect_us } else { 0 };
+    context.now.monotonic_us.saturating_sub(sent_at_us)
+        <= context.timeouts.get_max_round_trip_us().max(min_timeout_us)
+}
+
 /// What is known of one peer in a small set.
 #[derive(Default)]
 struct Peer {
@@ -62,7 +70,7 @@ pub struct Links {
 }
 
 impl Links {
-    /// Whether too few peers replied in the last round.
+    /// Whether too few peers replied in time in the last round.
     pub fn is_isolated(&self) -> bool {
         self.is_isolated
     }
@@ -180,6 +188,7 @@ impl Links {
         }
         if let Some(round) = &mut self.round
             && sent_at_us >= round.started_at_us
+            && (round.required_count == 0 || is_reply_timely(peer, sent_at_us, context))
             && round.missing.remove(&peer)
         {
             round.required_count =

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_protocol::{Fact, Message, SurveyStep};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{Level, get_fault_bound};
+use tiercert_types::{Level, NotReadyReason, development::Faults, get_fault_bound};
 
 use crate::support::*;
 
@@ -207,6 +207,41 @@ fn validator_whose_clock_is_900_ms_behind_is_down() -> TestResult {
     simulation.run_for(2 * SECOND)?;
     assert_down(&mut simulation, &[3])?;
     wait_until_ready(&mut simulation, &[3], 0).map(drop)
+}
+
+#[test]
+fn wrong_clock_lasts_until_the_clock_is_corrected() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    simulation.processes[0].clock_offset_us = -1250 * MILLISECOND as i64;
+    simulation.run_for(10 * SECOND)?;
+    for _ in 0..200 {
+        simulation.run_for(150 * MILLISECOND)?;
+        let reason = simulation.get_validator(0).unwrap().get_health().not_ready_reason;
+        assert_eq!(reason, Some(NotReadyReason::WrongClock));
+    }
+    simulation.processes[0].clock_offset_us = 0;
+    wait_until_ready(&mut simulation, &[0], SECOND).map(drop)
+}
+
+/// A quorum that needed it would refuse all requests. It is never late for a survey that it gathers itself.
+#[test]
+fn validator_whose_messages_take_a_second_is_down() -> TestResult {
+    for (validator_count, delay_ms) in [(4, 1000), (4, 2000), (4, 2700), (22, 1200), (22, 2700)] {
+        let mut simulation = start_cluster(Config::new(validator_count))?;
+        simulation.set_faults(1, Faults { delay_ms, ..Faults::default() });
+        simulation.run_for(get_detection_us(&simulation) * 5 / 3)?;
+        for _ in 0..120 {
+            let health = simulation.get_validator(0).unwrap().get_health();
+            assert!(
+                health.down_validators.contains(&to_index(1)),
+                "{validator_count} validators, delay_ms {delay_ms}: {health:?}"
+            );
+            simulation.run_for(SECOND)?;
+        }
+        simulation.set_faults(1, Faults::default());
+        assert_down(&mut simulation, &[])?;
+    }
+    Ok(())
 }
 
 /// Cuts `links`, and crashes as many of `candidates` as the highest margin allows. Returns that margin.
