@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    fs, io,
     path::Path,
 };
 
@@ -14,10 +15,10 @@ use crate::{
     error::InputError,
     history::{Event, Header, Recorder, find_histories, read_header},
     output_directory::OutputDirectory,
-    plan::Plan,
-    scenario::FaultKind,
 };
 
+/// Of the file beside a data directory that lists the heights that `damage_disk` has damaged.
+const INJECTED_DAMAGE_EXTENSION: &str = "injected-damage";
 const MAX_RECORDED_REPEATS: usize = 20;
 /// The number of heights between two sweeps of expired transaction ids.
 const SWEEP_INTERVAL: u64 = 256;
@@ -62,22 +63,15 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
             .map(|(_, reader, _)| reader)
     };
     let audit_disk = |validator: u32, reads_all: bool| {
-        let (height, block_hash) = find_intact_tip(&open_disk(validator)?, reads_all)?;
+        let (reader, injected_heights) =
+            (open_disk(validator)?, read_injected_damage(&header.data_directories[&validator]));
+        let (height, block_hash) = find_intact_tip(&reader, reads_all, &injected_heights)?;
         recorder.record(Event::Disk { validator, height, block_hash });
-        Ok((height, validator))
+        Ok((reader.get_damaged_heights().first().map_or(height, |first| first.0 - 1), validator))
     };
     let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(*validator, reads_all));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
-    let plan = Plan::new(header.scenario.clone(), header.hosts.clone())?;
-    // A validator may sign for a block until its own scrub reaches the damage that a fault injected.
-    let may_be_damaged = |validator: u32| {
-        let mut faults = plan.faults.iter().filter(|fault| fault.spec.kind == FaultKind::DamageDisk);
-        faults.any(|fault| fault.spec.target.role.is_some() || fault.targets.contains(&validator))
-    };
-    let scrub_disk = |validator| match may_be_damaged(validator) {
-        true => Ok(find_intact_tip(&open_disk(validator)?, true)?.0),
-        false => Ok(audit_disk(validator, true)?.0),
-    };
+    let scrub_disk = |validator| Ok(audit_disk(validator, true)?.0);
     let longest = if reads_all { tips.into_iter().max() } else { find_longest_prefix(tips, scrub_disk)? };
     let Some((tip_height, validator)) = longest else { return Ok(0) };
 
@@ -124,32 +118,53 @@ pub(crate) fn audit_killed_disk(
     time_us: i64,
 ) -> anyhow::Result<Event> {
     let tip = tiercert_storage::open(path, chain_id, ValidatorIndex(validator))
-        .and_then(|(_, reader, _)| find_intact_tip(&reader, false));
+        .and_then(|(_, reader, _)| find_intact_tip(&reader, false, &BTreeSet::new()));
     let (height, block_hash) = tip.with_context(|| format!("cannot audit {}", path.display()))?;
     Ok(Event::DiskAtKill { validator, time_us, height, block_hash })
 }
 
-fn find_intact_tip(reader: &Reader, reads_all: bool) -> Result<(u64, Hash), Error> {
+fn read_injected_damage(directory: &Path) -> BTreeSet<u64> {
+    let bytes = fs::read(directory.with_extension(INJECTED_DAMAGE_EXTENSION)).unwrap_or_default();
+    serde_json::from_slice(&bytes).unwrap_or_default()
+}
+
+pub(crate) fn record_injected_damage(directory: &Path, heights: &[Height]) -> io::Result<()> {
+    let mut all_heights = read_injected_damage(directory);
+    all_heights.extend(heights.iter().map(|height| height.0));
+    fs::write(directory.with_extension(INJECTED_DAMAGE_EXTENSION), serde_json::to_vec(&all_heights)?)
+}
+
+/// Damage at `injected_heights` counts only if the validator knew of it: it may sign until its own scrub gets there.
+fn find_intact_tip(
+    reader: &Reader,
+    reads_all: bool,
+    injected_heights: &BTreeSet<u64>,
+) -> Result<(u64, Hash), Error> {
+    let first_known_height = reader.get_damaged_heights().first().copied();
     let mut scrub_height = Height(1);
     while reads_all && scrub_height <= reader.get_tip_height() {
         scrub_height = reader.scrub(scrub_height, 64 << 20)?;
     }
-    let height = reader.get_damaged_heights().first().map_or(reader.get_tip_height(), |&height| height - 1);
+    let damaged_heights = reader.get_damaged_heights();
+    let is_counted =
+        |height: &Height| Some(*height) == first_known_height || !injected_heights.contains(&height.0);
+    let mut ranges = damaged_heights.chunk_by(|&left, &right| left + 1 == right);
+    let height = ranges
+        .find(|range| range.iter().any(is_counted))
+        .map_or(reader.get_tip_height(), |range| range[0] - 1);
     Ok((height.0, reader.read_finality(height)?.map(|finality| finality.block_hash).unwrap_or_default()))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use tiercert_crypto::testing::TestChain;
     use tiercert_types::{Genesis, Record, Transaction};
 
     use super::*;
     use crate::history::History;
 
-    #[test]
-    fn damage_that_the_search_for_the_longest_disk_finds_is_recorded() {
+    /// Returns the last audit of a disk with five blocks, of which the third is damaged.
+    fn audit_damaged_disk(injected_heights: &[Height], reads_all: bool) -> Option<Event> {
         let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
         let path = directory.path().join("data");
         let (mut writer, ..) =
@@ -167,15 +182,32 @@ mod tests {
         let offset = memchr::memmem::find(&bytes, &[3; 64]).unwrap();
         bytes[offset + 32] ^= 1;
         fs::write(segment_path, bytes).unwrap();
+        record_injected_damage(&path, injected_heights).unwrap();
 
         let history_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/histories/history-v0.1.0.jsonl.gz");
         let mut header = read_header(history_path.as_ref()).unwrap();
         (header.genesis, header.data_directories) = (Genesis::clone(&chain.genesis), [(0, path)].into());
         let (recorder, writer) = Recorder::start(directory.path(), &header).unwrap();
-        audit_disks(&header, &recorder, false).unwrap();
+        audit_disks(&header, &recorder, reads_all).unwrap();
         drop(recorder);
         let events = History::read(&writer.join().unwrap().unwrap()).unwrap().events;
-        let last_audit = events.iter().rfind(|event| matches!(event, Event::Disk { .. }));
+        events.into_iter().rfind(|event| matches!(event, Event::Disk { .. }))
+    }
+
+    #[test]
+    fn audit_excuses_only_injected_damage() {
+        for (injected_height, expected_height) in [(3, 5), (4, 2)] {
+            let audit = audit_damaged_disk(&[Height(injected_height)], true);
+            assert!(
+                matches!(audit, Some(Event::Disk { height, .. }) if height == expected_height),
+                "{audit:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn damage_that_the_search_for_the_longest_disk_finds_is_recorded() {
+        let last_audit = audit_damaged_disk(&[], false);
         assert!(matches!(last_audit, Some(Event::Disk { height: 2, .. })), "{last_audit:?}");
     }
 

@@ -11,6 +11,8 @@ use memchr::memmem;
 use tiercert_devnet::LocalValidator;
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
+use crate::audit::record_injected_damage;
+
 /// The number of blocks below the tip that `damage_disk` damages.
 const DAMAGED_BLOCK_COUNT: u64 = 100;
 
@@ -53,8 +55,10 @@ pub(super) fn damage_recent_blocks(directory: &Path, chain_id: Hash, validator: 
         .saturating_sub(DAMAGED_BLOCK_COUNT)
         .max(Height(1))
         .iter_through(tip_height.saturating_sub(1));
+    let heights = Vec::from_iter(heights);
+    record_injected_damage(directory, &heights)?;
     // A payload is unique through its prefix. An empty block is damaged in its full certificate.
-    let patterns = heights.filter_map(|height| reader.read_final(height).ok()?).map(|stored| {
+    let patterns = heights.into_iter().filter_map(|height| reader.read_final(height).ok()?).map(|stored| {
         let first_payload = stored.block.iter_entries().next().map(|(payload, _)| payload.to_vec());
         first_payload.unwrap_or_else(|| stored.full.signature.0.to_vec())
     });
@@ -91,7 +95,7 @@ mod tests {
     #[test]
     fn every_recent_block_below_the_tip_is_damaged_whether_or_not_it_is_empty() {
         let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
-        let (path, chain_id) = (directory.path(), chain.genesis.chain_id);
+        let (path, chain_id) = (&directory.path().join("data"), chain.genesis.chain_id);
         let (mut writer, ..) = tiercert_storage::open(path, chain_id, ValidatorIndex(0)).unwrap();
         let mut parent: Option<FinalBlock> = None;
         for slot in 1..=5 {
