@@ -35,10 +35,30 @@ validators reach. Each correct preparer in its proof has heard t preparers of th
 | Byzantine validators | Can a protocol exclude it? |
 |---|---|
 | Two or more that share their keys | No. Take n = 7. In the first run, 5 and 6 have crashed and 0 to 4 are correct and connected, so blocks must become final. In the second, 3 and 4 are Byzantine, 4 is cut off too, and 3 runs both of them. Validators 0 to 2 receive the same at the same times, so the same blocks become final, although only four validators reach each other |
-| One | Not at the present latency. In the first run, all is well but one validator R has crashed, with n = 5. In the second, the links to the proposer fail as it proposes, and R is Byzantine and only receives. The other three receive the same in both runs until an answer of the proposer to their prepare votes could arrive, three hops after the proposal. They send their commit votes after two, and R adds its own |
+| One, or several that use only their own keys | Yes, in either of two ways. So this case is an open bug, and no limit |
 
-So one Byzantine validator can be excluded, and that was not built. Every commit vote would wait for a third round of votes, which sign the prepare proof so that a
-validator that only sends cannot cast them. That is one more wide-area hop, and one more signature and certificate check at every validator, for every block.
+*A third round of votes,* which sign the prepare proof, would precede every commit vote. Take the correct commit voter z that the fewest validators reach. Each of the t signers that z heard has itself heard t
+preparers, which include a correct commit voter. All who reach that one reach z, so they are the same, and z reaches the signer. That costs a wide-area hop and a certificate for every block, and was not built.
+
+*A gate on each hop* needs no further round. An earlier argument here said otherwise, and wrongly assumed that commit votes must be sent to a validator that seems to have crashed. A commit vote, a sum or a
+share of a block that is not final goes only to a peer that has named that block. Each vote that reaches a Byzantine validator has then crossed only links that worked in both directions after the proposal.
+Prepare votes and proofs already name the block on most hops. Checkers and mergers announce it, and any other recipient is asked first.
+
+[A prototype](bug-k4-commit-gate.patch), which applies to 3e795f7, passes the test above. In the simulator, with 100 idle validators over 25 s:
+
+| | Without | With the gate |
+|---|---|---|
+| Preliminary at the slowest validator, median / worst | 165 / 278 ms | 166 / 278 ms |
+| Full, likewise | 174 / 287 ms | 177 / 286 ms |
+| Messages for each validator and block | 39.7 | 42.3 |
+| CPU time, likewise | 11.4 ms | 11.7 ms |
+| The slowest round of 10 runs in which 10 of 31 validators fall silent | 1,293 ms | 1,293 ms |
+
+It is not in the product, for these reasons:
+
+- It leaves the Byzantine proposer that can only send, and confirms without a proof. The confirmation would have to carry that proof, and the proposer's commit vote could no longer replace a lost one.
+- Of 70 scripted tests, 55 passed, `aggregators_cannot_keep_offline_validators_active` failed for a cause that was not traced, and 13 had not finished when the run was ended.
+- Its state has no bound, it borrows `ResendRequest` for its messages, and it takes any vote or proof of the block's view as naming the block.
 
 | Cheaper, and rejected on paper | Why |
 |---|---|
