@@ -103,10 +103,14 @@ impl Clock {
         self.sample_count.fetch_add(1, Ordering::Relaxed);
     }
 
+    pub fn has_initial_samples(&self) -> bool {
+        self.sample_count.load(Ordering::Relaxed) >= INITIAL_SAMPLE_COUNT
+    }
+
     /// Waits for the first samples, which are the most exact because no validator competes for the CPU yet.
     pub fn wait_for_samples(&self) -> anyhow::Result<()> {
         let start_time = Instant::now();
-        while self.sample_count.load(Ordering::Relaxed) < INITIAL_SAMPLE_COUNT {
+        while !self.has_initial_samples() {
             anyhow::ensure!(
                 start_time.elapsed() < INITIAL_SAMPLE_TIMEOUT,
                 "host 0 does not answer requests for its time: open base_port for UDP between the hosts"
