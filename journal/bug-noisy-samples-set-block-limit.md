@@ -17,6 +17,8 @@ Applying it on slow links too raised the misses at 5 Mbit/s from 2 to 9 of 64 se
 
 - At 5 Mbit/s the first full blocks have 51 KB, where 35 KB fit. In 2 of 64 seeds the farthest region is then not ready for up to 0.5 s:
   `first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s` searches up to 512 seeds for one.
+  With the slower growth of the limit and [earlier nonces](bug-slow-syncs-cause-refusals.md), 1 of 96 seeds has such refusals, 5 at one validator. Its saved height had risen 0.5 s before,
+  and its last covered nonce was 2.95 s old, so several blocks lacked its nonce or its path. No fix for that was tried. Two other seeds have a round of up to 1.6 s.
 - With f late validators the limit still takes several seconds to reach the load, and transactions are refused meanwhile:
   `slow_proposers_cause_no_refusal_at_the_start_of_a_load`. In three of four traces the first block had a steady dispersion of 70 to 275 ms, as on a slow link,
   and the refusals began with it. Admission that counts on blocks of 0.8 or 2 MB once the stripes show a fast link lowers the median from 92 refusals to 10 or 5,

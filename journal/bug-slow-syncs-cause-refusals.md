@@ -59,6 +59,7 @@ The same on four processes in four regions, in three runs of 30 s. The three bui
 | Taking two outstanding requests for a queued sync | One running sync can cover both, so a late validator never idled and stayed late: 4.3% at 500 ms |
 
 **What remains.** A block is saved five to six views after its nonce, so views of about 0.7 s exhaust the 4.2 s of P5. 0.3.0 had one record less, and measured from the slot.
+`slowness::syncs_of_500_ms_leave_distant_validators_ready` is expected to fail.
 With syncs of 1.5 s on two of four validators, every quorum needs one of them, and the bound demands refusals.
 
 **Tests.** `slowness::syncs_of_400_ms_leave_all_validators_ready`, the same at 500 ms, and `syncs_of_350_ms_leave_distant_validators_ready`. The simulator had not shown the bug because its syncs overlap. `serial_sync_us` makes them serial.

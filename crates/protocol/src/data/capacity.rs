@@ -102,11 +102,17 @@ impl Sample {
     }
 }
 
-/// The duration of a view with a full block: just under a slot, and more once votes alone are slow.
-fn get_target_us(timeouts: &Timeouts, vote_round_us: u64) -> u64 {
+/// Just under a slot, and under the timeout of a body.
+fn get_max_view_us(timeouts: &Timeouts) -> u64 {
     let Timeouts { block_interval_us, delay_us, body_us, .. } = *timeouts;
-    let slow_us = (4 * vote_round_us).saturating_sub(2 * delay_us);
-    (block_interval_us * 19 / 20).min(body_us * 4 / 5).max(delay_us * 5 / 2).max(slow_us)
+    (block_interval_us * 19 / 20).min(body_us * 4 / 5).max(delay_us * 5 / 2)
+}
+
+/// The duration of a view with a full block, which grows once votes alone are slow. Readiness expires
+/// [`Timeouts::get_vote_age_us`] after the slot, and must outlast a block of twice the capacity.
+fn get_target_us(timeouts: &Timeouts, vote_round_us: u64) -> u64 {
+    let slow_us = (4 * vote_round_us).saturating_sub(2 * timeouts.delay_us);
+    get_max_view_us(timeouts).min(timeouts.get_vote_age_us() / 2).max(slow_us)
 }
 
 /// The least of `values` that has the fraction `numerator / denominator` of them before it.
@@ -138,7 +144,7 @@ pub struct Capacity {
 impl Capacity {
     pub fn new(config: &Config) -> Self {
         let timeouts = Timeouts::new(config);
-        let initial_bytes = get_target_us(&timeouts, 0) * INITIAL_BYTES_PER_MS / 1000;
+        let initial_bytes = get_max_view_us(&timeouts) * INITIAL_BYTES_PER_MS / 1000;
         Self {
             timeouts,
             initial_bytes,

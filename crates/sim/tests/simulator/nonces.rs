@@ -240,9 +240,7 @@ fn overload_of_half_the_link_rate_leaves_validators_ready_with_blocks_every_5_s(
     }
 }
 
-/// An open bug: see `journal/bug-long-interval-overload-refuses.md`. About one in 8 seeds of the first case misses.
 #[test]
-#[should_panic(expected = "misses in")]
 fn overload_leaves_validators_ready_at_long_intervals() {
     for (block_interval_ms, entry_count) in [(2000, 4), (2000, 1), (5000, 1), (5000, 4)] {
         check_readiness_under_overload(block_interval_ms, entry_count, 64);

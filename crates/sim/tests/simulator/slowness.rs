@@ -171,3 +171,11 @@ fn syncs_of_350_ms_leave_distant_validators_ready() {
     let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
     assert_cluster_ready_with_serial_syncs(Config { delays_ms, ..Config::new(7) }, 350);
 }
+
+/// A known issue: `journal/bug-slow-syncs-cause-refusals.md`.
+#[test]
+#[should_panic(expected = "samples are not ready")]
+fn syncs_of_500_ms_leave_distant_validators_ready() {
+    let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
+    assert_cluster_ready_with_serial_syncs(Config { delays_ms, ..Config::new(7) }, 500);
+}
