@@ -25,6 +25,9 @@ Probes are never routed, so the [margin](bug-margin-allows-halting-stop.md) stil
 With blocks of 50 ms, one of the four lines in 7 made progress but stayed unready. On real processes the line of five resumed after 13 s, and then saved 59 blocks in 30 s and finalized
 302 of 302 submissions. At 1 MB/s it saved 31 blocks, and accepted and finalized half.
 
+The first version counted every peer that answered towards a direct quorum. An independent test of the fix, by a model, halted a routed line by starting two validators with empty disks
+beside it. Only voting validators count now: `validators_with_empty_disks_do_not_end_routing`.
+
 **Cost.** Three peer messages and a budget account. In an outage, each validator of a small set sends up to 14 more messages a second. Nothing is sent while direct links give finality.
 
 **Still open.**
@@ -33,5 +36,6 @@ With blocks of 50 ms, one of the four lines in 7 made progress but stayed unread
 |---|---|---|
 | More than 16 validators | Asking all peers would make the cost of every outage grow with n | `line_in_a_set_of_17_validators_makes_progress` |
 | Faulty validators answer the queries, or attract the routes | They pass for a direct quorum or for a relay. Flooding each message over all links would tolerate them, and multiply the traffic by the number of links | `line_makes_progress_beside_faulty_validators_that_answer_queries` |
+| A line that never stalls answers 60 to 68% of a load of 2 MB/s with 503, and did 72% before | It does not route. Probably its blocks arrive by pulls, too late for readiness. No fix was tried | `line_that_never_stalls_stays_ready_under_load` |
 
 **Tests.** `quorum_in_a_line_topology_makes_progress`, and `routing.rs` for restarts, the margin, the end of routing, forgeries and replays.

@@ -306,7 +306,7 @@ impl Ingress<'_> {
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::EvidenceRequest(request) => Message::EvidenceRequest(request),
             Message::RouteQuery { nonce } => Message::RouteQuery { nonce },
-            Message::Routes { nonce, routes } => Message::Routes { nonce, routes },
+            Message::Routes { nonce, is_voting, routes } => Message::Routes { nonce, is_voting, routes },
             Message::ClockRequest { nonce } => Message::ClockRequest { nonce },
             Message::ClockResponse { nonce, wall_us } => Message::ClockResponse { nonce, wall_us },
         })

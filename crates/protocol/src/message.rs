@@ -449,6 +449,7 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     /// Answers the query with `nonce`.
     Routes {
         nonce: Hash,
+        is_voting: bool,
         routes: Vec<Route>,
     },
     Routed(RoutedMessage),

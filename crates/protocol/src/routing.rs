@@ -54,6 +54,7 @@ fn is_routable(bytes: &[u8]) -> bool {
 /// A peer that has answered a query, which shows a link in both directions.
 struct Neighbour {
     expiry_us: u64,
+    is_voting: bool,
     routes: Vec<Route>,
 }
 
@@ -64,6 +65,7 @@ pub struct Router {
     /// The height of the highest saved certificate, and when it was first seen.
     progress: Option<(Height, u64)>,
     query_at_us: u64,
+    is_voting: bool,
     neighbours: BTreeMap<ValidatorIndex, Neighbour>,
     /// By destination, the next hop and its route. Empty unless the direct links lack a quorum.
     routes: BTreeMap<ValidatorIndex, (ValidatorIndex, Route)>,
@@ -79,6 +81,7 @@ impl Router {
             query_key: NonceKey(Hash::compute(&[b"tiercert/route-query-key", &seed.to_be_bytes()]).0),
             progress: None,
             query_at_us: 0,
+            is_voting: false,
             neighbours: BTreeMap::new(),
             routes: BTreeMap::new(),
             sent_count: 0,
@@ -90,9 +93,10 @@ impl Router {
         !self.routes.is_empty() && self.routes.len() + 1 >= context.config.threshold
     }
 
-    /// Whether peers have lately answered a query, and too few of them.
+    /// Whether peers have lately answered a query, and too few of them vote.
     fn lacks_direct_quorum(&self, context: &Context) -> bool {
-        (1..context.config.threshold - 1).contains(&self.neighbours.len())
+        let voter_count = self.neighbours.values().filter(|neighbour| neighbour.is_voting).count();
+        !self.neighbours.is_empty() && voter_count + usize::from(self.is_voting) < context.config.threshold
     }
 
     /// A validator that needs no routes offers none, so that nobody can route anything to it.
@@ -105,19 +109,20 @@ impl Router {
             path: Bitmap::new(config.validator_count),
         }));
         routes.iter_mut().for_each(|route| route.path.insert(config.index));
-        outbox.send([sender], Message::Routes { nonce, routes });
+        outbox.send([sender], Message::Routes { nonce, is_voting: self.is_voting, routes });
     }
 
     pub fn handle_routes(
         &mut self,
         sender: ValidatorIndex,
         nonce: &Hash,
+        is_voting: bool,
         routes: Vec<Route>,
         context: &Context,
     ) {
         if let Some(asked_at_us) = self.query_key.get_issue_time_us(nonce) {
             let expiry_us = asked_at_us + ROUTE_INTERVAL_COUNT * get_query_interval_us(context);
-            self.neighbours.insert(sender, Neighbour { expiry_us, routes });
+            self.neighbours.insert(sender, Neighbour { expiry_us, is_voting, routes });
             self.select_routes(context);
         }
     }
@@ -204,11 +209,12 @@ impl Router {
         Some((message.origin, message.payload))
     }
 
-    pub fn poll(&mut self, saved_height: Height, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(&mut self, saved_height: Height, is_voting: bool, context: &Context, outbox: &mut Outbox) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
         if config.validator_count > MAX_VALIDATOR_COUNT {
             return;
         }
+        self.is_voting = is_voting;
         if self.neighbours.values().any(|neighbour| outbox.timers.poll(neighbour.expiry_us)) {
             self.select_routes(context);
         }

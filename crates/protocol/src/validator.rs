@@ -564,7 +564,7 @@ impl Validator {
     }
 
     fn advance_recovery(&mut self) {
-        self.router.poll(self.chain.get_highest_saved(), &self.context, &mut self.outbox);
+        self.router.poll(self.chain.get_highest_saved(), self.is_voting(), &self.context, &mut self.outbox);
         if self.is_quorum_running() && !self.surveys.is_starting() {
             let get_signed_time_us = |peer| self.surveys.get_signed_time_us(peer, &self.context);
             self.overlay.links.poll(get_signed_time_us, &self.context, &mut self.outbox);

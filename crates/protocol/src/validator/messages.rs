@@ -243,7 +243,9 @@ impl Validator {
                 )
             }
             Message::RouteQuery { nonce } => self.router.handle_query(sender, nonce, context, outbox),
-            Message::Routes { nonce, routes } => self.router.handle_routes(sender, &nonce, routes, context),
+            Message::Routes { nonce, is_voting, routes } => {
+                self.router.handle_routes(sender, &nonce, is_voting, routes, context)
+            }
             Message::Routed(message) => {
                 self.budget.charge_work(
                     Account::Routing,

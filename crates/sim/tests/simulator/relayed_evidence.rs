@@ -51,7 +51,10 @@ fn intercept_evidence(has_old_disk: bool) -> Result<(Simulation, SignedEvidence)
     }
     cut_links(&mut simulation, &[STARTER], &[WITNESS]);
     simulation.network.filter = Some(Box::new(|message| {
-        !matches!(message, Message::SignedEvidence(_) | Message::Vote { .. } | Message::Votes(_))
+        !matches!(
+            message,
+            Message::SignedEvidence(_) | Message::Routed(_) | Message::Vote { .. } | Message::Votes(_)
+        )
     }));
     let responses = record_messages(&mut simulation, |_, message| match message {
         Message::SignedEvidence(evidence) => Some(evidence.clone()),

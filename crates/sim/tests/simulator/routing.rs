@@ -2,8 +2,8 @@
 
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{Message, RoutedMessage};
-use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{ByteArray, Hash, Level, State};
+use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic, Violation};
+use tiercert_types::{ByteArray, Hash, Level, Refusal, State};
 
 use crate::{signed_input::derive_scheme, support::*};
 
@@ -140,9 +140,10 @@ fn line_in_a_set_of_17_validators_makes_progress() {
 #[should_panic(expected = "a new block at level saved")]
 fn line_makes_progress_beside_faulty_validators_that_answer_queries() {
     let mut simulation = start_line(7, 5).unwrap();
+    [5, 6].into_iter().for_each(|process| simulation.start(process));
+    wait_until_ready(&mut simulation, &[5, 6], 120 * SECOND).unwrap();
     let traffic = Vec::from_iter(Traffic::ALL.into_iter().filter(|&traffic| traffic != Traffic::Other));
     drop_traffic(&mut simulation, &[5, 6], &LINE, &traffic);
-    [5, 6].into_iter().for_each(|process| simulation.start(process));
     simulation.run_for(30 * SECOND).unwrap();
     simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
 }
@@ -160,4 +161,56 @@ fn validator_with_one_link_does_not_stall_exactly_t_of_40() {
     simulation.run_for(20 * SECOND).unwrap();
     let gap_ms = simulation.measure_max_gap_us(120 * SECOND).unwrap() / MILLISECOND;
     assert!(gap_ms <= 10_000, "finality stalls for {gap_ms} ms");
+}
+
+/// Likewise. Of t+1 validators, validator 21 reaches all, and each other one its six nearest in a ring.
+#[test]
+#[should_panic(expected = "finality stalls")]
+fn one_validator_that_reaches_all_suffices_among_22() {
+    let regions = Vec::from_iter((0..22).map(|process| process % 3));
+    let mut simulation = start_cluster(Config { regions, ..Config::new(22) }).unwrap();
+    (15..21).for_each(|process| simulation.crash(process));
+    for sender in 0..15 {
+        let recipients = Vec::from_iter((4..12).map(|distance| (sender + distance) % 15));
+        drop_traffic(&mut simulation, &[sender], &recipients, &Traffic::ALL);
+    }
+    simulation.run_for(20 * SECOND).unwrap();
+    let gap_ms = simulation.measure_max_gap_us(600 * SECOND).unwrap() / MILLISECOND;
+    assert!(gap_ms <= 10_000, "finality stalls for {gap_ms} ms");
+}
+
+/// A known issue: `journal/bug-line-of-validators-halts.md`.
+#[test]
+#[should_panic(expected = "submissions got 503")]
+fn line_that_never_stalls_stays_ready_under_load() {
+    let mut simulation = start_cluster(Config { regions: vec![0, 1, 2, 0, 1], ..Config::new(5) }).unwrap();
+    let order = [4, 2, 0, 3, 1];
+    for index in 0..3 {
+        drop_traffic(&mut simulation, &[order[index]], &order[index + 2..], &Traffic::ALL);
+        drop_traffic(&mut simulation, &order[index + 2..], &[order[index]], &Traffic::ALL);
+    }
+    simulation.run_for(25 * SECOND).unwrap();
+    let mut refusal_count = 0;
+    for process in (0..5).cycle().take(900) {
+        let transaction = simulation.create_transaction(64 << 10, 60_000);
+        let result = simulation.submit(process, &transaction);
+        refusal_count += usize::from(matches!(result, Some(Err(Refusal::Syncing | Refusal::NoQuorum))));
+        simulation.run_for(SECOND / 30).unwrap();
+    }
+    assert!(refusal_count <= 90, "{refusal_count} of 900 submissions got 503");
+}
+
+/// They give validator 2 direct links to t-1 peers.
+#[test]
+fn validators_with_empty_disks_do_not_end_routing() -> TestResult {
+    let mut simulation = start_line(7, 5)?;
+    drop_traffic(&mut simulation, &[5, 6], &[0, 1, 3, 4, 5, 6], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[0, 1, 3, 4], &[5, 6], &Traffic::ALL);
+    for process in [5, 6] {
+        simulation.replace_disk(process, DiskFault::Empty);
+        simulation.start(process);
+    }
+    let gap_ms = simulation.measure_max_gap_us(90 * SECOND)? / MILLISECOND;
+    assert!(gap_ms <= 30_000, "finality stalls for {gap_ms} ms");
+    Ok(())
 }

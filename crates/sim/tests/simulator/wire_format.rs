@@ -15,7 +15,7 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "821dfb05a5c3ff37bac65d8955859c95acd2bda493a8a688f5db3c29e02ff1dc")];
+const DIGESTS: [(u32, &str); 1] = [(4, "1155d8ae46366b49234b18770153740e91f5f26f6a552658c3f5fcb141272955")];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3, term: Some(8) }, path.clone());
@@ -138,6 +138,7 @@ fn build_samples() -> Vec<Message> {
         Message::RouteQuery { nonce },
         Message::Routes {
             nonce,
+            is_voting: true,
             routes: vec![Route { destination: proposer, nonce: block_hash, path: Bitmap::full(5) }],
         },
         Message::Routed(RoutedMessage {
