@@ -51,3 +51,7 @@ Before the sweep ends, the margin can still be too high: with a fifth of the lin
 and a validator repeats up to 15 probes in each period.
 
 **Tests.** `margin_of_a_large_set_is_never_too_high_after_a_sweep` and the three after it.
+
+**One validator with a direct quorum is not enough there,** as an independent test of the margin, by a model, showed on 22 processes: it collects votes for only 2 s in every n seconds, and no block came for a minute.
+So most of the remaining validators must reach a quorum. Healthy and crashed cases stay exact, and so does the margin under false reports of f validators. The halts and margins above are from before this rule.
+That a majority suffices is not proved. The test is `margin_of_a_large_set_is_0_if_only_a_minority_reaches_a_quorum`.

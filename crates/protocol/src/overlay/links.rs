@@ -121,6 +121,7 @@ impl Links {
     }
 
     /// Returns the most failures among `up_validators` after which one of them still reaches t of them, itself included.
+    /// In a large set most of the remaining ones must, since nothing gives the roles to a single one.
     /// That is at least 0, since other links may suffice for the present quorum. `unreached_counts` come from the surveys
     /// of a large set, and omit the validators that reach all.
     pub fn compute_max_margin(
@@ -142,10 +143,13 @@ impl Links {
         let omitted_count = (up_validators.count() - lost_counts.len()) as i64;
         lost_counts.sort_unstable();
         // The failures may take the validators with the fewest lost peers, and peers that the next one reaches.
-        let margins = (omitted_count..)
-            .zip(lost_counts)
-            .map(|(rank, lost_count)| (spare_count - lost_count as i64).min(rank));
-        margins.fold(spare_count.min(omitted_count - 1).max(0), i64::max)
+        let up_count = up_validators.count() as i64;
+        let get_max_failures =
+            |count: i64| if is_sampled(context) { 2 * count - up_count - 1 } else { count - 1 };
+        let counts = (omitted_count..).zip([0].into_iter().chain(lost_counts));
+        counts
+            .map(|(count, lost_count)| (spare_count - lost_count as i64).min(get_max_failures(count)))
+            .fold(0, i64::max)
     }
 
     /// A sample begins at `random_peer`, so that it shares a handshake with the sweep.

@@ -492,3 +492,23 @@ fn restarts_in_a_large_set_cause_no_report_of_a_cut_link() -> TestResult {
     assert!(reports.borrow().is_empty(), "reports from {:?}", reports.borrow());
     Ok(())
 }
+
+/// Validators 0 to 14 form a ring. A stop of six others would leave one that reaches a quorum, and rarely holds a role.
+#[test]
+fn margin_of_a_large_set_is_0_if_only_a_minority_reaches_a_quorum() -> TestResult {
+    let mut simulation = start_cluster(Config::new(22))?;
+    for first in 0..15 {
+        drop_traffic(
+            &mut simulation,
+            &[first],
+            &Vec::from_iter((4..12).map(|step| (first + step) % 15)),
+            &Traffic::ALL,
+        );
+    }
+    simulation.run_for(40 * SECOND)?;
+    for process in 0..22 {
+        let health = simulation.get_validator(process).unwrap().get_health();
+        assert!(health.quorum_margin <= 0, "{health:?}");
+    }
+    Ok(())
+}
