@@ -6,6 +6,8 @@ Found by an independent test of the harness and monitoring, by a model. With blo
 
 **Fix.** The fault lists its heights beside the data directory. Every audit passes over damage at exactly those, unless the validator knew of it. That replaces the exemption of the whole disk in `bench run`.
 
-**Test.** `audit_excuses_only_injected_damage` in `crates/bench/src/audit.rs`.
+At first such a disk also counted among the f+1 holders, as a review of the checks, by a model, found. It no longer does.
+
+**Tests.** `audit_excuses_only_injected_damage` and `disk_with_injected_damage_is_no_holder_although_its_vote_is_excused`.
 
 **Cost.** The audit cannot tell such damage from one at the same heights that the validator found, and then forgot without a repair.

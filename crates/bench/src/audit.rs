@@ -67,7 +67,11 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
             (open_disk(validator)?, read_injected_damage(&header.data_directories[&validator]));
         let (height, block_hash) = find_intact_tip(&reader, reads_all, &injected_heights)?;
         recorder.record(Event::Disk { validator, height, block_hash });
-        Ok((reader.get_damaged_heights().first().map_or(height, |first| first.0 - 1), validator))
+        let intact_height = reader.get_damaged_heights().first().map_or(height, |first| first.0 - 1);
+        if intact_height < height {
+            recorder.record(Event::InjectedDamage { validator, intact_height });
+        }
+        Ok((intact_height, validator))
     };
     let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(*validator, reads_all));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
@@ -191,6 +195,8 @@ mod tests {
         audit_disks(&header, &recorder, reads_all).unwrap();
         drop(recorder);
         let events = History::read(&writer.join().unwrap().unwrap()).unwrap().events;
+        let is_excused = events.contains(&Event::InjectedDamage { validator: 0, intact_height: 2 });
+        assert_eq!(is_excused, injected_heights.contains(&Height(3)));
         events.into_iter().rfind(|event| matches!(event, Event::Disk { .. }))
     }
 

@@ -119,6 +119,11 @@ pub enum Event {
         offset_us: i64,
         round_trip_us: i64,
     },
+    /// The preceding `Disk` of `validator` passes over damage that a fault injected, and that the validator had not found.
+    InjectedDamage {
+        validator: u32,
+        intact_height: Height,
+    },
     /// A stopped validator's disk holds every block up to `height`, which has `block_hash`.
     Disk {
         validator: u32,

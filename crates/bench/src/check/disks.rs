@@ -67,7 +67,9 @@ impl SavedDisks {
 fn find_final_heights(recording: &Recording) -> BTreeMap<u32, Height> {
     let mut heights = BTreeMap::new();
     for (_, event) in recording.iter_events() {
-        if let Event::Disk { validator, height, .. } = *event {
+        if let Event::Disk { validator, height, .. }
+        | Event::InjectedDamage { validator, intact_height: height } = *event
+        {
             heights.insert(validator, height);
         }
     }

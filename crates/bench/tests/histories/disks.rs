@@ -22,6 +22,15 @@ fn saved_block_with_f_votes_or_on_f_disks_breaks_p4() {
 }
 
 #[test]
+fn disk_with_injected_damage_is_no_holder_although_its_vote_is_excused() {
+    let mut run = Run::new();
+    (0..2).for_each(|validator| run.add_event(Event::InjectedDamage { validator, intact_height: 1 }));
+    run.assert_no_violation();
+    run.add_event(Event::InjectedDamage { validator: 2, intact_height: 1 });
+    run.assert_violation("P4", "found on 1 disks, not on 2");
+}
+
+#[test]
 fn unaudited_disks_are_not_holders() {
     let mut run = Run::new();
     run.history.events.retain(|event| !matches!(event, Event::Disk { validator: 1.., .. }));
