@@ -453,7 +453,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         routes: Vec<Route>,
     },
     Routed(RoutedMessage),
-    /// To all validators of a small set: the rate at which the sender's disk syncs blocks.
+    /// To all validators of a small set: the rate at which the sender's disk syncs blocks, or 0 if it has
+    /// no such limit and cannot vote.
     DiskRate {
         bytes_per_ms: u32,
     },

@@ -525,10 +525,11 @@ impl Validator {
     }
 
     fn advance_data(&mut self) {
+        let is_voter = self.is_voter();
         let Self { chain, context, outbox, .. } = self;
         let proposal_time_us = self.agreement.get_proposal_time_us(chain, context);
         let valid_block = self.agreement.get_valid_block(chain);
-        self.transactions.capacity.disk_rate.poll(&self.overlay.links, context, outbox);
+        self.transactions.capacity.disk_rate.poll(is_voter, &self.overlay.links, context, outbox);
         self.transactions.poll((proposal_time_us, valid_block), &self.proposals, chain, context, outbox);
         self.proposals.poll(chain, context, outbox);
         self.overlay.prepare_next_views(

@@ -26,6 +26,8 @@ const MIN_BODY_BYTES: u64 = 64 << 10;
 const REPORT_PERIOD_SLOTS: u64 = 4;
 const MIN_REPORT_PERIOD_US: u64 = 2_000_000;
 const REPORT_LIFETIME_PERIODS: u64 = 3;
+/// The report of a validator that cannot vote, and so replaces no slow disk in the quorum.
+const NOT_VOTING: u32 = 0;
 
 fn get_report_period_us(context: &Context) -> u64 {
     (REPORT_PERIOD_SLOTS * context.timeouts.block_interval_us).max(MIN_REPORT_PERIOD_US)
@@ -108,22 +110,25 @@ impl DiskRate {
     }
 
     /// Sends this validator's report if it is due, and updates the quorum's rate.
-    pub fn poll(&mut self, links: &Links, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(&mut self, is_voter: bool, links: &Links, context: &Context, outbox: &mut Outbox) {
         let now_us = context.now.monotonic_us;
         self.reports.retain(|_, (_, expires_at_us)| now_us < *expires_at_us);
         self.quorum_bytes_per_ms = None;
-        if self.bytes_per_ms.is_none() && self.reports.is_empty() {
+        if self.bytes_per_ms.is_none() && self.reports.values().all(|&(rate, _)| rate == NOT_VOTING) {
             return;
         }
         let mut peers = links.list_reached_peers(context);
         peers.retain(|&peer| !context.failures.is_unreachable(peer));
-        if let Some(rate) =
-            self.bytes_per_ms.filter(|_| !peers.is_empty() && self.next_report_at_us <= now_us)
+        let own_rate = self.bytes_per_ms.map(|rate| rate.clamp(1, u32::MAX.into()) as u32);
+        // A disk with a rate votes again once the blocks are smaller.
+        let own_report = own_rate.or((!is_voter).then_some(NOT_VOTING));
+        if let Some(bytes_per_ms) =
+            own_report.filter(|_| !peers.is_empty() && self.next_report_at_us <= now_us)
         {
             self.next_report_at_us = now_us + get_report_period_us(context);
-            let bytes_per_ms = rate.try_into().unwrap_or(u32::MAX);
             outbox.send(peers.iter().copied(), Message::DiskRate { bytes_per_ms });
         }
+        peers.retain(|peer| self.reports.get(peer).is_none_or(|&(rate, _)| rate != NOT_VOTING));
         let reported =
             peers.iter().filter_map(|peer| self.reports.get(peer)).map(|&(rate, _)| u64::from(rate));
         let mut rates = Vec::from_iter(reported.chain(self.bytes_per_ms));

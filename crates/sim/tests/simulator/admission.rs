@@ -410,11 +410,22 @@ fn slow_syncs_of_one_validator_cause_no_refusal_at_the_others() {
 
 #[test]
 fn overload_of_one_slow_disk_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
+    check_overload_of_one_slow_disk(|run| run.simulation.crash(3));
+}
+
+#[test]
+fn validator_that_cannot_vote_does_not_replace_a_slow_disk_in_the_quorum() {
+    check_overload_of_one_slow_disk(|run| {
+        run.simulation.processes[3].serial_sync_us = Some(5000 * MILLISECOND)
+    });
+}
+
+fn check_overload_of_one_slow_disk(inject_fault: fn(&mut Run)) {
     run_trials(2, |trial| {
         let config = build_regions(4, vec![vec![0]]).with_hosts(4, 4);
         let mut run = Run::start(trial, config, None)?;
         run.simulation.hosts[2].disk_bytes_per_us = 1;
-        run.simulation.crash(3);
+        inject_fault(&mut run);
         let senders = [Sender::new(0..2, 7_000_000, 30_000..=30_000)];
         run.apply_load(&senders, 15)?;
         run.start_us = run.simulation.get_time_us();

@@ -148,6 +148,16 @@ fn line_makes_progress_beside_faulty_validators_that_answer_queries() {
     simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
 }
 
+#[test]
+fn line_makes_progress_beside_starters_that_only_answer_queries() -> TestResult {
+    let mut simulation = start_line(7, 5)?;
+    let traffic = Vec::from_iter(Traffic::ALL.into_iter().filter(|&traffic| traffic != Traffic::Other));
+    drop_traffic(&mut simulation, &[5, 6], &LINE, &traffic);
+    [5, 6].into_iter().for_each(|process| simulation.start(process));
+    simulation.run_for(30 * SECOND)?;
+    simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).map(drop)
+}
+
 /// A known issue: `journal/bug-one-remaining-link-stalls.md`. Of exactly t validators, one reaches only validator 1.
 #[test]
 #[should_panic(expected = "finality stalls")]
