@@ -220,7 +220,8 @@ impl Router {
         }
         self.progress.take_if(|(height, _)| *height != saved_height);
         let (_, since_us) = *self.progress.get_or_insert((saved_height, now_us));
-        if (self.is_routing(context)
+        // A block can be saved while the routes are still incomplete.
+        if (!self.routes.is_empty()
             || outbox.timers.poll(since_us + STALL_TIMEOUT_COUNT * context.timeouts.staleness_us))
             && outbox.timers.poll(self.query_at_us)
         {

@@ -1,11 +1,12 @@
 //! A quorum in which no validator reaches t-1 others directly.
 
+use rand::RngExt;
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{Message, RoutedMessage};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{ByteArray, Hash, Level, Refusal, State};
 
-use crate::{signed_input::derive_scheme, support::*};
+use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 
 const LINE: [usize; 5] = [0, 1, 2, 3, 4];
 
@@ -223,4 +224,25 @@ fn validators_with_empty_disks_do_not_end_routing() -> TestResult {
     let gap_ms = simulation.measure_max_gap_us(90 * SECOND)? / MILLISECOND;
     assert!(gap_ms <= 30_000, "finality stalls for {gap_ms} ms");
     Ok(())
+}
+
+/// Without delays, a block can be saved before the ends of the line have all their routes.
+#[test]
+fn static_line_does_not_stall_again() {
+    run_trials(16, |trial| {
+        let regions = Vec::from_iter((0..7).map(|process| process % 3));
+        let config = Config { regions, delays_ms: vec![vec![0; 3]; 3], ..Config::new(7) };
+        let mut simulation = start_cluster(Config { seed: trial.rng.random(), ..config })?;
+        for sender in LINE {
+            let recipients = Vec::from_iter(LINE.into_iter().filter(|process| process.abs_diff(sender) > 1));
+            drop_traffic(&mut simulation, &[sender], &recipients, &Traffic::ALL);
+        }
+        simulation.crash(6);
+        simulation.run_for(trial.rng.random_range(10 * SECOND..20 * SECOND))?;
+        simulation.crash(5);
+        simulation.run_for(30 * SECOND)?;
+        let gap_ms = simulation.measure_max_gap_us(60 * SECOND)? / MILLISECOND;
+        trial.record_figure("longest gap (ms)", gap_ms, 5000);
+        Ok(())
+    });
 }
