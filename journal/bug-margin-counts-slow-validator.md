@@ -14,6 +14,7 @@ Found by an independent test of the harness and monitoring, by a model. One of f
 | 2,000 ms | 12 s | 0 | 0 |
 
 With 22 and 40 validators, one with 800 or 900 ms still counts for a fifth of the time. A quorum that needs it is ready for 64 to 92% of the time.
+`margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator` shows that as an expected failure.
 
 **Test.** `validator_whose_messages_take_a_second_is_down` in `crates/sim/tests/simulator/margin.rs`.
 

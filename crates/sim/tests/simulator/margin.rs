@@ -1,6 +1,10 @@
 //! `quorum_margin` and `down_validators` follow who can cast a prepare vote.
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
 
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -511,4 +515,125 @@ fn margin_of_a_large_set_is_0_if_only_a_minority_reaches_a_quorum() -> TestResul
         assert!(health.quorum_margin <= 0, "{health:?}");
     }
     Ok(())
+}
+
+/// Of 22 validators, each of 0 to 14 loses its links to 8 others among them. After a sweep the margin is 0.
+fn start_cluster_with_ring(byzantine: &[ProcessId]) -> Result<Simulation, Violation> {
+    let regions = (0..22).map(|index| index % 3).collect();
+    let mut simulation = start_cluster(Config { regions, ..build_config(22, byzantine) })?;
+    for first in 0..15 {
+        let peers = Vec::from_iter((4..12).map(|step| (first + step) % 15));
+        drop_traffic(&mut simulation, &[first], &peers, &Traffic::ALL);
+    }
+    Ok(simulation)
+}
+
+fn get_highest_margin(simulation: &Simulation) -> i64 {
+    let correct = (0..simulation.processes.len()).filter(|&process| simulation.is_correct(process));
+    let validators = correct.filter_map(|process| simulation.get_validator(process));
+    validators.map(|validator| validator.get_health().quorum_margin).max().unwrap()
+}
+
+/// Runs for longer than the documented sweep of 22 validators.
+fn wait_for_ring_sweep(simulation: &mut Simulation) -> TestResult {
+    simulation.run_for(60 * SECOND)?;
+    simulation.wait_until("a margin of 0", 60 * SECOND, |simulation| get_highest_margin(simulation) <= 0)?;
+    Ok(())
+}
+
+/// A margin of 7 allows the failure of validators 15 to 21, after which none reaches a quorum.
+fn assert_safe_ring_margin(simulation: &Simulation) {
+    let (margin, time_us) = (get_highest_margin(simulation), simulation.get_time_us());
+    assert!(margin < 7, "the margin exceeds what the links allow: {margin} at {time_us} us");
+}
+
+/// `delay_us` is the detection delay, plus the two thirds that failed links add in a small set.
+#[test]
+#[should_panic(expected = "probability 0.1: the links allow")]
+fn margin_of_a_large_set_covers_cut_links_before_the_sweep_ends() {
+    let delay_us = (10 * SECOND + 100 * 15 * MILLISECOND) * 5 / 3;
+    assert_safe_margin(Config::new(100), 0.1, delay_us).unwrap();
+}
+
+/// A new process reports no unreached peer until its sweep has found them again.
+#[test]
+#[should_panic(expected = "the margin exceeds what the links allow")]
+fn restart_does_not_raise_the_margin_of_a_large_set_above_what_the_links_allow() {
+    let mut simulation = start_cluster_with_ring(&[]).unwrap();
+    wait_for_ring_sweep(&mut simulation).unwrap();
+    restart_processes(&mut simulation, &Vec::from_iter(0..22));
+    for _ in 0..300 {
+        simulation.run_for(100 * MILLISECOND).unwrap();
+        assert_safe_ring_margin(&simulation);
+    }
+}
+
+/// Returns a copy of `message` without its groups of [`Fact::Unreached`], or `None` if it has none.
+fn remove_unreached_groups(message: &Message) -> Option<Message> {
+    let Message::Survey { step, certificates } = message else { return None };
+    let mut step = step.clone();
+    let (SurveyStep::Answers { groups, .. } | SurveyStep::Result { groups, .. }) = &mut step else {
+        return None;
+    };
+    let removed_count = groups.extract_if(.., |group| matches!(group.fact, Fact::Unreached { .. })).count();
+    (removed_count > 0).then(|| Message::Survey { step, certificates: certificates.clone() })
+}
+
+#[test]
+#[should_panic(expected = "the margin exceeds what the links allow")]
+fn gatherers_that_omit_reports_of_cut_links_do_not_raise_the_margin() {
+    let byzantine = Vec::from_iter(15..22);
+    let mut simulation = start_cluster_with_ring(&byzantine).unwrap();
+    wait_for_ring_sweep(&mut simulation).unwrap();
+    let (replacements, is_replaced) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let (replacement_sink, flag_sink) = (replacements.clone(), is_replaced.clone());
+    simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
+        let replacement = remove_unreached_groups(message).filter(|_| byzantine.contains(&sender));
+        flag_sink.set(replacement.is_some());
+        replacement_sink
+            .borrow_mut()
+            .extend(replacement.map(|message| (sender, recipients.to_vec(), message)));
+    }));
+    simulation.network.filter = Some(Box::new(move |_| !is_replaced.get()));
+    for _ in 0..12_000 {
+        simulation.run_for(10 * MILLISECOND).unwrap();
+        for (sender, recipients, message) in replacements.take() {
+            for recipient in recipients {
+                simulation.inject_message(to_index(sender), recipient.as_usize(), message.clone());
+            }
+        }
+        assert_safe_ring_margin(&simulation);
+    }
+}
+
+/// Delays the messages of validator 1 by `delay_ms`, and crashes f others if the margin ever allows that.
+fn require_readiness_within_margin(validator_count: usize, delay_ms: u64, seed: u64) -> TestResult {
+    let mut simulation = start_cluster(Config { seed, ..Config::new(validator_count) })?;
+    simulation.set_faults(1, Faults { delay_ms, ..Faults::default() });
+    simulation.run_for(90 * SECOND)?;
+    let (fault_bound, end_us) = (get_fault_bound(validator_count), simulation.get_time_us() + 120 * SECOND);
+    while simulation.get_validator(0).unwrap().get_health().quorum_margin < fault_bound as i64 {
+        if simulation.get_time_us() >= end_us {
+            return Ok(());
+        }
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    (validator_count - fault_bound..validator_count).for_each(|process| simulation.crash(process));
+    simulation.run_for(10 * SECOND)?;
+    for _ in 0..6000 {
+        simulation.run_for(20 * MILLISECOND)?;
+        let reason = simulation.get_validator(0).unwrap().get_health().not_ready_reason;
+        assert_eq!(reason, None, "validator 0 is not ready after failures within the margin");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "not ready after failures within the margin")]
+fn margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator() {
+    for seed in 0..2 {
+        for (validator_count, delay_ms) in [(22, 800), (22, 900), (40, 800), (40, 900)] {
+            require_readiness_within_margin(validator_count, delay_ms, seed).unwrap();
+        }
+    }
 }
