@@ -1,8 +1,14 @@
 //! Faulty validators cost the clients of correct ones little time, and no transaction.
 
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
 use rand::RngExt;
 use tiercert_protocol::Message;
-use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics};
+use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics, Traffic};
 use tiercert_types::development::{Faults, RoleAssignment};
 
 use crate::{
@@ -83,6 +89,39 @@ fn no_transaction_fails_when_f_validators_fall_silent() {
 fn no_transaction_fails_or_is_late_when_f_validators_of_the_middle_region_fall_silent() {
     run_trials(8, |trial| {
         check_sudden_silence(trial, Config { models_connections: true, ..Config::new(40) }, 14)
+    });
+}
+
+/// A proposal is overdue 200 ms after its slot. The next proposer seals as soon as the view is skipped.
+#[test]
+#[should_panic(expected = "misses in 8 seeds")]
+fn forwarders_repeat_their_offers_as_soon_as_the_proposal_is_overdue() {
+    run_trials(8, |trial| {
+        let mut run = Run::start(trial, Config::new(40), Some(1000))?;
+        let RoleAssignment { proposers, combiners, aggregators, .. } =
+            get_diagnostics(&run.simulation, 0).roles;
+        let has_no_role = |index: &u32| !combiners.contains(index) && !aggregators.contains(index);
+        let silent = proposers.into_iter().skip(2).find(has_no_role).unwrap() as usize;
+        let repetition_times_us = Rc::new(RefCell::new(BTreeMap::new()));
+        let (sink, mut offers) = (repetition_times_us.clone(), BTreeSet::new());
+        run.simulation.observer = Some(Box::new(move |time_us, sender, recipients, message| {
+            let Message::Transactions { transactions, .. } = message else { return };
+            for offer in transactions.iter().map(|(_, transaction)| (sender, transaction.compute_id())) {
+                if recipients == [to_index(silent)] {
+                    offers.insert(offer);
+                } else if offers.contains(&offer) {
+                    sink.borrow_mut().entry(sender).or_insert(time_us);
+                }
+            }
+        }));
+        let others = list_others(&run.simulation, &[silent]);
+        drop_traffic(&mut run.simulation, &[silent], &others, &[Traffic::Proposals]);
+        run.apply_load(&[Sender::new(others, 25_000, SMALL_BYTES)], 5)?;
+        assert!(!repetition_times_us.borrow().is_empty(), "no forwarder repeated an offer");
+        for time_us in repetition_times_us.take().into_values() {
+            run.trial.record_figure("ms from the slot to a repetition", time_us / MILLISECOND % 500, 220);
+        }
+        run.simulation.finish()
     });
 }
 

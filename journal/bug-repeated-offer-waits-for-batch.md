@@ -1,0 +1,8 @@
+# A repeated offer waited for the next batch, and missed the next proposer
+
+**Found by** the simulator. In `no_transaction_fails_or_is_late_when_f_validators_of_the_middle_region_fall_silent`, one seed had a p99 of 3,092 ms against the limit of 3,000.
+Later commits changed the timing so that it passed, but 3 of 300 seeds still missed, with up to 3,128 ms.
+
+**Cause.** For a few seconds, every third proposer is silent. A forwarder repeats its offers to the next proposer once the proposal is overdue, and that one seals as soon as it has the skip proof.
+But the repetition waited up to 100 ms for the next batch, whose time was computed for the next slot. With the middle region silent, it then arrived too late from the farthest region, and went on to the next silent proposer.
+In the trace of the worst seed, transactions missed two blocks in that way, and took about 4 s.
