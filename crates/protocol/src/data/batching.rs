@@ -31,6 +31,8 @@ impl BlockRate {
 #[derive(Default)]
 pub struct Batcher {
     send_at_us: u64,
+    /// The earliest `send_at_us` that the rate allows.
+    min_send_at_us: u64,
     sent_bytes: usize,
 }
 
@@ -38,6 +40,11 @@ impl Batcher {
     /// Returns whether a batch may be sent now.
     pub fn poll(&self, timers: &mut Timers) -> bool {
         timers.poll(self.send_at_us)
+    }
+
+    /// Makes the next batch due as soon as the rate allows, whatever the `slack_us` of the last one was.
+    pub fn cancel_pause(&mut self) {
+        self.send_at_us = self.min_send_at_us;
     }
 
     pub fn send(
@@ -62,7 +69,8 @@ impl Batcher {
         let transfer_us =
             std::mem::take(&mut self.sent_bytes) as u64 * rate.period_us / (3 * rate.limit as u64);
         let pause_us = if has_more { 0 } else { (slack_us / 2).min(MAX_INTERVAL_US) };
-        self.send_at_us = timers.now.monotonic_us + transfer_us.max(pause_us).max(MIN_INTERVAL_US);
+        self.min_send_at_us = timers.now.monotonic_us + transfer_us.max(MIN_INTERVAL_US);
+        self.send_at_us = self.min_send_at_us.max(timers.now.monotonic_us + pause_us);
         if has_more {
             timers.wake_at(self.send_at_us);
         }

@@ -139,9 +139,16 @@ impl Offers {
         (0..CONNECTED_VIEW_COUNT).map(|offset| chain.get_proposer(view + offset)).chain(transits).collect()
     }
 
-    /// Finds the entries that no pending block holds, and that no proposer from `awaited_view` on has been offered.
-    pub fn scan_entries(&mut self, awaited_view: View, pool: &Pool, pending_ids: &PendingIds, chain: &Chain) {
-        let awaited_view = awaited_view.max(self.skipped_view + 1);
+    /// Finds the entries that no pending block holds, and that no proposer from `open_view` on has been offered. That
+    /// view does not count if its proposal `is_overdue`, or this validator has voted to skip it.
+    pub fn scan_entries(
+        &mut self,
+        (open_view, is_overdue): (View, bool),
+        pool: &Pool,
+        pending_ids: &PendingIds,
+        chain: &Chain,
+    ) {
+        let awaited_view = (open_view + u64::from(is_overdue)).max(self.skipped_view + 1);
         let key = Some((awaited_view, pending_ids.block_hash));
         if std::mem::replace(&mut self.scanned, key) == key {
             return;
@@ -157,6 +164,10 @@ impl Offers {
             entry.offer.is_some_and(|offer| !is_awaited(offer) && !pending_ids.contains(&entry.id))
         });
         self.due = due.map(|(entry_id, _)| entry_id).collect();
+        // After a skip the next proposer seals before its slot, for which the pause was computed.
+        if awaited_view > open_view {
+            self.batcher.cancel_pause();
+        }
     }
 
     /// A proposer is offered at most `get_quota` bytes, and one transaction more.

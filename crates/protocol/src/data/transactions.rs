@@ -336,7 +336,7 @@ impl Transactions {
         let is_overdue = offers.has_offered(view)
             && proposals.get_arrival(view) == Arrival::Nothing
             && outbox.timers.poll(slot_us.max(entered.1) + timeouts.hedge_us * 2 / 3);
-        offers.scan_entries(open_view + u64::from(is_overdue), pool, &pending_ids, chain);
+        offers.scan_entries((open_view, is_overdue), pool, &pending_ids, chain);
         let quota = compute_quota(usage, limit, claims.estimate_claimant_count(context), config);
         let get_quota =
             |proposer| quota.div_ceil(region_limits.get_size_divisor(config.topology.get_region(proposer)));

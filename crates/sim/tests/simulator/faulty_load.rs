@@ -94,7 +94,6 @@ fn no_transaction_fails_or_is_late_when_f_validators_of_the_middle_region_fall_s
 
 /// A proposal is overdue 200 ms after its slot. The next proposer seals as soon as the view is skipped.
 #[test]
-#[should_panic(expected = "misses in 8 seeds")]
 fn forwarders_repeat_their_offers_as_soon_as_the_proposal_is_overdue() {
     run_trials(8, |trial| {
         let mut run = Run::start(trial, Config::new(40), Some(1000))?;
