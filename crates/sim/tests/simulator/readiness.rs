@@ -232,6 +232,90 @@ fn byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links() 
     }
 }
 
+/// Returns a cluster shortly before a proposal, and its proposer, which from now on can only send. The Byzantine
+/// validators are at `byzantine_offsets` from the proposer's index.
+fn start_with_send_only_proposer(
+    validator_count: usize,
+    byzantine_offsets: &[usize],
+) -> (Simulation, ProcessId) {
+    let start_before_proposal = |byzantine: &[ProcessId]| {
+        let (regions, delays_ms) =
+            ((0..validator_count).collect(), vec![vec![10; validator_count]; validator_count]);
+        let mut simulation =
+            start_cluster(Config { regions, delays_ms, ..build_config(validator_count, byzantine) }).unwrap();
+        simulation.run_for(300 * MILLISECOND).unwrap();
+        simulation
+    };
+    let proposer = get_diagnostics(&start_before_proposal(&[]), 0).roles.proposers[0] as usize;
+    let byzantine =
+        Vec::from_iter(byzantine_offsets.iter().map(|offset| (proposer + offset) % validator_count));
+    let mut simulation = start_before_proposal(&byzantine);
+    let all = list_others(&simulation, &[]);
+    drop_traffic(&mut simulation, &all, &[proposer], &Traffic::ALL);
+    (simulation, proposer)
+}
+
+/// A known issue: `journal/bug-k4-final-without-quorum.md`. Three of five validators reach each other, and one has crashed.
+/// The Byzantine proposer can only send. It sends its commit vote without holding the prepare proof, and in the second
+/// run also a confirmation.
+#[test]
+#[should_panic(expected = "a block of the outage is final")]
+fn byzantine_proposer_that_can_only_send_finalizes_no_block() {
+    let finalizes_block = |sends_confirmation: bool| {
+        let (mut simulation, proposer) = start_with_send_only_proposer(5, &[0]);
+        let crashed = (proposer + 1) % 5;
+        simulation.crash(crashed);
+        let block_count = simulation.get_chain().len();
+        let headers = record_messages(&mut simulation, move |sender, message| match message {
+            Message::Stripes { proposal, .. } if sender == proposer => Some(proposal.header.clone()),
+            _ => None,
+        });
+        simulation.run_for(300 * MILLISECOND).unwrap();
+        let header = headers.borrow()[0].clone();
+        let statement = Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() };
+        let own_vote =
+            simulation.assemble_aggregate(&statement, Bitmap::from_indices(5, [to_index(proposer)])).unwrap();
+        let mut messages = vec![Message::Votes(Certificate { statement, aggregate: own_vote })];
+        messages.extend(sends_confirmation.then_some(Message::ProposalConfirmation(header)));
+        for process in list_others(&simulation, &[proposer, crashed]) {
+            for message in &messages {
+                simulation.inject_message(to_index(proposer), process, message.clone());
+            }
+        }
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.get_chain().len() > block_count
+    };
+    assert_eq!([false, true].map(finalizes_block), [false; 2], "a block of the outage is final");
+}
+
+/// A known issue: `journal/bug-k4-final-without-quorum.md`. Four of seven validators reach each other, and the correct
+/// proposer can only send. One of the four is Byzantine, and can pass the commit votes that reach it to a second
+/// Byzantine validator, which can only receive. Each uses only its own key.
+#[test]
+#[should_panic(expected = "a block of the outage has a certificate")]
+fn two_byzantine_validators_certify_no_block_that_is_proposed_over_one_way_links() {
+    let (mut simulation, proposer) = start_with_send_only_proposer(7, &[1, 2]);
+    let [relay, receiver, crashed] = [1, 2, 3].map(|offset| (proposer + offset) % 7);
+    let (all, height) = (list_others(&simulation, &[]), simulation.get_height(relay, Level::Preliminary));
+    simulation.crash(crashed);
+    drop_traffic(&mut simulation, &[receiver], &all, &Traffic::ALL);
+    let votes = Rc::new(RefCell::new(BTreeMap::new()));
+    let sink = votes.clone();
+    simulation.observer = Some(Box::new(move |_, _, recipients, message| {
+        if let Message::Votes(Certificate { statement, aggregate }) = message
+            && BlockId::from_statement(statement).is_some_and(|id| id.height > height)
+            && recipients.contains(&to_index(relay))
+        {
+            let own_votes = || Bitmap::from_indices(7, [relay, receiver].map(to_index));
+            sink.borrow_mut().entry(*statement).or_insert_with(own_votes).union_with(&aggregate.signers);
+        }
+    }));
+    simulation.run_for(10 * SECOND).unwrap();
+    for signers in votes.take().into_values() {
+        assert!(signers.count() < 5, "a block of the outage has a certificate: {signers:?}");
+    }
+}
+
 /// Exactly t validators answer surveys. One of them gets no reply to its probes, so it votes but does not count in the
 /// quorum margin. The Byzantine validator sends nothing but its proposals.
 #[test]
