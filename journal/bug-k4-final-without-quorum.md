@@ -35,7 +35,7 @@ validators reach. Each correct preparer in its proof has heard t preparers of th
 | Byzantine validators | Can a protocol exclude it? |
 |---|---|
 | Two or more that share their keys | No. Take n = 7. In the first run, 5 and 6 have crashed and 0 to 4 are correct and connected, so blocks must become final. In the second, 3 and 4 are Byzantine, 4 is cut off too, and 3 runs both of them. Validators 0 to 2 receive the same at the same times, so the same blocks become final, although only four validators reach each other |
-| One, or several that use only their own keys | Yes, in either of two ways. So this case is an open bug, and no limit |
+| One, or several that use only their own keys | Yes: one in either of two ways, and several only in the first. So this case is an open bug, and no limit |
 
 *A third round of votes,* which sign the prepare proof, would precede every commit vote. Take the correct commit voter z that the fewest validators reach. Each of the t signers that z heard has itself heard t
 preparers, which include a correct commit voter. All who reach that one reach z, so they are the same, and z reaches the signer. That costs a wide-area hop and a certificate for every block, and was not built.
@@ -44,7 +44,7 @@ preparers, which include a correct commit voter. All who reach that one reach z,
 share of a block that is not final goes only to a peer that has named that block. Each vote that reaches a Byzantine validator has then crossed only links that worked in both directions after the proposal.
 Prepare votes and proofs already name the block on most hops. Checkers and mergers announce it, and any other recipient is asked first.
 
-[A prototype](bug-k4-commit-gate.patch), which applies to 3e795f7, passes the test above. In the simulator, with 100 idle validators over 25 s:
+A first prototype passed the test above. In the simulator, with 100 idle validators over 25 s:
 
 | | Without | With the gate |
 |---|---|---|
@@ -54,11 +54,15 @@ Prepare votes and proofs already name the block on most hops. Checkers and merge
 | CPU time, likewise | 11.4 ms | 11.7 ms |
 | The slowest round of 10 runs in which 10 of 31 validators fall silent | 1,293 ms | 1,293 ms |
 
-It is not in the product, for these reasons:
+It was not kept, for these reasons:
 
 - It leaves the Byzantine proposer that can only send, and confirms without a proof. The confirmation would have to carry that proof, and the proposer's commit vote could no longer replace a lost one.
 - Of 70 scripted tests, 55 passed, `aggregators_cannot_keep_offline_validators_active` failed for a cause that was not traced, and 13 had not finished when the run was ended.
 - Its state has no bound, it borrows `ResendRequest` for its messages, and it takes any vote or proof of the block's view as naming the block.
+
+[The second version](bug-k4-commit-gate.patch), written on bbc312f, has none of those flaws, and also passes `byzantine_proposer_that_can_only_send_finalizes_no_block`. With 1,000 simulated validators it costs 4 ms
+and a tenth more messages. It is not in the product, because it has never run on real processes, and makes a test fail on [another bug](bug-margin-misses-irregular-syncs.md).
+No gate stops two Byzantine validators, since one passes the votes to the other: `two_byzantine_validators_certify_no_block_that_is_proposed_over_one_way_links`.
 
 | Cheaper, and rejected on paper | Why |
 |---|---|

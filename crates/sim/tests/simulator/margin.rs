@@ -637,3 +637,34 @@ fn margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator() {
         }
     }
 }
+
+/// A known issue: `journal/bug-margin-misses-irregular-syncs.md`.
+#[test]
+#[should_panic(expected = "left: ([], 1)")]
+fn validator_with_irregular_syncs_is_down_in_every_seed() {
+    for seed in 0..40 {
+        let mut simulation = start_cluster(Config { seed, ..Config::new(4) }).unwrap();
+        simulation.processes[3].max_sync_us = 2 * SECOND;
+        simulation.run_for(1500 * MILLISECOND).unwrap();
+        assert_down(&mut simulation, &[3]).unwrap();
+    }
+}
+
+/// A known issue: `journal/bug-majority-margin-allows-slow-stop.md`.
+#[test]
+#[should_panic(expected = "finality stalls")]
+fn finality_keeps_its_rate_within_the_margin_if_a_bare_majority_reaches_a_quorum() {
+    for seed in 0..8 {
+        let (regions, delays_ms) = (Vec::from_iter((0..22).map(|process| process % 3)), vec![vec![0; 3]; 3]);
+        let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
+        let mut simulation = start_cluster(config).unwrap();
+        let group = Vec::from_iter(0..7);
+        drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
+        simulation.run_for(55 * SECOND).unwrap();
+        let margin = simulation.get_validator(8).unwrap().get_health().quorum_margin.max(0) as usize;
+        [7, 9, 10, 12, 15, 18, 21].into_iter().take(margin).for_each(|process| simulation.crash(process));
+        simulation.run_for(10 * SECOND).unwrap();
+        let gap_ms = simulation.measure_max_gap_us(60 * SECOND).unwrap() / MILLISECOND;
+        assert!(gap_ms <= 1500, "finality stalls for {gap_ms} ms");
+    }
+}
