@@ -39,7 +39,13 @@ impl Checkpoint {
     }
 
     /// Writes segment `number`, which begins with this checkpoint, to `file` without a sync.
-    pub fn write_segment(&self, file: NamedFile, identity: Identity, number: u32) -> Result<Appender> {
+    pub fn write_segment(
+        &self,
+        file: NamedFile,
+        identity: Identity,
+        number: u32,
+        previous_length: u64,
+    ) -> Result<Appender> {
         let state = &self.state;
         let header = SegmentHeader {
             identity,
@@ -49,6 +55,7 @@ impl Checkpoint {
             tip_height: state.get_tip_height(),
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
             origin: Origin::read(&file, state, self.is_restored, self.is_outdated)?,
+            previous_length,
         };
         let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;
@@ -95,8 +102,13 @@ impl Checkpoint {
             reader.0.index.store_extents(directory, &recent)?;
         }
         directory.clear_next_segment()?;
-        let mut appender =
-            self.write_segment(NamedFile::create(directory.path.join(NEXT_NAME))?, identity, number)?;
+        let previous_metadata = match &previous {
+            Some((_, previous_file)) => previous_file.file.metadata(),
+            None => directory.path.join(get_sealed_name(number.saturating_sub(1))).metadata(),
+        };
+        let previous_length = previous_metadata.map_or(0, |metadata| metadata.len());
+        let next_file = NamedFile::create(directory.path.join(NEXT_NAME))?;
+        let mut appender = self.write_segment(next_file, identity, number, previous_length)?;
         appender.sync()?;
         if let Some((previous_number, previous_file)) = previous {
             let sealed_name = get_sealed_name(previous_number);

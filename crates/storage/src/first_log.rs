@@ -34,7 +34,7 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: Valida
         Ok(Some(_)) => directory.sync(),
         Ok(None) => {
             let file = NamedFile::create(directory.path.join(INCOMPLETE_NAME))?;
-            Checkpoint::default().write_segment(file, identity, 1)?.sync()?;
+            Checkpoint::default().write_segment(file, identity, 1, 0)?.sync()?;
             directory.rename(INCOMPLETE_NAME, FIRST_NAME)
         }
     }
@@ -50,7 +50,7 @@ pub fn initialize_without_sync(
     std::fs::create_dir(data_directory).add_context("create the directory", data_directory)?;
     NamedFile::create(data_directory.join(INDEX_NAME))?;
     let file = NamedFile::create(data_directory.join(FIRST_NAME))?;
-    Checkpoint::default().write_segment(file, Identity { chain_id, validator_index }, 1).map(drop)
+    Checkpoint::default().write_segment(file, Identity { chain_id, validator_index }, 1, 0).map(drop)
 }
 
 /// Makes the first log the active segment, or sets it aside if the validator has started before.

@@ -71,6 +71,8 @@ pub struct SegmentHeader {
     pub tip_height: Height,
     pub tip_view: View,
     pub origin: Origin,
+    /// The length of the previous segment's file when it was sealed, or 0 if unknown, as before release 0.4.0.
+    pub previous_length: u64,
 }
 
 impl SegmentHeader {

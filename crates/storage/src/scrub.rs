@@ -10,10 +10,10 @@ use crate::{
     directory::{get_sealed_name, list_sealed_segments, sync_parent},
     error::{Result, tolerate_corruption},
     file::NamedFile,
-    format::Extent,
+    format::{Extent, SegmentHeader},
     reader::{MIN_SCRUB_BYTES, Reader},
     scan::has_intact_headers,
-    sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_sealed_tip_heights},
+    sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_successor_headers},
     value_file::{read_value_file, write_value_file},
 };
 
@@ -100,7 +100,7 @@ fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) {
     }
 }
 
-/// Finds the sealed segments that end before an index entry does.
+/// Finds the sealed segments that end before an index entry does, or before the length that their successor records.
 struct TruncationCheck<'a> {
     directory: &'a Path,
     /// The latest segment that was examined, and its length if it is sealed. Consecutive heights share it.
@@ -109,15 +109,28 @@ struct TruncationCheck<'a> {
 }
 
 impl TruncationCheck<'_> {
-    fn is_truncated(&mut self, extent: Extent) -> bool {
-        if self.segment.0 != extent.segment {
-            let metadata = self.directory.join(get_sealed_name(extent.segment)).metadata();
-            self.segment = (extent.segment, metadata.ok().map(|metadata| metadata.len()));
+    fn is_shorter_than(&mut self, number: u32, min_length: u64) -> bool {
+        if self.segment.0 != number {
+            let metadata = self.directory.join(get_sealed_name(number)).metadata();
+            self.segment = (number, metadata.ok().map(|metadata| metadata.len()));
         }
-        let end = u64::from(extent.offset) + u64::from(extent.length);
-        let is_truncated = self.segment.1.is_some_and(|length| length < end);
-        self.truncated_numbers.extend(is_truncated.then_some(extent.segment));
+        let is_truncated = self.segment.1.is_some_and(|length| length < min_length);
+        self.truncated_numbers.extend(is_truncated.then_some(number));
         is_truncated
+    }
+
+    fn is_truncated(&mut self, extent: Extent) -> bool {
+        self.is_shorter_than(extent.segment, u64::from(extent.offset) + u64::from(extent.length))
+    }
+
+    /// Without a recorded length, only the index entry of its last new block shows where a segment ended.
+    fn check_predecessor(&mut self, header: &SegmentHeader, reader: &Reader) {
+        self.is_shorter_than(header.number.saturating_sub(1), header.previous_length);
+        if header.tip_height > Height::ZERO
+            && let Ok(extent) = reader.0.index.read_extent(header.tip_height)
+        {
+            self.is_truncated(extent);
+        }
     }
 }
 
@@ -150,9 +163,10 @@ impl Scrubber {
         let directory = &reader.0.directory;
         let mut truncation =
             TruncationCheck { directory, segment: (0, None), truncated_numbers: BTreeSet::new() };
-        let has_truncation = list_sealed_tip_heights(directory, &active).into_iter().any(|height| {
-            reader.0.index.read_extent(height).is_ok_and(|extent| truncation.is_truncated(extent))
-        });
+        for header in list_successor_headers(directory, &active) {
+            truncation.check_predecessor(&header, &reader);
+        }
+        let has_truncation = !truncation.truncated_numbers.is_empty();
         // These checks have no limit, which intact or already repaired heights could use up. They include known gaps,
         // whose repairs may have been lost with the active segment.
         if is_index_suspect || has_truncation || !missing.numbers.is_empty() {

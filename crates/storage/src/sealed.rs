@@ -3,7 +3,6 @@
 use std::{ops::Range, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::Height;
 
 use crate::{
     directory::{ACTIVE_NAME, Directory, get_sealed_name, list_sealed_segments},
@@ -90,12 +89,12 @@ pub fn find_missing_segments(directory: &Path, active: &SegmentHeader) -> Result
     Ok(MissingSegments { numbers, heights: ranges.filter(|range| !range.is_empty()).collect() })
 }
 
-/// Returns the tip at the end of each of the newest sealed segments.
-pub fn list_sealed_tip_heights(directory: &Path, active: &SegmentHeader) -> Vec<Height> {
+/// Returns the header that follows each of the newest sealed segments, and so describes its end.
+pub fn list_successor_headers(directory: &Path, active: &SegmentHeader) -> Vec<SegmentHeader> {
     let numbers = (2..active.number).rev().take(CHECKED_SEGMENT_COUNT);
     let headers =
         numbers.filter_map(|number| Some(find_sealed_segment(directory, number, active.identity).ok()??.1));
-    headers.chain([*active]).map(|header| header.tip_height).filter(|&height| height > Height::ZERO).collect()
+    headers.chain([*active]).collect()
 }
 
 /// Returns a range with the height of each block that was stored, and not yet final, when segment `number` began.

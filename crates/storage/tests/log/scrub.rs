@@ -306,6 +306,35 @@ fn blocks_of_a_truncated_segment_are_known_at_the_start() {
     assert!(!expected.is_empty() && known_heights == expected, "{known_heights:?} of {expected:?}");
 }
 
+/// Seals `tail` after the last new final block of segment 1, and cuts that file at every multiple of 64 bytes in `tail`.
+fn assert_truncated_tail_is_known(tail: &[Record], lost_height: Height) {
+    let log = TestLog::create(usize::MAX);
+    let (mut writer, ..) = log.open();
+    writer.append(&build_finals(vec![Height(1), Height(2)])).unwrap();
+    let tail_offset = get_data_length(&log.read_file(ACTIVE)).next_multiple_of(64);
+    writer.append(tail).and_then(|()| writer.start_segment()).unwrap();
+    writer.append(&build_finals((3..=600).map(Height).collect())).unwrap();
+    writer.start_segment().unwrap();
+    drop(writer);
+    assert_eq!(run_steps(&log, 1), []);
+    let bytes = log.read_file(&get_sealed_name(1));
+    for length in (tail_offset..get_data_length(&bytes)).step_by(64) {
+        log.write_file(&get_sealed_name(1), &bytes[..length]);
+        assert_eq!(find_damaged_heights(&log.open().1), [lost_height], "length {length}");
+        assert_eq!(run_steps(&log, 0), [lost_height], "length {length}");
+    }
+}
+
+#[test]
+fn body_in_the_truncated_tail_of_a_segment_is_known_at_the_start() {
+    assert_truncated_tail_is_known(&[Record::Block(CHAIN.build_final(3).block)], Height(3));
+}
+
+#[test]
+fn repair_in_the_truncated_tail_of_a_segment_is_known_at_the_start() {
+    assert_truncated_tail_is_known(&build_finals(vec![Height(1)]), Height(1));
+}
+
 #[test]
 fn block_whose_repair_is_lost_with_the_active_segment_is_known_again_at_the_start() {
     let log = create_long_log();
