@@ -179,6 +179,11 @@ impl HeightIndex {
         file.sync()
     }
 
+    pub fn evict_cache(&self) {
+        let file = self.file.lock().clone();
+        file.evict_cache();
+    }
+
     /// Returns the heights whose entries are not in a hole of the file.
     pub fn list_written_heights(&self) -> Result<RangeSet<u64>> {
         let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());

@@ -11,7 +11,7 @@ use crate::{
     error::{Result, tolerate_corruption},
     file::NamedFile,
     format::{Extent, SegmentHeader},
-    reader::{MIN_SCRUB_BYTES, Reader},
+    reader::{MIN_SCRUB_BYTES, Reader, Shared},
     scan::has_intact_headers,
     sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_successor_headers},
     value_file::{read_value_file, write_value_file},
@@ -237,7 +237,26 @@ impl Scrubber {
         Ok(())
     }
 
+    /// A cached page would hide damage on the disk, and each pass fills the cache for the next one.
+    fn evict_caches(&self) -> Result<()> {
+        let Shared { directory, index, catalog, .. } = &*self.reader.0;
+        index.evict_cache();
+        // This precedes the listing, so a segment that is sealed meanwhile is not left out.
+        let active = catalog.lock().active.clone();
+        active.inspect(|(_, file)| file.evict_cache());
+        for number in list_sealed_segments(directory)? {
+            match NamedFile::find(directory.join(get_sealed_name(number))) {
+                Ok(Some(file)) => file.evict_cache(),
+                Err(error) if error.is_resource_shortage() => return Err(error),
+                // The pass reports the heights of such a segment as damaged.
+                Ok(None) | Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
     fn start_pass(&mut self) -> Result<Pass> {
+        self.evict_caches()?;
         let (directory, last_height) = (&self.reader.0.directory, self.reader.get_tip_height());
         let files = list_sealed_segments(directory)?
             .into_iter()

@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::FileExt};
 
+use rustix::fs::{Advice, fadvise};
 use tiercert_storage::{Error, Scrubber, Writer};
 use tiercert_types::{Height, Record};
 
@@ -70,6 +71,41 @@ fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_s
         !reader.take_new_damage().is_empty()
     });
     assert_eq!(step_count, Some(24 * 3600 / 2));
+}
+
+/// Returns the bytes that this thread reads from block devices during `operation`, or 0 if the kernel counts none.
+fn count_device_bytes(operation: impl FnOnce()) -> usize {
+    let read_counter = || {
+        let text = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        text.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+    };
+    let initial_count: usize = read_counter();
+    operation();
+    read_counter() - initial_count
+}
+
+#[test]
+fn pass_reads_cached_blocks_from_the_device() {
+    let mut log = TestLog::create(400);
+    log.commit(&build_finals((1..=400).map(Height).collect()));
+    log.commit(&build_finals((401..=500).map(Height).collect()));
+    let snapshot = log.take_snapshot();
+    log.directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    snapshot.iter().for_each(|(name, bytes)| log.write_file(name, bytes));
+    let min_bytes = snapshot.iter().map(|(_, bytes)| get_data_length(bytes)).sum::<usize>() / 2;
+    let (_writer, reader, _) = log.open();
+    let mut scrubber = Scrubber::start(reader).unwrap();
+    let uncached_bytes = count_device_bytes(|| {
+        for (name, _) in &snapshot {
+            fadvise(fs::File::open(log.get_path(name)).unwrap(), 0, None, Advice::DontNeed).unwrap();
+            log.read_file(name);
+        }
+    });
+    if uncached_bytes < min_bytes {
+        return eprintln!("SKIPPED: the kernel counts no device reads for the target directory");
+    }
+    let actual_bytes = count_device_bytes(|| scrubber.run_step().unwrap());
+    assert!(actual_bytes >= min_bytes, "the pass read {actual_bytes} of {uncached_bytes} bytes");
 }
 
 /// The repaired heights count for more than a start reads of its suspects.
