@@ -35,6 +35,7 @@ mod recovery;
 mod routing;
 mod schedule;
 mod sync;
+mod sync_latency;
 mod threshold;
 mod time;
 mod timeouts;

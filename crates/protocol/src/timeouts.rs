@@ -201,9 +201,14 @@ impl Timeouts {
         }
     }
 
+    /// The longest sync with which a quorum that needs this validator stays ready: 500 ms.
+    pub fn get_max_sync_us(&self) -> u64 {
+        (self.staleness_us - self.block_interval_us.max(500_000)) / 5
+    }
+
     /// Whether the syncs take over 500 ms, so that a quorum which needs this validator would not stay ready.
     pub fn is_disk_too_slow(&self) -> bool {
-        let max_sync_us = (self.staleness_us - self.block_interval_us.max(500_000)) / 5;
+        let max_sync_us = self.get_max_sync_us();
         self.sync_samples
             .0
             .into_iter()

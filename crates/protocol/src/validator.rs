@@ -36,6 +36,7 @@ use crate::{
     recovery::{ClusterStatus, Surveys},
     routing::Router,
     sync::{Fetcher, ViewStatus},
+    sync_latency::SyncLatency,
     threshold::Threshold,
     time::{Time, Timers},
     timeouts::MAX_UNHEDGED_INTERVAL_US,
@@ -72,6 +73,7 @@ pub struct Validator {
     /// `deadline_us`, while the driver waits for it.
     awaited_at_us: Option<u64>,
     sync_started_at_us: Option<u64>,
+    sync_latency: SyncLatency,
     /// The time of the last pass, if it had no effect and no input since then has needed another.
     settled_at: Option<Time>,
     max_backlog: u64,
@@ -129,6 +131,7 @@ impl Validator {
             handover: None,
             has_revoked_votes: false,
             sync_started_at_us: None,
+            sync_latency: SyncLatency::default(),
             max_backlog: 0,
             outbox: Outbox::new(config.clone(), now),
             budget: Budget::default(),
@@ -152,6 +155,7 @@ impl Validator {
             }
             Input::Synced(sync_id) => {
                 self.log.handle_synced(sync_id);
+                self.sync_latency.record_synced(sync_id, now.monotonic_us, &self.context.timeouts);
                 self.transactions.capacity.disk_rate.record_synced(sync_id, now.monotonic_us);
                 if let Some(started_at_us) = self.sync_started_at_us.take() {
                     self.context.timeouts.observe_sync(now.monotonic_us - started_at_us);
@@ -263,7 +267,12 @@ impl Validator {
         let (disk_rate, now_us) = (&mut self.transactions.capacity.disk_rate, self.context.now.monotonic_us);
         self.chain
             .take_output()
-            .or_else(|| self.log.take_output().inspect(|output| disk_rate.record_output(output, now_us)))
+            .or_else(|| {
+                self.log.take_output().inspect(|output| {
+                    disk_rate.record_output(output, now_us);
+                    self.sync_latency.record_output(output, now_us);
+                })
+            })
             .or_else(|| self.threshold.take_job().map(Output::Job))
             .or_else(|| self.take_network_output())
     }
@@ -343,6 +352,7 @@ impl Validator {
             && self.handover.is_none()
             && chain.damage.is_index_complete()
             && !timeouts.is_disk_too_slow()
+            && !self.sync_latency.has_repeated_slow_syncs(self.context.now.monotonic_us)
             && !(self.overlay.links.is_isolated() && self.is_quorum_running())
             // It votes to skip a block whose slot is further ahead of its clock.
             && -clock_error_us <= timeouts.proposal_us as i64

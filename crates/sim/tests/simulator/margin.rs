@@ -638,9 +638,34 @@ fn margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator() {
     }
 }
 
-/// A known issue: `journal/bug-margin-misses-irregular-syncs.md`.
+/// Each sync of validator 3 that begins in the first 500 ms of every `period_ms` takes 1.5 s, and the others 4 ms.
+/// Returns in how many of 600 samples after the detection delay validator 0 counts it.
+fn count_up_samples_with_periodic_slow_syncs(period_ms: u64) -> Result<usize, Violation> {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let mut up_count = 0;
+    for time_ms in (0..75_000).step_by(100) {
+        let sync_ms = if time_ms % period_ms < 500 { 1500 } else { 4 };
+        simulation.processes[3].serial_sync_us = Some(sync_ms * MILLISECOND);
+        simulation.run_for(100 * MILLISECOND)?;
+        let margin = simulation.get_validator(0).unwrap().get_health().quorum_margin;
+        up_count += usize::from(time_ms >= 15_000 && margin == 1);
+    }
+    simulation.processes[3].serial_sync_us = None;
+    assert_down(&mut simulation, &[])?;
+    Ok(up_count)
+}
+
 #[test]
-#[should_panic(expected = "left: ([], 1)")]
+fn validator_whose_slow_syncs_alternate_with_quick_ones_is_down() {
+    assert_eq!(count_up_samples_with_periodic_slow_syncs(3000).unwrap(), 0);
+}
+
+#[test]
+fn validator_with_rare_slow_syncs_is_up() {
+    assert_eq!(count_up_samples_with_periodic_slow_syncs(10_000).unwrap(), 600);
+}
+
+#[test]
 fn validator_with_irregular_syncs_is_down_in_every_seed() {
     for seed in 0..40 {
         let mut simulation = start_cluster(Config { seed, ..Config::new(4) }).unwrap();
