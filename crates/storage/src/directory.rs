@@ -18,6 +18,8 @@ pub const ACTIVE_NAME: &str = "active.log";
 pub const NEXT_NAME: &str = "next.tmp";
 pub const INDEX_NAME: &str = "heights.index";
 pub const REBUILT_INDEX_NAME: &str = "heights.tmp";
+/// An empty file that exists while the index lacks entries that were unreadable when it was replaced.
+pub const INCOMPLETE_INDEX_NAME: &str = "heights.incomplete";
 /// Network file systems pass the lock of a regular file to their server, but not that of a directory.
 const LOCK_NAME: &str = "lock";
 

@@ -1,12 +1,14 @@
 //! The index file: for each height, the extent of its `Final` payload in a sealed segment.
 //!
 //! It is derived data. A wrong entry fails the payload checksum, and a missing file is rebuilt. A write into a
-//! corrupt page can fail for as long as its file exists, so such a file is replaced.
+//! corrupt page can fail for as long as its file exists, so such a file is replaced. The error may also be transient,
+//! so the scrub retries the pages that the replacement lacks, and a start rebuilds it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::File,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    fs::{self, File},
     ops::Range,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -18,8 +20,8 @@ use rangemap::RangeSet;
 use tiercert_types::Height;
 
 use crate::{
-    directory::{Directory, INDEX_NAME, REBUILT_INDEX_NAME},
-    error::{Error, Result, tolerate_corruption},
+    directory::{Directory, INCOMPLETE_INDEX_NAME, INDEX_NAME, REBUILT_INDEX_NAME},
+    error::{Error, IoContext, Result, tolerate_corruption},
     file::NamedFile,
     format::{Entry, Extent, FinalPayload, Identity},
     scan::scan_segment,
@@ -34,6 +36,24 @@ const CHECKED_BYTES: u64 = 512 << 10;
 pub struct HeightIndex {
     file: Mutex<Arc<NamedFile>>,
     has_read_error: AtomicBool,
+    /// At most one for each page of a replaced file. Its lock is held during every write and sync of `file`.
+    dropped_pages: Mutex<VecDeque<DroppedPage>>,
+}
+
+/// A page of a replaced file that could not be copied.
+#[derive(Clone)]
+struct DroppedPage {
+    source: Arc<NamedFile>,
+    range: Range<u64>,
+}
+
+fn remove_incomplete_marker(directory: &Path) -> Result<()> {
+    let path = directory.join(INCOMPLETE_INDEX_NAME);
+    fs::remove_file(&path).add_context("remove", &path)
+}
+
+fn is_empty_entry(entry: &[u8]) -> bool {
+    entry.iter().all(|&byte| byte == 0)
 }
 
 fn get_entry_offset(height: Height) -> u64 {
@@ -109,30 +129,31 @@ fn index_sealed_segments(
 }
 
 /// Calls `visit_page` with the offset and the bytes of each page of `source` that is neither a hole nor corrupt.
+/// Returns the byte range of each corrupt page.
 fn visit_readable_pages(
     source: &NamedFile,
     mut visit_page: impl FnMut(u64, &[u8]) -> Result<()>,
-) -> Result<()> {
-    let (length, mut offset) = (source.get_length()?, 0);
+) -> Result<Vec<Range<u64>>> {
+    let (length, mut offset, mut corrupt_ranges) = (source.get_length()?, 0, Vec::new());
     while offset < length
         && let Some(data) = source.find_data(offset..length)
     {
         offset = data.start - data.start % PAGE_BYTES as u64;
         while offset < data.end {
-            if let Some(page) =
-                tolerate_corruption(source.read_at(offset, PAGE_BYTES.min((length - offset) as usize)))?
-            {
-                visit_page(offset, &page)?;
+            let end = length.min(offset + PAGE_BYTES as u64);
+            match tolerate_corruption(source.read_at(offset, (end - offset) as usize))? {
+                Some(page) => visit_page(offset, &page)?,
+                None => corrupt_ranges.push(offset..end),
             }
             offset += PAGE_BYTES as u64;
         }
     }
-    Ok(())
+    Ok(corrupt_ranges)
 }
 
 impl HeightIndex {
-    /// Opens the index, after rebuilding it if it does not reach `indexed_height` or its end is corrupt. Also returns the
-    /// heights that such a rebuild found in no segment.
+    /// Opens the index, after rebuilding it if it is incomplete, does not reach `indexed_height` or has a corrupt end.
+    /// Also returns the heights that such a rebuild found in no segment.
     pub fn open(
         directory: &Directory,
         identity: Identity,
@@ -141,9 +162,11 @@ impl HeightIndex {
         let mut unindexed = RangeSet::new();
         let length = indexed_height.0 * ENTRY_BYTES;
         let checked_length = length.min(CHECKED_BYTES);
+        let is_incomplete = directory.contains(INCOMPLETE_INDEX_NAME)?;
         let file = match tolerate_corruption(open_index_file(directory))? {
             Some(file)
-                if file.get_length()? >= length
+                if !is_incomplete
+                    && file.get_length()? >= length
                     && tolerate_corruption(
                         file.read_at(length - checked_length, checked_length as usize),
                     )?
@@ -163,7 +186,11 @@ impl HeightIndex {
                 })?
             }
         };
-        Ok((Self { file: Mutex::new(Arc::new(file)), has_read_error: AtomicBool::new(false) }, unindexed))
+        if is_incomplete {
+            remove_incomplete_marker(&directory.path)?;
+        }
+        let (has_read_error, dropped_pages) = Default::default();
+        Ok((Self { file: Mutex::new(Arc::new(file)), has_read_error, dropped_pages }, unindexed))
     }
 
     pub fn read_extent(&self, height: Height) -> Result<Extent> {
@@ -242,6 +269,7 @@ impl HeightIndex {
         let write_extents = |file: &NamedFile| {
             extents.iter().try_for_each(|(&height, &extent)| write_extent(file, height, extent))
         };
+        let mut dropped_pages = self.dropped_pages.lock();
         let old_file = self.file.lock().clone();
         if !self.has_read_error.swap(false, Ordering::Relaxed)
             && tolerate_corruption(write_extents(&old_file))?.is_some()
@@ -254,10 +282,53 @@ impl HeightIndex {
         );
         let new_file = replace_index_file(directory, old_file.get_length()?, |file| {
             // The heights of the other pages then read as damaged.
-            visit_readable_pages(&old_file, |offset, page| file.write_at(offset, page))?;
+            let ranges = visit_readable_pages(&old_file, |offset, page| file.write_at(offset, page))?;
+            if !ranges.is_empty() {
+                NamedFile::create(directory.path.join(INCOMPLETE_INDEX_NAME))?.sync()?;
+                directory.sync()?;
+            }
+            dropped_pages
+                .extend(ranges.into_iter().map(|range| DroppedPage { source: old_file.clone(), range }));
             write_extents(file)
         })?;
         *self.file.lock() = Arc::new(new_file);
         Ok(())
+    }
+
+    /// Copies the dropped pages that have become readable. A failing read can be slow, so the first one ends the call,
+    /// and the next call begins after it. Only one thread may call it.
+    pub fn restore_dropped_pages(&self, directory: &Path) -> Result<()> {
+        loop {
+            let Some(page) = self.dropped_pages.lock().front().cloned() else { return Ok(()) };
+            let is_restored = tolerate_corruption(self.restore_page(&page))?.is_some();
+            let mut dropped_pages = self.dropped_pages.lock();
+            if !is_restored {
+                dropped_pages.rotate_left(1);
+                return Ok(());
+            }
+            dropped_pages.pop_front();
+            if dropped_pages.is_empty() {
+                self.sync()?;
+                return remove_incomplete_marker(directory);
+            }
+        }
+    }
+
+    /// Fills only the empty entries, since any other is newer. If repairs have left none, it does not read the source.
+    fn restore_page(&self, DroppedPage { source, range }: &DroppedPage) -> Result<()> {
+        let read_page = |file: &NamedFile| file.read_at(range.start, (range.end - range.start) as usize);
+        let get_file = || self.file.lock().clone();
+        if !read_page(&get_file())?.chunks(ENTRY_BYTES as usize).any(is_empty_entry) {
+            return Ok(());
+        }
+        let old_bytes = read_page(source)?;
+        let _write_guard = self.dropped_pages.lock();
+        let file = get_file();
+        let mut bytes = read_page(&file)?;
+        let entries = bytes.chunks_mut(ENTRY_BYTES as usize).zip(old_bytes.chunks(ENTRY_BYTES as usize));
+        for (entry, old_entry) in entries.filter(|(entry, _)| is_empty_entry(entry)) {
+            entry.copy_from_slice(old_entry);
+        }
+        file.write_at(range.start, &bytes)
     }
 }

@@ -199,8 +199,9 @@ impl Scrubber {
         if self.step % ACTIVE_CHECK_STEPS == 1 {
             self.check_active_segment();
         }
+        let index_result = self.reader.0.index.restore_dropped_pages(&self.reader.0.directory);
         let result = self.check_suspects().and_then(|()| self.continue_pass());
-        self.store_progress().and(result)
+        self.store_progress().and(result).and(index_result)
     }
 
     /// Has the writer leave a segment from which a restart could not recover the votes.

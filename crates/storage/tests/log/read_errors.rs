@@ -11,7 +11,7 @@ use std::{
     os::unix::fs::MetadataExt,
 };
 
-use tiercert_storage::{Error, Reader};
+use tiercert_storage::{Error, Reader, Scrubber};
 use tiercert_types::{Height, Record};
 
 use crate::{damage::assert_safe, test_log::*};
@@ -199,5 +199,35 @@ fn index_that_becomes_unreadable_is_damage_and_is_replaced_at_the_next_segment()
         assert!(find_damaged_heights(&reader).iter().all(|height| (257..=300).contains(&height.0)));
         repair_heights(&mut writer, &reader, Height(340));
         assert_eq!(find_damaged_heights(&reader), []);
+    }
+}
+
+#[test]
+fn index_entries_that_a_transient_error_dropped_return_without_peers() {
+    for is_restarted in [false, true] {
+        let log = TestLog::create(SMALL_SEGMENT_FRAMES);
+        let (mut writer, reader, _) = log.open();
+        let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+        repair_heights(&mut writer, &reader, Height(300));
+        for (offset, heights) in [(PAGE_BYTES, 301..=320), (0, 321..=340)] {
+            set_unreadable_page(&log, INDEX, offset);
+            assert!(reader.read_final(Height(offset / 16 + 1)).is_err());
+            let records = Vec::from_iter(heights.map(|height| Record::Final(CHAIN.build_final(height))));
+            writer.append(&records).unwrap();
+        }
+        scrubber.run_step().unwrap();
+        assert!(reader.read_final(Height(1)).is_err());
+        UNREADABLE_PAGE.set(None);
+        let reader = if is_restarted {
+            drop(writer);
+            log.open().1
+        } else {
+            scrubber.run_step().unwrap();
+            reader
+        };
+        for height in 1..=340 {
+            assert_eq!(reader.read_final(Height(height)).unwrap(), Some(CHAIN.build_final(height)));
+        }
+        assert!(!log.get_path("heights.incomplete").exists());
     }
 }

@@ -1,0 +1,18 @@
+# A transient read error erased the index
+
+**Found by** an independent test of storage, by a model. All four disks failed every read for 14 s. Afterwards no validator served the old blocks or cast a store vote,
+also after a restart. Only deleting `heights.index` helped.
+
+**Cause.** After a read error, the next change of segment replaces the index with a copy of its readable pages. It assumed that peers would repair the heights of the others.
+
+**Fix.** The validator keeps the replaced file open, and each step of the scrub retries its pages, until one fails. They fill only empty entries. The file `heights.incomplete`
+exists until all are read or repaired, and makes a start rebuild the index.
+
+| Rejected on paper | Why |
+|---|---|
+| Never replacing the index | A write into a permanently corrupt page fails, which would stop the validator |
+| Rebuilding it at the change of segment | The segments are unreadable too, and a rebuild would hold up the votes |
+
+**Test.** `index_entries_that_a_transient_error_dropped_return_without_peers`.
+
+**Cost.** A start before the end of the repair reads the frame headers of the whole history.
