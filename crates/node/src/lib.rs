@@ -99,7 +99,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         writer.request_segment();
     }
     let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
-    scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
+    let scrub = scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
     let notifier = Notifier::new(network.get_waker());
     let log = LogWriter::start(writer, notifier.clone().into())?;
     let (watchdog, stop_signals) = Watchdog::start(log.get_activity())?;
@@ -142,6 +142,10 @@ pub fn run(config_path: &Path) -> Result<()> {
 
     let result = driver.run(Channels { commands, completions, stop_signals }, notifier);
     drop((api_stop, watchdog));
+    // After a storage error, the directory may be another one.
+    if result.is_ok() {
+        scrub.store_damage();
+    }
     let log_result = driver.log.close();
     api_thread.join().expect("a panic aborts the process").context("the HTTP server failed")?;
     log_result.and(result)

@@ -1,8 +1,12 @@
 //! Runs the scrub on a thread of its own, and repairs damaged heights that have become readable again.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{Reader, SCRUB_INTERVAL, Scrubber};
 use tiercert_types::{Height, ValidatorIndex};
@@ -13,9 +17,28 @@ use crate::{completion::Completion, threads::spawn_thread};
 /// The most damaged heights that one step reads again. The protocol verifies each one that is readable.
 const MAX_RETRY_COUNT: usize = 128;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// An exit waits this long for a running step, which stores the damage too.
+const EXIT_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct ScrubHandle {
+    scrubber: Arc<Mutex<Scrubber>>,
+    reader: Reader,
+}
+
+impl ScrubHandle {
+    /// Stores the damage that was found since the last step, so that the next start knows it.
+    pub fn store_damage(&self) {
+        if self.reader.get_damaged_count() > 0
+            && let Some(mut scrubber) = self.scrubber.try_lock_for(EXIT_LOCK_TIMEOUT)
+            && let Err(error) = scrubber.store_progress()
+        {
+            tracing::warn!(%error, "the damaged heights were not stored");
+        }
+    }
+}
 
 struct Scrub {
-    scrubber: Scrubber,
+    scrubber: Arc<Mutex<Scrubber>>,
     reader: Reader,
     index: ValidatorIndex,
     completions: mpsc::Sender<Completion>,
@@ -28,10 +51,11 @@ pub fn start_scrub(
     reader: Reader,
     index: ValidatorIndex,
     completions: mpsc::Sender<Completion>,
-) -> Result<()> {
-    let scrubber = Scrubber::start(reader.clone())?;
+) -> Result<ScrubHandle> {
+    let scrubber = Arc::new(Mutex::new(Scrubber::start(reader.clone())?));
+    let handle = ScrubHandle { scrubber: scrubber.clone(), reader: reader.clone() };
     let scrub = Scrub { scrubber, reader, index, completions, retry_height: Height::ZERO };
-    spawn_thread("scrub", move || scrub.run_steps()).map(drop)
+    spawn_thread("scrub", move || scrub.run_steps()).map(|_| handle)
 }
 
 impl Scrub {
@@ -43,7 +67,8 @@ impl Scrub {
             std::thread::sleep(step_at.saturating_duration_since(Instant::now()));
             (!self.completions.is_closed()).then_some(())?;
             self.retry_damaged_heights()?;
-            if let Err(error) = self.scrubber.run_step()
+            let result = self.scrubber.lock().run_step();
+            if let Err(error) = result
                 && step_at >= next_warning_at
             {
                 next_warning_at = step_at + WARNING_INTERVAL;

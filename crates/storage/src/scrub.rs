@@ -8,7 +8,7 @@ use tiercert_types::Height;
 
 use crate::{
     directory::{get_sealed_name, list_sealed_segments, sync_parent},
-    error::{Result, tolerate_corruption},
+    error::{IoContext, Result, tolerate_corruption},
     file::NamedFile,
     format::{Extent, SegmentHeader},
     reader::{MIN_SCRUB_BYTES, Reader, Shared},
@@ -71,7 +71,15 @@ fn read_progress(directory: &Path) -> Option<Progress> {
 }
 
 fn write_progress(directory: &Path, progress: &Progress) -> Result<NamedFile> {
-    write_value_file(directory.join(PROGRESS_NAME), progress)
+    let path = directory.join(PROGRESS_NAME);
+    if let Some(file) = tolerate_corruption(write_value_file(path.clone(), progress))? {
+        return Ok(file);
+    }
+    // A write into a corrupt page can fail for as long as its file exists.
+    std::fs::remove_file(&path).add_context("remove", &path)?;
+    let file = write_value_file(path, progress)?;
+    file.sync().and_then(|()| sync_parent(&file.path))?;
+    Ok(file)
 }
 
 /// Has the next [`Scrubber::start`] in `directory` read `heights` first, also in another process.
@@ -256,6 +264,11 @@ impl Scrubber {
         Ok(())
     }
 
+    /// Returns the position of the previous process, until the first pass begins.
+    fn get_resumed_height(&self) -> Height {
+        if self.next_pass_step == 0 { self.stored_progress.next_height } else { Height::ZERO }
+    }
+
     fn start_pass(&mut self) -> Result<Pass> {
         self.evict_caches()?;
         let (directory, last_height) = (&self.reader.0.directory, self.reader.get_tip_height());
@@ -265,8 +278,7 @@ impl Scrubber {
         let file_bytes: u64 = files.filter_map(|path| Some(path.metadata().ok()?.len())).sum();
         let step_bytes = compute_step_bytes(file_bytes + last_height.0 * MIN_SCRUB_BYTES);
         // Another pass follows a resumed one at once, since the time at which that began is unknown.
-        let next_height =
-            if self.next_pass_step == 0 { self.stored_progress.next_height } else { Height::ZERO };
+        let next_height = self.get_resumed_height();
         self.next_pass_step = self.step + if next_height > Height::ZERO { 0 } else { PERIOD_STEPS };
         Ok(Pass { next_height, last_height, step_bytes })
     }
@@ -283,7 +295,8 @@ impl Scrubber {
         Ok(())
     }
 
-    fn store_progress(&mut self) -> Result<()> {
+    /// Each step does this. Before an exit, it keeps the damage that reads have found since.
+    pub fn store_progress(&mut self) -> Result<()> {
         let catalog = self.reader.0.catalog.lock();
         let indexed_height = catalog.synced.map_or(Height::ZERO, |(header, _)| header.tip_height);
         let mut heights = catalog.damaged.clone();
@@ -293,7 +306,7 @@ impl Scrubber {
         let has_new_damage = heights.iter().any(|range| stored_heights.gaps(range).next().is_some());
         let damaged = heights.into_iter().collect();
         let suspects = self.suspects.iter().cloned().collect();
-        let next_height = self.pass.as_ref().map_or(Height::ZERO, |pass| pass.next_height);
+        let next_height = self.pass.as_ref().map_or(self.get_resumed_height(), |pass| pass.next_height);
         let progress = Progress { next_height, damaged, suspects, missing: self.missing.clone() };
         if progress != self.stored_progress {
             let file = write_progress(&self.reader.0.directory, &progress)?;

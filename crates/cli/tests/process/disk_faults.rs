@@ -204,6 +204,31 @@ fn flip_final_frame_bit(cluster: &TestCluster, index: u32, offset: usize) {
     File::options().write(true).open(path).unwrap().write_all_at(&[log[offset] ^ 1], offset as u64).unwrap();
 }
 
+/// A step of the scrub may also store the damage, but hardly on all four validators.
+#[test]
+fn a_stop_stores_the_damage_that_a_read_has_just_found() {
+    // After the checksum and the position: the number of ranges, and the range 1..2.
+    const DAMAGED_OFFSET: usize = 12;
+    let expected_bytes = [&1u32.to_le_bytes()[..], &1u64.to_le_bytes(), &2u64.to_le_bytes()].concat();
+    let mut cluster = TestCluster::start(4);
+    (0..4).for_each(|index| {
+        drop(wait_for_status(&cluster.get_api_url(index), |status| status.saved_height > 5))
+    });
+    cluster.processes.kill_all();
+    for index in 0..4 {
+        let (api_url, config) =
+            (cluster.get_api_url(index), &cluster.processes.get_layout().validators[&index].config);
+        let mut process = cluster.workspace.spawn(&format!("node --config {}", config.display()));
+        wait_for_status(&api_url, |_| true);
+        flip_final_frame_bit(&cluster, index, FRAME_HEADER_BYTES + 6);
+        assert_eq!(send_request(&format!("{api_url}/v1/blocks/1"), None).0, 503);
+        process.send_signal(Signal::INT);
+        process.assert_exit(0, "");
+        let progress = fs::read(get_data_directory(&cluster, index).join("scrub.progress")).unwrap();
+        assert!(progress[DAMAGED_OFFSET..].starts_with(&expected_bytes), "{progress:?}");
+    }
+}
+
 /// Every copy is damaged, so no repair ends the pause.
 #[test]
 fn store_votes_pause_from_the_detection_of_damage_until_the_block_is_readable_again() {

@@ -231,3 +231,17 @@ fn index_entries_that_a_transient_error_dropped_return_without_peers() {
         assert!(!log.get_path("heights.incomplete").exists());
     }
 }
+
+#[test]
+fn unreadable_progress_file_is_replaced() {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 7);
+    log.write_file("scrub.progress", b"unreadable");
+    set_unreadable_page(&log, "scrub.progress", 0);
+    let mut index = log.read_file(INDEX);
+    index[15] ^= 1;
+    log.write_file(INDEX, &index);
+    Scrubber::start(log.open().1).unwrap().run_step().unwrap();
+    let reader = log.open().1;
+    Scrubber::start(reader.clone()).unwrap();
+    assert_eq!(reader.get_damaged_heights(), [Height(1)]);
+}

@@ -57,6 +57,15 @@ fn pass_resumes_after_a_restart_and_known_damage_outlasts_one() {
 }
 
 #[test]
+fn exit_before_the_first_step_keeps_the_position_of_the_pass() {
+    let log = create_long_log();
+    damage_height(&log, LONG_HEIGHT_COUNT);
+    assert_eq!(run_steps(&log, 2), []);
+    Scrubber::start(log.open().1).unwrap().store_progress().unwrap();
+    assert_eq!(run_steps(&log, 1), [Height(LONG_HEIGHT_COUNT)]);
+}
+
+#[test]
 fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_start() {
     let log = create_long_log();
     run_steps(&log, 3);
