@@ -5,7 +5,13 @@
 //! is that of most signers of a survey, and at least f+1. A final block's slot is a lower bound, and a ping gives an estimate
 //! between the two. Delays only move the bounds apart, so they cause no clock error. See `journal/readiness.md`.
 
-use crate::{config::Config, time::Time};
+use tiercert_types::Bitmap;
+
+use crate::{
+    config::Config,
+    message::{AnswerGroup, Fact},
+    time::Time,
+};
 
 /// The monotonic clock loses at most 1 us in this many: 100 ppm.
 const DRIFT_DIVISOR: i64 = 10_000;
@@ -55,6 +61,28 @@ impl ClusterClock {
     pub fn record_survey(&mut self, reading: Reading, now: Time) {
         if self.is_improved_by(reading, now) {
             self.survey = Some(reading);
+        }
+    }
+
+    /// Drops the bound if t of the `clocks` of a later survey exceed it. Proposers follow the bound, so no slot would
+    /// show that those clocks were set forward. Fewer than t could not prepare a block of their time.
+    pub fn check_quorum(
+        &mut self,
+        (clocks, issued_at_us): (&[AnswerGroup], u64),
+        are_valid: impl Fn(&[AnswerGroup]) -> bool,
+        config: &Config,
+        now: Time,
+    ) {
+        // `clocks` ascend, and `TOLERANCE_US` covers their rounding.
+        let is_within_bound = |group: &AnswerGroup| matches!(group.fact, Fact::Clock { wall_us } if self.is_plausible(wall_us, now));
+        let later_groups = &clocks[clocks.partition_point(is_within_bound)..];
+        let mut signers = Bitmap::new(config.validator_count);
+        later_groups.iter().for_each(|group| signers.union_with(&group.aggregate.signers));
+        if signers.count() >= config.threshold
+            && self.survey.is_some_and(|known| known.at_us < issued_at_us)
+            && are_valid(later_groups)
+        {
+            (self.survey, self.refuted_at_us) = (None, issued_at_us);
         }
     }
 

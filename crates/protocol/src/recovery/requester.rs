@@ -152,6 +152,7 @@ impl Requester {
             }
         }
 
+        self.clock.check_quorum((clocks, issued_at_us), are_valid, config, now);
         // A minority of clocks that are behind does not make this one wrong.
         let min_count = get_credible_count(config).max(join_peers(clocks, config).count() / 2 + 1);
         let is_credible = |&index: &usize| join_peers(&clocks[..=index], config).count() >= min_count;

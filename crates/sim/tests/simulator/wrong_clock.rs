@@ -1,7 +1,9 @@
 //! A proposer whose clock is wrong proposes by the cluster's time.
 
-use tiercert_sim::{Config, MILLISECOND, Property, SECOND};
-use tiercert_types::Level;
+use std::ops::Range;
+
+use tiercert_sim::{Config, MILLISECOND, Property, SECOND, Simulation, Violation};
+use tiercert_types::{Level, NotReadyReason};
 
 use crate::support::*;
 
@@ -62,4 +64,42 @@ fn finality_resumes_after_all_clocks_were_one_hour_ahead() {
     let block_count = simulation.get_chain().len();
     simulation.run_for(45 * SECOND).unwrap();
     assert!(simulation.get_chain().len() > block_count, "no block became final after the correction");
+}
+
+/// All clocks start 6 s behind, and the first `corrected_count` are then corrected.
+fn start_and_correct_clocks(validator_count: usize, corrected_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(Config::new(validator_count));
+    simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = -6_000_000);
+    simulation.run_for(20 * SECOND)?;
+    simulation.processes[..corrected_count].iter_mut().for_each(|process| process.clock_offset_us = 0);
+    simulation.run_for(12 * SECOND)?;
+    Ok(simulation)
+}
+
+/// For 20 s, the processes in `wrong_range` report `wrong_clock`, and all others are ready.
+fn assert_wrong_clocks(simulation: &mut Simulation, wrong_range: Range<usize>) -> TestResult {
+    for _ in 0..200 {
+        for process in 0..simulation.processes.len() {
+            let reason = simulation.get_validator(process).unwrap().get_health().not_ready_reason;
+            let expected = wrong_range.contains(&process).then_some(NotReadyReason::WrongClock);
+            assert_eq!(reason, expected, "process {process}, wrong_range {wrong_range:?}");
+        }
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn cluster_time_follows_t_clocks_that_are_set_forward() -> TestResult {
+    for (validator_count, corrected_count) in [(4, 3), (7, 5), (7, 6), (13, 9)] {
+        let mut simulation = start_and_correct_clocks(validator_count, corrected_count)?;
+        assert_wrong_clocks(&mut simulation, corrected_count..validator_count)?;
+    }
+    Ok(())
+}
+
+/// No quorum would vote for a slot on those clocks.
+#[test]
+fn cluster_time_ignores_fewer_than_t_clocks_that_are_set_forward() -> TestResult {
+    assert_wrong_clocks(&mut start_and_correct_clocks(7, 4)?, 0..4)
 }
