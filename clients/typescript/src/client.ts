@@ -105,22 +105,18 @@ export class Client {
 
   /** Returns the transactions of a block that the caller has obtained from this client or verified itself. */
   async getTransactions({ header }: FinalHeader, timeoutMs?: number): Promise<Served<Transaction[]>> {
-    const { endpoints, genesis, timing } = this.#reader;
-    const maxDownloadMs = Math.max(genesis.block_interval_ms, timing.probeDelayMs);
-    const [slowUrls, progress] = [new Set<string>(), new Progress()];
-    const served = await endpoints.retryAny(
-      async (endpoint, signal) => {
-        const startMs = performance.now();
-        const transactions = await this.#reader.fetchTransactions(endpoint, header, { signal, progress });
-        if (performance.now() - startMs > maxDownloadMs) slowUrls.add(endpoint.url);
-        return transactions;
-      },
+    const { endpoints, timing } = this.#reader;
+    const progress = new Progress();
+    const { value, endpoint } = await endpoints.retryAny(
+      async (endpoint, signal) => ({
+        startMs: performance.now(),
+        transactions: await this.#reader.fetchTransactions(endpoint, header, { signal, progress }),
+      }),
       timeoutMs,
       { hedgeMs: timing.downloadHedgeMs },
     );
-    // A caller that reads every block would fall behind the chain at this endpoint.
-    if (slowUrls.has(served.endpoint)) endpoints.skipEndpoint(served.endpoint);
-    return served;
+    endpoints.recordDownload(endpoint, value.startMs);
+    return { value: value.transactions, endpoint };
   }
 
   /**

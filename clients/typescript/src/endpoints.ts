@@ -8,6 +8,8 @@ import type { Timing } from "./timing.js";
 export const RETRY_DELAY_MS = 200;
 /** The most endpoint errors that one message lists. */
 const MAX_LISTED_ERRORS = 8;
+/** The greatest tolerated lag of the downloads from one endpoint, in units of `maxDownloadMs`. */
+const MAX_TOLERATED_INTERVALS = 8;
 
 export interface Served<T> {
   value: T;
@@ -53,6 +55,9 @@ export class Endpoints {
   readonly #timing: Timing;
   readonly #onFailover: FailoverListener | undefined;
   #preferredIndex = 0;
+  /** By how much the latest downloads together have exceeded `maxDownloadMs` each. */
+  #downloadLagMs = 0;
+  #toleratedIntervalCount = 0;
 
   constructor(urls: string[], timing: Timing, onFailover?: FailoverListener) {
     if (urls.length === 0) throw new RangeError("at least one endpoint is required");
@@ -87,10 +92,18 @@ export class Endpoints {
     return next;
   }
 
-  /** Makes the next request start after `url`, whose answer was right, but slow. */
-  skipEndpoint(url: string): void {
-    if (this.getPreferred().url === url)
-      this.#preferredIndex = (this.#preferredIndex + 1) % this.#list.length;
+  /**
+   * Takes a download that has just ended. The next request starts after `url` if a caller that reads every block would
+   * fall behind the chain there. Each change raises the tolerance, because a new connection is in TCP slow start.
+   */
+  recordDownload(url: string, startMs: number): void {
+    if (this.getPreferred().url !== url) return;
+    const { maxDownloadMs } = this.#timing;
+    this.#downloadLagMs = Math.max(0, this.#downloadLagMs + performance.now() - startMs - maxDownloadMs);
+    if (this.#downloadLagMs <= this.#toleratedIntervalCount * maxDownloadMs) return;
+    this.#downloadLagMs = 0;
+    this.#toleratedIntervalCount = Math.min(this.#toleratedIntervalCount + 2, MAX_TOLERATED_INTERVALS);
+    this.#preferredIndex = (this.#preferredIndex + 1) % this.#list.length;
   }
 
   /** Returns the result of `work`, unless `endpoint` freezes first while one of `candidates` answers. */

@@ -104,10 +104,12 @@ export class OutcomeSearch {
 
   async #getBlock(height: number, blockHash: string): Promise<Block> {
     const progress = new Progress();
-    const served = await this.#requestWithRetries((endpoint, signal) =>
-      this.reader.fetchBlockByHash(endpoint, height, blockHash, { signal, progress }),
-    );
-    return served.value;
+    const { value, endpoint } = await this.#requestWithRetries(async (endpoint, signal) => ({
+      startMs: performance.now(),
+      block: await this.reader.fetchBlockByHash(endpoint, height, blockHash, { signal, progress }),
+    }));
+    this.reader.endpoints.recordDownload(endpoint, value.startMs);
+    return value.block;
   }
 
   async #searchWindow({ value: highest, endpoint }: Served<Header>): Promise<Served<Outcome>> {
@@ -206,15 +208,15 @@ export class OutcomeSearch {
         maxBytes: Math.floor(MAX_BLOCK_RESPONSE_BYTES / batchLength),
         signal: attempt.signal,
       };
+      const [endpoint, startMs] = [reader.endpoints.getPreferred(), performance.now()];
       const candidates = await Promise.all(
         Array.from({ length: Math.min(batchLength, height) }, (_, offset) =>
           batchLength > 1
-            ? reader
-                .fetchBlock(reader.endpoints.getPreferred(), height - offset, options)
-                .catch(() => undefined)
+            ? reader.fetchBlock(endpoint, height - offset, options).catch(() => undefined)
             : undefined,
         ),
       );
+      if (batchLength > 1) reader.endpoints.recordDownload(endpoint.url, startMs);
       attempt.close();
       let largestBytes = 1;
       for (const candidate of candidates) {

@@ -48,6 +48,18 @@ function parseBlock(text: string): UnverifiedBlock {
   return JSON.parse(text);
 }
 
+async function downloadBlock(
+  endpoint: Endpoint,
+  height: number,
+  options: FetchOptions,
+): Promise<UnverifiedBlock> {
+  const text = await endpoint.fetchText(`/v1/blocks/${height}`, options);
+  // Node.js frees a connection one turn of the event loop later. Consecutive downloads would otherwise alternate between
+  // two, each of which idles long enough to restart TCP slow start.
+  if (typeof setImmediate === "function") await new Promise((resolve) => setImmediate(resolve));
+  return parseBlock(text);
+}
+
 /** Checks the body, which takes seconds in a large block. So the caller authenticates the header first. */
 export function checkBlock({ header, transactions }: UnverifiedBlock): Block {
   return { header, ...checkBody(transactions, header) };
@@ -108,7 +120,7 @@ export class Reader {
 
   /** The caller must authenticate the header, and then call `checkBlock`. */
   async fetchBlock(endpoint: Endpoint, height: number, options: FetchOptions): Promise<UnverifiedBlock> {
-    const { header, transactions } = parseBlock(await endpoint.fetchText(`/v1/blocks/${height}`, options));
+    const { header, transactions } = await downloadBlock(endpoint, height, options);
     return { header: normalizeHeader(header), transactions };
   }
 
@@ -122,10 +134,10 @@ export class Reader {
   }
 
   async fetchTransactions(endpoint: Endpoint, header: Header, options: FetchOptions): Promise<Transaction[]> {
-    const path = `/v1/blocks/${header.height}`;
-    const block = parseBlock(
-      await endpoint.fetchText(path, { ...options, maxBytes: MAX_BLOCK_RESPONSE_BYTES }),
-    );
+    const block = await downloadBlock(endpoint, header.height, {
+      ...options,
+      maxBytes: MAX_BLOCK_RESPONSE_BYTES,
+    });
     return checkBody(block.transactions, header).transactions;
   }
 }

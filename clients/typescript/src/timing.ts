@@ -23,10 +23,13 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
   const extraConnectMs = 6 * extraDelayMs;
   const extraFinalityMs =
     Math.max(0, genesis.block_interval_ms - DEFAULT_BLOCK_INTERVAL_MS) + 8 * extraDelayMs;
+  const probeDelayMs = (options.probeDelayMs ?? 300) + extraConnectMs;
   return {
     heartbeatTimeoutMs,
     requestTimeoutMs: requestTimeoutMs + extraConnectMs,
-    probeDelayMs: (options.probeDelayMs ?? 300) + extraConnectMs,
+    probeDelayMs,
+    /** With longer downloads, a reader of every block falls behind. */
+    maxDownloadMs: Math.max(genesis.block_interval_ms, probeDelayMs),
     /** For one address of a name that has several: a round trip, and a margin for the client's own link. */
     connectTimeoutMs: 750 + 2 * extraDelayMs,
     /** After this time a block is also requested from the next endpoint, since a slow answer may be padding. */

@@ -38,6 +38,60 @@ test("getOutcome proves a transaction at either end of its window, by payload or
   }
 });
 
+/** `getDelayMs` gives the delay of each block's body. */
+function createDelayedValidator(getDelayMs: () => number): MockValidator {
+  const validator = new MockValidator(chain);
+  for (const [index, block] of chain.blocks.entries()) {
+    validator.routes.set(`/v1/blocks/${index + 1}`, (request, response) => {
+      setTimeout(() => serveJson(block)(request, response), getDelayMs());
+    });
+  }
+  return validator;
+}
+
+test("the search leaves an endpoint that sends blocks slowly", async (context) => {
+  const slow = createDelayedValidator(() => 1500);
+  const { client } = await connect(context, [slow, new MockValidator(chain)], { probeDelayMs: 1000 });
+  assert.equal((await client.getOutcome(absent)).value.outcome, "never_included");
+  const blockCount = slow.paths.filter((path) => /^\/v1\/blocks\/\d+$/.test(path)).length;
+  assert(blockCount <= 11, `the slow endpoint served ${blockCount} blocks`);
+});
+
+test("downloads stay at an endpoint whose connection is slow only at first", async (context) => {
+  let warmIndex = -1;
+  const validators = [0, 1, 2, 3].map((index) =>
+    createDelayedValidator(() => {
+      const delayMs = warmIndex === index ? 0 : 1200;
+      warmIndex = index;
+      return delayMs;
+    }),
+  );
+  const { client, endpoints } = await connect(context, validators, { probeDelayMs: 1000 });
+  const indices = [];
+  for (const height of [1, 2, 3, 4])
+    indices.push(endpoints.indexOf((await client.getTransactions(chain.getFinality(height))).endpoint));
+  assert.deepEqual(indices, [0, 1, 1, 1]);
+});
+
+test("consecutive downloads use one connection", async (context) => {
+  const [validator, ports] = [new MockValidator(chain), new Set<number | undefined>()];
+  validator.routes.set("/v1/blocks/1", (request, response) => {
+    ports.add(request.socket.remotePort);
+    const body = JSON.stringify(chain.blocks[0]);
+    response.writeHead(200, { "content-length": body.length }).end(body);
+  });
+  const [{ client }, finality] = [await connect(context, [validator]), chain.getFinality(1)];
+  for (let count = 0; count < 6; count++) await client.getTransactions(finality);
+  assert.equal(ports.size, 1);
+});
+
+test("downloads leave each endpoint that stays slow", async (context) => {
+  const validators = [1200, 2100, 0].map((delayMs) => createDelayedValidator(() => delayMs));
+  const { client, endpoints } = await connect(context, validators, { probeDelayMs: 1000 });
+  for (const height of [1, 2, 3]) await client.getTransactions(chain.getFinality(height));
+  assert.equal((await client.getTransactions(chain.getFinality(4))).endpoint, endpoints[2]);
+});
+
 test("never_included needs a header past the expiry", async (context) => {
   const validator = new MockValidator(chain);
   const { client } = await connect(context, [validator]);

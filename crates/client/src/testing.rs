@@ -94,6 +94,8 @@ pub enum Behavior {
     Overloaded,
     /// Answers each request after this delay.
     Delayed(Duration),
+    /// Likewise, but only requests for a block.
+    DelayingBlocks(Duration),
     /// Sends each MiB of a response after this delay.
     Throttled(Duration),
     /// Sends one event after each delay.
@@ -180,6 +182,11 @@ async fn handle_request(
         proof.map(|proof| json!(proof))
     };
     if let Behavior::Delayed(delay) = behavior {
+        sleep(delay).await;
+    }
+    if let Behavior::DelayingBlocks(delay) = behavior
+        && uri.path().starts_with("/v1/blocks/")
+    {
         sleep(delay).await;
     }
     let is_other_chain = serde_json::from_slice::<Value>(&body)

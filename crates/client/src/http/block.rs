@@ -1,9 +1,6 @@
 //! Block bodies, checked against their headers.
 
-use std::{
-    sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
-};
+use std::{sync::atomic::AtomicUsize, time::Duration};
 
 use serde::Deserialize;
 use tiercert_types::{Finality, Hash, Header, MAX_BLOCK_BYTES, Transaction, TransactionProof, merkle};
@@ -82,12 +79,8 @@ impl Client {
                 Ok((block, start.elapsed()))
             })
             .await?;
-        // A caller that reads every block would fall behind the chain at this endpoint.
         let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
-        if download_time > interval.max(self.endpoints.get_probe_delay()) {
-            let next_index = (endpoint_index + 1) % self.endpoints.get_count();
-            self.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
-        }
+        self.endpoints.record_download(endpoint_index, download_time, interval);
         Ok(Served { value: block, endpoint_index })
     }
 

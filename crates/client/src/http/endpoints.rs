@@ -27,6 +27,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
 /// The hedge that is due for this time starts despite progress.
 const FORCED_HEDGE_COUNT: usize = 5;
+/// The greatest tolerated lag of the downloads from one endpoint, in block intervals.
+const MAX_TOLERATED_INTERVALS: u32 = 8;
 
 /// Returns whether to retry. It is called after each failure, with the latest failure of each endpoint that has one.
 pub(super) type RetryPolicy<'a> = &'a (dyn Fn(&[EndpointError]) -> bool + Sync);
@@ -42,6 +44,13 @@ impl Backoff {
         let delay = previous.map_or(FIRST_RETRY_DELAY, |previous| MAX_RETRY_DELAY.min(2 * previous.delay));
         Self { delay, retry_time: Instant::now() + delay }
     }
+}
+
+#[derive(Default)]
+struct DownloadLag {
+    /// By how much the latest downloads together have exceeded a block interval each.
+    duration: Duration,
+    tolerated_interval_count: u32,
 }
 
 /// A value, with the index of the endpoint that served it.
@@ -62,6 +71,7 @@ pub struct Endpoints {
     /// The time that the latest submission waited at the endpoint that proved it.
     pub(super) proof_latency: Arc<Mutex<Duration>>,
     pub(super) pools: Arc<Pools>,
+    download_lag: Arc<Mutex<DownloadLag>>,
 }
 
 impl Endpoints {
@@ -90,7 +100,25 @@ impl Endpoints {
             preferred_index: Arc::default(),
             proof_latency: Arc::default(),
             pools,
+            download_lag: Arc::default(),
         })
+    }
+
+    /// Starts the next request after `endpoint_index` if a caller that reads every block would fall behind the chain
+    /// there. Each change raises the tolerance, because a new connection is in TCP slow start.
+    pub(super) fn record_download(
+        &self,
+        endpoint_index: usize,
+        duration: Duration,
+        block_interval: Duration,
+    ) {
+        let (interval, mut lag) = (block_interval.max(self.get_probe_delay()), self.download_lag.lock());
+        lag.duration = lag.duration.saturating_add(duration).saturating_sub(interval);
+        if lag.duration > interval.saturating_mul(lag.tolerated_interval_count) {
+            let tolerated_interval_count = MAX_TOLERATED_INTERVALS.min(lag.tolerated_interval_count + 2);
+            *lag = DownloadLag { duration: Duration::ZERO, tolerated_interval_count };
+            self.preferred_index.store((endpoint_index + 1) % self.get_count(), Ordering::Relaxed);
+        }
     }
 
     pub fn get_count(&self) -> usize {

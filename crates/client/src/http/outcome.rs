@@ -30,6 +30,8 @@ use crate::Height;
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON.
 const BATCH_BYTES: usize = 2 << 20;
+/// Each timeout of a batch doubles the next one, up to this factor.
+const MAX_BATCH_TIMEOUT_FACTOR: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -232,9 +234,17 @@ impl Client {
     ) -> Result<Option<(VerifiedBlock, usize)>, Error> {
         let (mut height, mut expected_hash, mut batch_length) =
             (last_header.height, last_header.compute_hash(), 1);
+        let mut timeout_factor = 1;
         while height >= 1 {
+            let (start, batch_timeout) =
+                (Instant::now(), self.get_grace_period().saturating_mul(timeout_factor));
+            let candidates = self.prefetch_blocks(height, batch_length, batch_timeout).await;
+            // A timeout closes the connections, so with the same timeout every batch would end in TCP slow start.
+            if batch_length > 1 && start.elapsed() >= batch_timeout {
+                timeout_factor = MAX_BATCH_TIMEOUT_FACTOR.min(2 * timeout_factor);
+            }
             let mut largest_bytes = 1;
-            for candidate in self.prefetch_blocks(height, batch_length).await {
+            for candidate in candidates {
                 let block = match candidate {
                     Some(block) if block.header.compute_hash() == expected_hash => block,
                     _ => self.get_block_with_retries(height, &expected_hash).await?,
@@ -283,16 +293,25 @@ impl Client {
 
     /// Asks the preferred endpoint for `block_count` blocks from `height` downwards, unauthenticated. They share
     /// the size limit of one block. The caller requests each that is `None` by itself, with failover.
-    async fn prefetch_blocks(&self, height: Height, block_count: usize) -> Vec<Option<VerifiedBlock>> {
+    async fn prefetch_blocks(
+        &self,
+        height: Height,
+        block_count: usize,
+        batch_timeout: Duration,
+    ) -> Vec<Option<VerifiedBlock>> {
         if block_count == 1 {
             return vec![None];
         }
         let index = self.endpoints.preferred_index.load(Ordering::Relaxed);
-        join_all((1..=height).rev().take(block_count).map(|height| async move {
+        let start = Instant::now();
+        let blocks = join_all((1..=height).rev().take(block_count).map(|height| async move {
             let total_bytes = &AtomicUsize::new(0);
             let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES / block_count, total_bytes);
-            timeout(self.get_grace_period(), block).await.ok()?.ok()
+            timeout(batch_timeout, block).await.ok()?.ok()
         }))
-        .await
+        .await;
+        let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
+        self.endpoints.record_download(index, start.elapsed(), interval);
+        blocks
     }
 }

@@ -77,3 +77,33 @@ async fn a_slow_link_carries_at_most_two_downloads_and_neither_times_out() {
     timeout(LONG_TIMEOUT / 2, client.get_block(&chain.get_finality(1, Level::Full))).await.unwrap().unwrap();
     assert_eq!(connection_count.load(Ordering::Relaxed), 2);
 }
+
+/// Returns the endpoint of each of four downloads, with a block interval of 1 s. `get_delay_ms` takes an endpoint's
+/// index, and whether it served the previous download.
+async fn list_download_endpoints(get_delay_ms: fn(usize, bool) -> u64) -> Vec<usize> {
+    let chain = build_empty_chain();
+    let endpoints = [(); 4].map(|()| MockEndpoint::start(&chain, Behavior::Honest));
+    let mut genesis = (*chain.keys.genesis).clone();
+    genesis.block_interval_ms = 1000;
+    let options = Options { probe_delay: Duration::from_secs(1), ..get_options() };
+    let client = Client::new(genesis, endpoints.iter().map(|endpoint| &endpoint.url), options).unwrap();
+    let (finality, mut indices) = (chain.get_finality(1, Level::Full), Vec::new());
+    for _ in 0..4 {
+        for (index, endpoint) in endpoints.iter().enumerate() {
+            let delay = Duration::from_millis(get_delay_ms(index, indices.last() == Some(&index)));
+            endpoint.set_behavior(Behavior::DelayingBlocks(delay));
+        }
+        indices.push(client.get_block(&finality).await.unwrap().endpoint_index);
+    }
+    indices
+}
+
+#[tokio::test]
+async fn downloads_stay_at_an_endpoint_whose_connection_is_slow_only_at_first() {
+    assert_eq!(list_download_endpoints(|_, is_warm| if is_warm { 0 } else { 1200 }).await, [0, 1, 1, 1]);
+}
+
+#[tokio::test]
+async fn downloads_leave_each_endpoint_that_stays_slow() {
+    assert_eq!(list_download_endpoints(|index, _| [1200, 2100, 0, 0][index]).await[3], 2);
+}

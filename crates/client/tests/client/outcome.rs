@@ -224,3 +224,15 @@ async fn assert_search_outlasts_initial_refusals(status: u16, code: &'static str
     endpoint.set_behavior(Behavior::Honest);
     assert_eq!(search.await.unwrap().unwrap(), Outcome::NeverIncluded { height: 101 });
 }
+
+/// The search reads 28 blocks. If it discarded each of its three batches, it would request 58.
+#[tokio::test]
+async fn a_batch_gets_more_time_after_a_timeout() {
+    let options = Options { hedge_delay: Duration::from_millis(600), ..get_options() };
+    let (client, [endpoint]) =
+        start_endpoints(&CHAIN, [Behavior::DelayingBlocks(Duration::from_millis(700))], options);
+    assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+    let requests = endpoint.state.requests.lock();
+    let block_count = requests.iter().filter(|(_, path, _)| path.starts_with("/v1/blocks/")).count();
+    assert!(block_count < 58, "{block_count} blocks were requested");
+}

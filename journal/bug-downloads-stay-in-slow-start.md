@@ -1,0 +1,26 @@
+# Clients that read every block fell behind distant endpoints
+
+**Found by** an independent test of the clients, by a model, with 1,000 transactions a second, cubic and no loss. A body of 270 KB takes about five round trips
+in TCP slow start, to which Linux returns a connection that was idle. Four causes kept the clients there, or at a slow endpoint:
+
+| Cause | Fix |
+|---|---|
+| Both clients left an endpoint after one download that exceeded the block interval. The next connection was cold too | Each change tolerates two more intervals of total excess, up to eight |
+| Node.js frees a connection one turn of the event loop late, so consecutive downloads alternated between two | A download ends after that turn |
+| Rust cancelled each batch of an outcome search after 2 s, which closed its connections | A timeout doubles the next one, up to 8 s |
+| The TypeScript search measured no download, and never left a slow endpoint | The searches of both clients measure all of theirs |
+
+| Real processes. The later figures are from one run on a loaded machine | Before | After |
+|---|---|---|
+| Blocks behind after 40 s, `watch` and bridge: four endpoints 80 ms away | 32 to 41 | 0 and 0 |
+| Four endpoints 150 ms away | 56 and 60 | 2 and 1 |
+| The bridge, with one endpoint 150 ms away | 18 to 53 | 1 |
+| A Rust search of 60 blocks at twice the load, 150 ms away | 68 to 75 s | 18 s |
+| A TypeScript search whose first endpoint has 2 Mbit/s | 84 s | 2 s |
+
+**Tried in vain.** A search that kept the endpoint with the least time for each block. A first single block then lost against any batch of ten, even of a slower endpoint.
+
+**Tests.** `downloads_stay_at_an_endpoint_whose_connection_is_slow_only_at_first` and `a_batch_gets_more_time_after_a_timeout`. In `clients/typescript/test/outcome.test.ts`,
+"the search leaves an endpoint that sends blocks slowly" and the three after it.
+
+**Cost.** After four changes, a client falls eight intervals behind before it leaves a slow endpoint.
