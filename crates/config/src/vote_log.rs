@@ -12,10 +12,17 @@ pub fn mark_log_restored(config_path: &Path) -> Result<()> {
     let config = NodeConfig::read(config_path)?;
     let cause = "there is no vote log to mark. If the disk is not mounted, mount it and repeat this command. A validator \
                  that starts with an empty data directory needs no mark";
-    let (mut writer, _) = open_log(&config)?.ok_or_else(|| Error::reject_file(&config.data_dir, cause))?;
+    let (mut writer, state) =
+        open_log(&config)?.ok_or_else(|| Error::reject_file(&config.data_dir, cause))?;
     // The mark adds a segment, which could hide that the log is behind. An unusable floor file must not prevent the mark.
     let _ = writer.attach_floor_file(config.get_floor_path());
-    Ok(writer.set_restored(true)?)
+    writer.set_restored(true)?;
+    if state.is_lost {
+        let cause = "the vote log is lost, as after a start on an empty directory. If the disk is not mounted, mount it \
+                     and repeat this command. Otherwise start the validator: a lost log needs no mark";
+        return Err(Error::reject_file(&config.data_dir, cause));
+    }
+    Ok(())
 }
 
 /// Removes the mark of a copy, and returns the stored height. `has_never_started` confirms a log without a vote, which

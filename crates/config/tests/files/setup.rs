@@ -137,6 +137,14 @@ fn a_missing_or_empty_data_directory_is_not_reported_as_marked() {
 }
 
 #[test]
+fn the_lost_log_of_a_start_on_an_empty_mount_point_is_not_reported_as_marked() {
+    let (ceremony, config_path) = initialize_one();
+    fs::remove_dir_all(ceremony.get_path("1/data")).unwrap();
+    assert!(read_log_state(&config_path).is_lost);
+    assert_refused(mark_log_restored(&config_path), "If the disk is not mounted");
+}
+
+#[test]
 fn init_accepts_files_that_are_already_at_their_destination() {
     let ceremony = Ceremony::new();
     let options = ceremony.get_init_options(1);
