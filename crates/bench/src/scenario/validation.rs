@@ -69,6 +69,7 @@ impl Scenario {
         check_range("duration_s", self.duration_s, self.block_interval_ms as f64 / 1e3..=MAX_DURATION_S)?;
         check_range("warmup_s", self.warmup_s, 0.0..=MAX_DURATION_S)?;
         check_range("deadline_ms", self.deadline_ms as f64, 1.0..=600_000.0)?;
+        check_range("parameters.max_delay_ms", self.parameters.max_delay_ms as f64, 1.0..=MAX_DELAY_MS)?;
         check_range("combine.share_cost_ms", self.combine.share_cost_ms, 0.01..=100.0)?;
         let share_width = self.combine.share_width.map(|width| width as f64);
         check_range("combine.share_width", share_width, 1.0..=MAX_SHARE_WIDTH as f64)?;

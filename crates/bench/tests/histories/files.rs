@@ -34,6 +34,18 @@ fn history_that_ends_in_the_middle_of_a_line_is_read_up_to_that_line() {
 }
 
 #[test]
+fn history_whose_max_delay_would_overflow_the_bounds_is_refused() {
+    let mut header = Run::new().history.header;
+    header.scenario.parameters.max_delay_ms = u64::MAX;
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+    writeln!(encoder, "{}", serde_json::json!(header)).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, encoder.finish().unwrap()).unwrap();
+    let message = format!("{:#}", History::read(file.path()).err().unwrap());
+    assert!(message.contains("parameters.max_delay_ms"), "{message}");
+}
+
+#[test]
 fn history_of_the_first_release_is_read_and_judged() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/histories/history-v0.1.0.jsonl.gz");
     let summary = summarize(&Recording::read(&[path], 1).unwrap());
