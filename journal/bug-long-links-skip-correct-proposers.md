@@ -23,5 +23,7 @@ Raising `proposal_us` itself also ended the long gaps. It also sets the tolerate
 **Cost.** A dead proposer costs up to one more delay.
 
 **The check is unchanged.** Its limit is 10.5 s here, and one view can time out after 8.3 s plus its slack. So a faulty proposer can still get a run on such links reported as a halt.
+Five later runs of 100 s did not show that. In each, two of seven validators withheld, equivocated, corrupted sums, were killed or were slow, and the longest gap was 6.5 s.
+The protocol's bound for three faulty views is over 40 s here, and as the limit it would have hidden this bug. A scenario can raise the limit with `deadline_ms`.
 
 **Tests.** `links_within_max_delay_cause_no_view_timeout` and `return_of_two_validators_on_links_of_1_s_causes_no_gap_over_8300_ms`.
