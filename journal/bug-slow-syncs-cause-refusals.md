@@ -58,10 +58,37 @@ The same on four processes in four regions, in three runs of 30 s. The three bui
 | A wait of at most 300 ms from each request | With delays of 75 ms, the wait often ended just before the vote: 11.5% at 500 ms, against 0.8% with one more sync time |
 | Taking two outstanding requests for a queued sync | One running sync can cover both, so a late validator never idled and stayed late: 4.3% at 500 ms |
 
-**What remains.** A block is saved five to six views after its nonce, so views of about 0.7 s exhaust the 4.2 s of P5. 0.3.0 had one record less, and measured from the slot.
-`slowness::syncs_of_500_ms_leave_distant_validators_ready` is expected to fail.
+## The third fix
+
+A trace of seven validators, 150 ms apart, showed two ways to lose a whole view. The rule of readiness is again unchanged, and no record is used before its sync.
+
+- The full certificate of a block arrived about 10 ms after the proposal of its grandchild, and so missed the sync of that prepare vote. With group commit, the vote now waits for it, for at most 50 ms at syncs of 500 ms.
+  After four misses in a row it stops waiting, until a certificate is in time again.
+- Two regions completed a proof before the nonces of the third reached the next proposer, at times for several blocks in a row. With group commit, the nonces now also go to the proposer after that.
+
+Samples that are not ready, of 6,000 for each simulated validator, and in brackets the blocks of those 60 s:
+
+| Validators, delay, each sync | Before | The nonces alone | The wait alone | Both |
+|---|---|---|---|---|
+| 4, 150 ms, 500 ms | 1,734 (82) | 1,739 | 639 | 0 (80) |
+| 7, 150 ms, 500 ms | 2,565 (83) | 2,139 | 677 | 0 (83), on 4 seeds |
+| 13, 150 ms, 500 ms | 3,992 (84) | 3,263 | 0 | 0 (83) |
+| 7, the default delays, 600 ms | 3,738 (90) | 635 | 0 | 0 (89) |
+| 7, 150 ms, 500 ms, combine jobs of up to 30 ms | 2,623 (83) | 2,110 | Not measured | 130 (80) |
+| Likewise with 150 ms | 2,500 (83) | 2,175 | Not measured | 2,249 (83) |
+
+Four processes, 120 ms apart, with syncs of 480 ms, were each ready for 89 to 98% of 30 s in 0.3.0, for 96 to 100% before this fix, and always after it. That is one run of two periods, side by side on a heavily loaded machine, and only the last is a debug build.
+
+| Tried in vain | Result |
+|---|---|
+| A wait that never stops | With jobs of 150 ms, 3,664 samples and 78 blocks: worse than before |
+| Half the wait | With jobs of 30 ms, 1,537 samples |
+| Twice the wait, without the nonces | 984 samples in place of 639 with four validators |
+
+**What remains.** A full certificate that takes longer than the wait still costs a view, and views of about 0.7 s then exhaust the 4.2 s of P5. 0.3.0 had one record less, and measured from the slot.
+`slowness::syncs_of_500_ms_and_slow_merges_leave_distant_validators_ready` is expected to fail.
 With syncs of 1.5 s on two of four validators, every quorum needs one of them, and the bound demands refusals.
 
-**Tests.** `slowness::syncs_of_400_ms_leave_all_validators_ready`, the same at 500 ms, and `syncs_of_350_ms_leave_distant_validators_ready`. The simulator had not shown the bug because its syncs overlap. `serial_sync_us` makes them serial.
+**Tests.** `slowness::syncs_of_400_ms_leave_all_validators_ready`, the same at 500 ms, and `syncs_of_350_ms_leave_distant_validators_ready`, also at 500 ms. The simulator had not shown the bug because its syncs overlap. `serial_sync_us` makes them serial.
 
-**Cost.** No further sync or message. With syncs over 200 ms, a silent proposer delays the certificates of the previous block by up to one sync time and 300 ms.
+**Cost.** No further sync, and nothing with syncs of up to 200 ms. With longer ones, each combiner sends one more nonce in a view and passes on its paths, and the wait costs up to 4% of the blocks. A silent proposer delays the certificates of the previous block by up to one sync time and 300 ms.

@@ -145,7 +145,10 @@ impl ShardGatherer {
         // The other regions may be several views ahead when the tree arrives.
         let lead_count = (2 * timeouts.delay_us).div_ceil(timeouts.block_interval_us);
         // The next proposer may be silent, or seal on a skip proof that has overtaken this tree.
-        let is_next_doubtful = self.round.1 || context.failures.is_avoided(chain.get_proposer(view + 1));
+        // With slow syncs, so may a prepare proof, and no member can afford to miss two blocks.
+        let is_next_doubtful = self.round.1
+            || timeouts.get_group_commit_wait_us() > 0
+            || context.failures.is_avoided(chain.get_proposer(view + 1));
         let offsets = match std::mem::take(&mut self.is_requested) {
             true => vec![0, 1, 2, 1 + lead_count],
             false if self.round.0 == view && is_next_doubtful => vec![1, 2, lead_count],

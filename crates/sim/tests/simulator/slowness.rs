@@ -144,8 +144,11 @@ fn assert_ready_with_serial_syncs(sync_ms: u64) {
 }
 
 fn assert_cluster_ready_with_serial_syncs(config: Config, sync_ms: u64) {
-    let validator_count = config.regions.len();
-    let mut simulation = start_cluster(config).unwrap();
+    assert_simulation_ready_with_serial_syncs(start_cluster(config).unwrap(), sync_ms);
+}
+
+fn assert_simulation_ready_with_serial_syncs(mut simulation: Simulation, sync_ms: u64) {
+    let validator_count = simulation.processes.len();
     simulation.processes.iter_mut().for_each(|process| process.serial_sync_us = Some(sync_ms * MILLISECOND));
     simulation.run_for(10 * SECOND).unwrap();
     let count_unready = |_| {
@@ -172,10 +175,18 @@ fn syncs_of_350_ms_leave_distant_validators_ready() {
     assert_cluster_ready_with_serial_syncs(Config { delays_ms, ..Config::new(7) }, 350);
 }
 
-/// A known issue: `journal/bug-slow-syncs-cause-refusals.md`.
 #[test]
-#[should_panic(expected = "samples are not ready")]
 fn syncs_of_500_ms_leave_distant_validators_ready() {
     let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
     assert_cluster_ready_with_serial_syncs(Config { delays_ms, ..Config::new(7) }, 500);
+}
+
+/// A known issue: `journal/bug-slow-syncs-cause-refusals.md`.
+#[test]
+#[should_panic(expected = "samples are not ready")]
+fn syncs_of_500_ms_and_slow_merges_leave_distant_validators_ready() {
+    let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
+    let mut simulation = start_cluster(Config { delays_ms, ..Config::new(7) }).unwrap();
+    simulation.processes.iter_mut().for_each(|process| process.max_job_us = 150 * MILLISECOND);
+    assert_simulation_ready_with_serial_syncs(simulation, 500);
 }
