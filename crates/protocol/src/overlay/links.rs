@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::seq::IteratorRandom;
 use tiercert_types::{Bitmap, ValidatorIndex};
 
 use super::{context::Context, outbox::Outbox, sweep::Sweep};
@@ -36,6 +37,15 @@ fn is_reply_timely(peer: ValidatorIndex, sent_at_us: u64, context: &Context) -> 
         <= context.timeouts.get_max_round_trip_us().max(min_timeout_us)
 }
 
+/// Whether this round trip, with that between two regions added, would be timely: at most 533 ms. A delay of this
+/// validator's own messages prolongs every round trip, so one such reply rules it out.
+fn is_reply_quick(sent_at_us: u64, context: &Context) -> bool {
+    let timeouts = &context.timeouts;
+    // The nearest running peer may be in the farthest region.
+    let max_us = (timeouts.get_max_round_trip_us() - 2 * timeouts.delay_us).max(3 * timeouts.delay_us);
+    context.now.monotonic_us.saturating_sub(sent_at_us) <= max_us
+}
+
 /// What is known of one peer in a small set.
 #[derive(Default)]
 struct Peer {
@@ -55,10 +65,34 @@ struct Round {
     missing: BTreeSet<ValidatorIndex>,
     /// The number of further replies that this validator needs.
     required_count: usize,
+    /// In a large set, until a reply is quick. The allowance for a handshake would otherwise hide slow messages.
+    needs_quick_reply: bool,
+    /// The peers that have replied in time meanwhile. Another probe of them takes no handshake.
+    connected_peers: Vec<ValidatorIndex>,
     /// In a large set, the first attempt goes to this peer alone, and its reply confirms the last round.
     first_peer: Option<ValidatorIndex>,
     attempt_count: u64,
     retry_at_us: u64,
+}
+
+impl Round {
+    fn is_passed(&self) -> bool {
+        self.required_count == 0 && !self.needs_quick_reply
+    }
+
+    fn list_recipients(&self, context: &Context) -> BTreeSet<ValidatorIndex> {
+        let mut recipients = self.missing.clone();
+        recipients
+            .retain(|&peer| self.required_count > 0 && self.first_peer.is_none_or(|first| first == peer));
+        if self.needs_quick_reply && self.attempt_count > 1 {
+            let (config, roles) = (&context.config, context.get_current_roles());
+            let members = config.get_shard_members().iter().copied();
+            let members = members.filter(|&member| member != config.index && roles.active.contains(member));
+            recipients.extend(members.choose(&mut context.create_rng(0)));
+            recipients.extend(&self.connected_peers);
+        }
+        recipients
+    }
 }
 
 #[derive(Default)]
@@ -167,6 +201,8 @@ impl Links {
             term,
             started_at_us: now_us,
             required_count: if is_sampled { peers.len() / 2 + 1 } else { config.threshold - 1 },
+            needs_quick_reply: is_sampled,
+            connected_peers: Vec::new(),
             first_peer: peers.first().copied().filter(|_| is_sampled && !self.is_isolated),
             missing: peers.into_iter().collect(),
             attempt_count: 0,
@@ -190,15 +226,18 @@ impl Links {
                 state.returned_until_us = context.get_deadline_us(2 * context.timeouts.survey_period_us);
             }
         }
-        if let Some(round) = &mut self.round
-            && sent_at_us >= round.started_at_us
-            && (round.required_count == 0 || is_reply_timely(peer, sent_at_us, context))
+        let Some(round) = self.round.as_mut().filter(|round| sent_at_us >= round.started_at_us) else {
+            return;
+        };
+        round.needs_quick_reply &= !is_reply_quick(sent_at_us, context);
+        if (round.required_count == 0 || is_reply_timely(peer, sent_at_us, context))
             && round.missing.remove(&peer)
         {
             round.required_count =
                 if round.first_peer == Some(peer) { 0 } else { round.required_count.saturating_sub(1) };
-            self.is_isolated &= round.required_count > 0;
+            round.connected_peers.push(peer);
         }
+        self.is_isolated &= !round.is_passed();
     }
 
     /// See [`Sweep::begin_round`] for `get_signed_time_us`.
@@ -217,7 +256,7 @@ impl Links {
         outbox.timers.start(period_us - time_us % period_us);
         if self.round.as_ref().is_none_or(|round| {
             round.term != term
-                && (round.required_count == 0 || round.attempt_count > ATTEMPT_COUNT)
+                && (round.is_passed() || round.attempt_count > ATTEMPT_COUNT)
                 && outbox.timers.poll(round.started_at_us + ROUND_HEDGE_COUNT * timeouts.hedge_us)
         }) {
             let peers = if is_sampled(context) {
@@ -236,7 +275,7 @@ impl Links {
         }
         self.sweep.poll(&mut outbox.timers);
         if let Some(round) = &mut self.round
-            && round.required_count > 0
+            && !round.is_passed()
             && round.attempt_count <= ATTEMPT_COUNT
             && outbox.timers.poll(round.retry_at_us)
         {
@@ -247,9 +286,7 @@ impl Links {
             }
             round.retry_at_us = outbox.timers.start(timeouts.connect_us.max(2 * timeouts.hedge_us));
             round.first_peer.take_if(|_| round.attempt_count > 1);
-            let recipients =
-                round.missing.iter().filter(|&&peer| round.first_peer.is_none_or(|first| first == peer));
-            outbox.send(recipients.copied(), Message::Probe { sent_at_us: now_us });
+            outbox.send(round.list_recipients(context), Message::Probe { sent_at_us: now_us });
         }
     }
 }

@@ -629,7 +629,6 @@ fn require_readiness_within_margin(validator_count: usize, delay_ms: u64, seed: 
 }
 
 #[test]
-#[should_panic(expected = "not ready after failures within the margin")]
 fn margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator() {
     for seed in 0..2 {
         for (validator_count, delay_ms) in [(22, 800), (22, 900), (40, 800), (40, 900)] {
