@@ -6,13 +6,16 @@ also after a restart. Only deleting `heights.index` helped.
 **Cause.** After a read error, the next change of segment replaces the index with a copy of its readable pages. It assumed that peers would repair the heights of the others.
 
 **Fix.** The validator keeps the replaced file open, and each step of the scrub retries its pages, until one fails. They fill only empty entries. The file `heights.incomplete`
-exists until all are read or repaired, and makes a start rebuild the index.
+exists until all are read or repaired, and makes a start rebuild the missing entries.
+
+**A regression.** At first that start rebuilt the whole index, and a rebuild failed on any read error. So a bad sector whose blocks were repaired long ago prevented every start,
+as another independent test by a model showed. A rebuild now omits such a segment and keeps `heights.incomplete`, unless that would lose the last entry.
 
 | Rejected on paper | Why |
 |---|---|
 | Never replacing the index | A write into a permanently corrupt page fails, which would stop the validator |
 | Rebuilding it at the change of segment | The segments are unreadable too, and a rebuild would hold up the votes |
 
-**Test.** `index_entries_that_a_transient_error_dropped_return_without_peers`.
+**Tests.** `index_entries_that_a_transient_error_dropped_return_without_peers` and `unreadable_old_segment_does_not_prevent_a_start_with_an_incomplete_index`.
 
 **Cost.** A start before the end of the repair reads the frame headers of the whole history.

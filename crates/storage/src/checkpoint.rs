@@ -25,7 +25,7 @@ pub struct Checkpoint {
     pub replayed_position: (View, u32),
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
-    /// The blocks that are not final and gave a read error. They stay referenced, since that error may pass.
+    /// The blocks that are not final, and gave a read error or lack their sealed copy. They stay referenced, since that may pass.
     pub unreadable_blocks: Vec<(View, Extent)>,
 }
 

@@ -47,6 +47,11 @@ struct DroppedPage {
     range: Range<u64>,
 }
 
+fn create_incomplete_marker(directory: &Directory) -> Result<()> {
+    NamedFile::create(directory.path.join(INCOMPLETE_INDEX_NAME))?.sync()?;
+    directory.sync()
+}
+
 fn remove_incomplete_marker(directory: &Path) -> Result<()> {
     let path = directory.join(INCOMPLETE_INDEX_NAME);
     fs::remove_file(&path).add_context("remove", &path)
@@ -96,18 +101,33 @@ fn lacks_body(directory: &Directory, identity: Identity, file: &NamedFile, exten
     Ok(block.read(&body_file)?.is_none())
 }
 
-/// Removes each height that it finds from `unindexed`, and adds each whose body an earlier segment lacks.
+/// Except for `kept_heights`, removes each height that it finds from `unindexed`, and adds each whose body an earlier
+/// segment lacks. Returns the read error of a segment that it had to omit.
 fn index_sealed_segments(
     directory: &Directory,
     identity: Identity,
     index_file: &NamedFile,
+    kept_heights: &RangeSet<u64>,
     unindexed: &mut RangeSet<u64>,
-) -> Result<()> {
+) -> Result<Option<Error>> {
+    let mut read_error = None;
     for number in directory.list_sealed_segments()? {
-        let Some((file, header)) = find_sealed_segment(&directory.path, number, identity)? else { continue };
+        let scanned = find_sealed_segment(&directory.path, number, identity).and_then(|segment| {
+            segment.map(|(file, header)| Ok((scan_segment(&file, &header)?, file))).transpose()
+        });
+        let (scan, file) = match scanned {
+            Ok(Some(scanned)) => scanned,
+            Ok(None) => continue,
+            Err(error) if error.is_corruption() => {
+                read_error.get_or_insert(error);
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
         let mut referenced_views = BTreeSet::new();
-        for (entry, extent) in scan_segment(&file, &header)?.entries {
+        for (entry, extent) in scan.entries {
             match entry {
+                Entry::Final { height, .. } if kept_heights.contains(&height.0) => {}
                 Entry::BlockReference { view } => drop(referenced_views.insert(view)),
                 // A backup may have replaced the segment that held the body.
                 Entry::Final { height, view }
@@ -125,7 +145,7 @@ fn index_sealed_segments(
             }
         }
     }
-    Ok(())
+    Ok(read_error)
 }
 
 /// Calls `visit_page` with the offset and the bytes of each page of `source` that is neither a hole nor corrupt.
@@ -151,44 +171,85 @@ fn visit_readable_pages(
     Ok(corrupt_ranges)
 }
 
+/// Replaces the index with one that keeps the entries of `old_file`. Also returns the heights that it lacks.
+fn rebuild_index(
+    directory: &Directory,
+    identity: Identity,
+    indexed_height: Height,
+    old_file: Option<NamedFile>,
+) -> Result<(NamedFile, RangeSet<u64>)> {
+    let path = directory.path.join(INDEX_NAME);
+    tracing::warn!("{} is missing, truncated or corrupt: rebuilding it from the log", path.display());
+    let mut unindexed =
+        RangeSet::from_iter((indexed_height > Height::ZERO).then_some(1..indexed_height.0 + 1));
+    let mut is_incomplete = false;
+    let file = replace_index_file(directory, indexed_height.0 * ENTRY_BYTES, |file| {
+        let mut kept_heights = RangeSet::new();
+        if let Some(old_file) = &old_file {
+            visit_readable_pages(old_file, |offset, page| file.write_at(offset, page))?;
+            kept_heights = filter_heights(file, |extent| extent.segment != 0)?;
+            kept_heights.iter().for_each(|range| unindexed.remove(range.clone()));
+            if unindexed.is_empty() {
+                return Ok(());
+            }
+        }
+        match index_sealed_segments(directory, identity, file, &kept_heights, &mut unindexed)? {
+            // The error may be transient, and must not lower the tip.
+            Some(error) if unindexed.contains(&indexed_height.0) => Err(error),
+            Some(_) if !unindexed.is_empty() => {
+                is_incomplete = true;
+                create_incomplete_marker(directory)
+            }
+            _ => Ok(()),
+        }
+    })?;
+    if !is_incomplete && directory.contains(INCOMPLETE_INDEX_NAME)? {
+        remove_incomplete_marker(&directory.path)?;
+    }
+    Ok((file, unindexed))
+}
+
+fn filter_heights(file: &NamedFile, mut is_match: impl FnMut(Extent) -> bool) -> Result<RangeSet<u64>> {
+    let mut heights = RangeSet::new();
+    visit_readable_pages(file, |offset, page| {
+        let entries = page.chunks_exact(ENTRY_BYTES as usize);
+        let matches = Vec::from_iter(entries.map(|entry| is_match(decode_extent(entry))));
+        let mut height = offset / ENTRY_BYTES + 1;
+        for run in matches.chunk_by(bool::eq) {
+            let end = height + run.len() as u64;
+            heights.extend(run[0].then_some(height..end));
+            height = end;
+        }
+        Ok(())
+    })?;
+    Ok(heights)
+}
+
 impl HeightIndex {
-    /// Opens the index, after rebuilding it if it is incomplete, does not reach `indexed_height` or has a corrupt end.
-    /// Also returns the heights that such a rebuild found in no segment.
+    /// Opens the index, after rebuilding it if it does not reach `indexed_height` or its end is corrupt. If it is marked
+    /// as incomplete or lacks the entry of the tip, only the missing entries are rebuilt. Also returns the heights that such a
+    /// rebuild found in no segment.
     pub fn open(
         directory: &Directory,
         identity: Identity,
         indexed_height: Height,
+        is_tip_indexed: bool,
     ) -> Result<(Self, RangeSet<u64>)> {
-        let mut unindexed = RangeSet::new();
         let length = indexed_height.0 * ENTRY_BYTES;
         let checked_length = length.min(CHECKED_BYTES);
-        let is_incomplete = directory.contains(INCOMPLETE_INDEX_NAME)?;
-        let file = match tolerate_corruption(open_index_file(directory))? {
-            Some(file)
-                if !is_incomplete
-                    && file.get_length()? >= length
-                    && tolerate_corruption(
-                        file.read_at(length - checked_length, checked_length as usize),
-                    )?
-                    .is_some() =>
-            {
-                file
-            }
-            _ => {
-                let path = directory.path.join(INDEX_NAME);
-                tracing::warn!(
-                    "{} is missing, truncated or corrupt: rebuilding it from the log",
-                    path.display()
-                );
-                unindexed.extend((length > 0).then_some(1..indexed_height.0 + 1));
-                replace_index_file(directory, length, |file| {
-                    index_sealed_segments(directory, identity, file, &mut unindexed)
-                })?
-            }
+        let usable = match tolerate_corruption(open_index_file(directory))? {
+            Some(file) if file.get_length()? >= length => tolerate_corruption(
+                file.read_at(length - checked_length, checked_length as usize),
+            )?
+            .map(|end| {
+                (file, is_tip_indexed && end.rchunks(ENTRY_BYTES as usize).next().is_some_and(is_empty_entry))
+            }),
+            _ => None,
         };
-        if is_incomplete {
-            remove_incomplete_marker(&directory.path)?;
-        }
+        let (file, unindexed) = match usable {
+            Some((file, false)) if !directory.contains(INCOMPLETE_INDEX_NAME)? => (file, RangeSet::new()),
+            _ => rebuild_index(directory, identity, indexed_height, usable.map(|(file, _)| file))?,
+        };
         let (has_read_error, dropped_pages) = Default::default();
         Ok((Self { file: Mutex::new(Arc::new(file)), has_read_error, dropped_pages }, unindexed))
     }
@@ -228,20 +289,9 @@ impl HeightIndex {
     }
 
     /// Reads the whole file, except for corrupt pages.
-    pub fn filter_heights(&self, mut is_match: impl FnMut(Extent) -> bool) -> Result<RangeSet<u64>> {
-        let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());
-        visit_readable_pages(&file, |offset, page| {
-            let entries = page.chunks_exact(ENTRY_BYTES as usize);
-            let matches = Vec::from_iter(entries.map(|entry| is_match(decode_extent(entry))));
-            let mut height = offset / ENTRY_BYTES + 1;
-            for run in matches.chunk_by(bool::eq) {
-                let end = height + run.len() as u64;
-                heights.extend(run[0].then_some(height..end));
-                height = end;
-            }
-            Ok(())
-        })?;
-        Ok(heights)
+    pub fn filter_heights(&self, is_match: impl FnMut(Extent) -> bool) -> Result<RangeSet<u64>> {
+        let file = self.file.lock().clone();
+        filter_heights(&file, is_match)
     }
 
     /// Durably clears the entries up to `max_height` that point into a segment above `last_number`, since new segments
@@ -284,8 +334,7 @@ impl HeightIndex {
             // The heights of the other pages then read as damaged.
             let ranges = visit_readable_pages(&old_file, |offset, page| file.write_at(offset, page))?;
             if !ranges.is_empty() {
-                NamedFile::create(directory.path.join(INCOMPLETE_INDEX_NAME))?.sync()?;
-                directory.sync()?;
+                create_incomplete_marker(directory)?;
             }
             dropped_pages
                 .extend(ranges.into_iter().map(|range| DroppedPage { source: old_file.clone(), range }));

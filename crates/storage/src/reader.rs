@@ -169,12 +169,24 @@ impl Reader {
     }
 
     fn assemble_final(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        let Some(payload) = self.read_final_payload(height)? else { return Ok(None) };
+        self.read_final_payload(height)?.map(|payload| self.assemble_payload(payload)).transpose()
+    }
+
+    /// Returns the block after the tip, if an earlier start lowered the tip for damage that has ended since.
+    pub(crate) fn find_returned_block(&self) -> Option<FinalBlock> {
+        let height = self.get_tip_height() + 1;
+        let payload: FinalPayload = self.read_value(self.0.index.read_extent(height).ok()?).ok()??;
+        let block: FinalBlock = borsh::from_slice(&self.assemble_payload(payload).ok()?).ok()?;
+        (block.block.header.get_height() == height).then_some(block)
+    }
+
+    fn assemble_payload(&self, payload: FinalPayload) -> Result<Vec<u8>> {
+        let height = payload.header.get_height();
         let header = borsh::to_vec(&payload.header).expect("a Vec accepts any write");
         let bytes = self.read_payload(payload.block)?.filter(|bytes| bytes.starts_with(&header));
         let mut bytes = bytes.ok_or(Error::Damaged { height })?;
         (payload.preliminary, payload.full).serialize(&mut bytes).expect("a Vec accepts any write");
-        Ok(Some(bytes))
+        Ok(bytes)
     }
 
     fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {

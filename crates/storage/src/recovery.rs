@@ -47,8 +47,18 @@ pub fn open_with_limits(
     let (directory, identity) = (Directory::lock(data_directory)?, Identity { chain_id, validator_index });
     let (appender, checkpoint, reader) =
         recover_log(&directory, identity).map_err(Error::explain_read_error)?;
-    let state = checkpoint.state.clone();
-    Ok((Writer::new(directory, appender, checkpoint, reader.clone(), limits), reader, state))
+    let mut state = checkpoint.state.clone();
+    let mut writer = Writer::new(directory, appender, checkpoint, reader.clone(), limits);
+    // Lowering the tip raised the floor to its view. No later block is taken, since it could hide that the log is old.
+    while let Some(stored) = reader.find_returned_block()
+        && stored.block.header.get_view() <= state.floor
+    {
+        let record = Record::Final(stored);
+        state.apply(&record);
+        writer.append(&[record])?;
+    }
+    writer.sync()?;
+    Ok((writer, reader, state))
 }
 
 fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
@@ -61,8 +71,13 @@ fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, C
     }
 }
 
-fn create_reader(directory: &Directory, identity: Identity, indexed_height: Height) -> Result<Reader> {
-    let (index, unindexed) = HeightIndex::open(directory, identity, indexed_height)?;
+fn create_reader(
+    directory: &Directory,
+    identity: Identity,
+    indexed_height: Height,
+    is_tip_indexed: bool,
+) -> Result<Reader> {
+    let (index, unindexed) = HeightIndex::open(directory, identity, indexed_height, is_tip_indexed)?;
     record_suspects(&directory.path, unindexed)?;
     if indexed_height > Height::ZERO {
         index.sync()?;
@@ -96,9 +111,13 @@ fn recover_active(
     file: NamedFile,
     mut header: SegmentHeader,
 ) -> Result<(Appender, Checkpoint, Reader)> {
-    let reader = create_reader(directory, header.identity, header.tip_height)?;
     file.disable_readahead();
     let scan = scan_segment(&file, &header)?;
+    let has_tip = scan
+        .entries
+        .iter()
+        .any(|(entry, _)| matches!(*entry, Entry::Final { height, .. } if height > header.tip_height));
+    let reader = create_reader(directory, header.identity, header.tip_height, !has_tip)?;
     let path = file.path.clone();
     let file = Arc::new(file);
     reader.0.catalog.lock().active = Some((header.number, file.clone()));
@@ -134,7 +153,7 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
     let mut number = newest.as_ref().map_or(1, |(_, header)| header.number.saturating_add(1));
     tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
     let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
-    let reader = create_reader(directory, identity, indexed_height)?;
+    let reader = create_reader(directory, identity, indexed_height, true)?;
     let mut checkpoint = match newest {
         Some((file, header)) => {
             let checkpoint = replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0;
@@ -229,7 +248,13 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
         }
         Entry::BlockReference { view } => {
             let Some(block_extent) = reader.read_value(extent)? else { return Ok(false) };
-            return replay_entry(checkpoint, reader, Entry::Block { view }, block_extent);
+            let unreadable_count = checkpoint.unreadable_blocks.len();
+            let is_intact = replay_entry(checkpoint, reader, Entry::Block { view }, block_extent)?;
+            // Its sealed segment may be put back.
+            if !is_intact && checkpoint.unreadable_blocks.len() == unreadable_count {
+                checkpoint.unreadable_blocks.push((view, block_extent));
+            }
+            return Ok(is_intact);
         }
         Entry::FinalBody | Entry::Final { .. } => return Ok(true),
     };

@@ -203,3 +203,32 @@ fn an_outdated_active_segment_is_detected_when_its_sealed_copy_is_missing() {
     let (.., state) = log.open();
     assert!(state.is_lost && state.get_tip_height() > Height::ZERO, "{state:?}");
 }
+
+/// Returns a log whose tip, and the block after it, are in its last sealed segment, which is number 3.
+fn create_log_with_sealed_tip() -> TestLog {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 5);
+    log.open().0.start_segment().unwrap();
+    log
+}
+
+#[test]
+fn zeroed_index_does_not_lower_a_sealed_tip() {
+    let log = create_log_with_sealed_tip();
+    log.write_file(INDEX, &vec![0; log.read_file(INDEX).len()]);
+    log.assert_intact();
+}
+
+#[test]
+fn blocks_of_segments_that_were_absent_at_a_start_return_with_them() {
+    let log = create_log_with_sealed_tip();
+    let segments = [2, 3].map(get_sealed_name).map(|name| (log.read_file(&name), name));
+    segments.iter().for_each(|(_, name)| log.remove_file(name));
+    (0..2).for_each(|_| assert_eq!(log.open().2.get_tip_height(), Height(2)));
+    segments.iter().for_each(|(bytes, name)| log.write_file(name, bytes));
+    for _ in 0..2 {
+        let (_, reader, state) = log.open();
+        assert_eq!((&state.tip, &state.blocks), (&log.model.tip, &log.model.blocks));
+        assert_eq!((&state.votes, &state.proofs), (&log.model.votes, &log.model.proofs));
+        assert_eq!(find_damaged_heights(&reader), []);
+    }
+}

@@ -245,3 +245,17 @@ fn unreadable_progress_file_is_replaced() {
     Scrubber::start(reader.clone()).unwrap();
     assert_eq!(reader.get_damaged_heights(), [Height(1)]);
 }
+
+#[test]
+fn unreadable_old_segment_does_not_prevent_a_start_with_an_incomplete_index() {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 7);
+    let mut index = log.read_file(INDEX);
+    index[16..3 * 16].fill(0);
+    log.write_file(INDEX, &index);
+    log.write_file("heights.incomplete", &[]);
+    set_unreadable_page(&log, &get_sealed_name(1), 0);
+    assert_eq!(find_damaged_heights(&log.open().1), [1, 2].map(Height));
+    UNREADABLE_PAGE.set(None);
+    log.assert_intact();
+    assert!(!log.get_path("heights.incomplete").exists());
+}
