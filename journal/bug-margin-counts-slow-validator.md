@@ -36,6 +36,7 @@ prolong only theirs. Without such a reply, the second attempt goes to a random a
 | 900 ms | 20% | 0 | 10% |
 
 **What remains.** The limits judge one validator at a time. If the messages of all 22 take 200 or 280 ms longer, far beyond `max_delay_ms`, the margin is f for 99 or 75% of the time, as before. After f stops, validator 0 is not ready for 10 or 93% of the time.
+No fix was tried. The expected failure is `margin_allows_no_failures_that_end_service_if_all_delays_exceed_the_maximum`.
 
 **Test.** `margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator`.
 

@@ -610,6 +610,10 @@ fn gatherers_that_omit_reports_of_cut_links_do_not_raise_the_margin() {
 fn require_readiness_within_margin(validator_count: usize, delay_ms: u64, seed: u64) -> TestResult {
     let mut simulation = start_cluster(Config { seed, ..Config::new(validator_count) })?;
     simulation.set_faults(1, Faults { delay_ms, ..Faults::default() });
+    require_readiness_after_allowed_crashes(simulation, validator_count)
+}
+
+fn require_readiness_after_allowed_crashes(mut simulation: Simulation, validator_count: usize) -> TestResult {
     simulation.run_for(90 * SECOND)?;
     let (fault_bound, end_us) = (get_fault_bound(validator_count), simulation.get_time_us() + 120 * SECOND);
     while simulation.get_validator(0).unwrap().get_health().quorum_margin < fault_bound as i64 {
@@ -634,6 +638,19 @@ fn margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator() {
         for (validator_count, delay_ms) in [(22, 800), (22, 900), (40, 800), (40, 900)] {
             require_readiness_within_margin(validator_count, delay_ms, seed).unwrap();
         }
+    }
+}
+
+/// A known issue: `journal/bug-margin-counts-slow-validator.md`.
+#[test]
+#[should_panic(expected = "validator 0 is not ready after failures within the margin")]
+fn margin_allows_no_failures_that_end_service_if_all_delays_exceed_the_maximum() {
+    for seed in 0..4 {
+        let mut simulation = start_cluster(Config { seed, ..Config::new(22) }).unwrap();
+        (0..22).for_each(|process| {
+            simulation.set_faults(process, Faults { delay_ms: 280, ..Faults::default() })
+        });
+        require_readiness_after_allowed_crashes(simulation, 22).unwrap();
     }
 }
 
