@@ -60,8 +60,43 @@ It was not kept, for these reasons:
 - Of 70 scripted tests, 55 passed, `aggregators_cannot_keep_offline_validators_active` failed for a cause that was not traced, and 13 had not finished when the run was ended.
 - Its state has no bound, it borrows `ResendRequest` for its messages, and it takes any vote or proof of the block's view as naming the block.
 
-[The second version](bug-k4-commit-gate.patch), written on bbc312f, has none of those flaws, and also passes `byzantine_proposer_that_can_only_send_finalizes_no_block`. With 1,000 simulated validators it costs 4 ms
-and a tenth more messages. It is not in the product, because it has never run on real processes, and makes a test fail on [another bug](bug-margin-misses-irregular-syncs.md).
+[The latest version](bug-k4-commit-gate.patch) applies to 117defb, and is not in the product. It has none of those flaws, and also passes `byzantine_proposer_that_can_only_send_finalizes_no_block`.
+It repairs what a review by a model found in the second one:
+
+| Flaw | Repair |
+|---|---|
+| An aggregator needed its own link to the proposer. On a line of 7 with blocks every 10 s, the p90 of rounds rose from 1.5 to 6.8 s | The confirmation precedes the proposer's commit vote on each hop, and a relayed one counts only with that vote: 1.5 s |
+| One peer's `ResendRequest`s could evict all held votes | The longest queue loses a message |
+| Each relay of a routed vote sent a query | A routed message names its block at each relay |
+| A new merger was queried across regions | It announces the block to the senders that the roles assign. The slowest round of `aggregators_cannot_keep_offline_validators_active` fell from 399 to 342 ms |
+| A proposer requested its parent from a remote peer that lacked it too, as the product can | It asks a preparer in its region. In `relays_that_receive_no_stripes_cost_no_view`, 413 fell to 377 ms |
+
+Simulated full finality at t validators, p50 / p90 in ms, before the last two repairs. Blocks come every 500 ms unless noted.
+
+| Case | Seeds | Without | With the gate |
+|---|---|---|---|
+| 13 validators | 2 | 90 / 262 | 91 / 263 |
+| 13, every 50 ms | 2 | 144 / 242 | 145 / 240 |
+| 13, every 10 s, 4 fall silent | 6 | 328 / 746 | 329 / 746 |
+| 31, 10 fall silent | 6 | 332 / 335 | 332 / 345 |
+| 13, 5% of the messages lost | 6 | 147 / 303 | 147 / 306 |
+| 13, a third of the links one-way | 8 | 249 / 311 | 259 / 340 |
+| A line of 13 | 6 | 1,896 / 2,694 | 2,260 / 2,940 |
+
+That state passed 300 seeds, and `one-way-partition`, `silent-f` and `aggregators` once each on 31 real processes. In the latest one, with 1,000 simulated validators,
+announcements, queries and confirmations are 1.8 of the 19.4 messages for each validator and block.
+
+**Why it is not in the product.** Every version failed fault tests that pass without it, each in one seed. These misses were not traced. They move with each change of the timing,
+so they may be rare failures that the gate only exposes, but that was not shown.
+
+| Version | Test | Miss |
+|---|---|---|
+| Second | `one_slow_sample_of_a_catch_up_does_not_limit_the_blocks` | 36 reports of a limit |
+| Before the last two repairs | `lost_shares_are_repeated_quickly_after_slow_disks_recover` | A gap of 1,414 ms. Of 150 seeds, 2 miss, and none without the patch |
+| Likewise | `overload_leaves_validators_ready_at_long_intervals` | 2 refusals |
+| Likewise | `region_does_not_fall_further_behind_with_udp_blocked_and_1_percent_loss` | 66 heights behind |
+| Latest | `restart_at_the_peak_load_does_not_limit_the_blocks` | 20 reports of a limit. The run was ended after 309 of 420 tests |
+
 No gate stops two Byzantine validators, since one passes the votes to the other: `two_byzantine_validators_certify_no_block_that_is_proposed_over_one_way_links`.
 
 | Cheaper, and rejected on paper | Why |

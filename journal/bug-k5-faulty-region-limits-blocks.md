@@ -8,6 +8,17 @@
 An independent test of that change, by a model, limited one of four validators to 10 Mbit/s, and then killed another. Finality halted for 55 s after 15 s of load, and for over 150 s
 after 60 s. A halt without any faulty validator is worse than a lower throughput with them.
 
+**Tried second: refuting a report by its sender's votes.** A validator that signs prepare proofs receives the blocks in time, so proposers could ignore its report. This was not built, but
+emulated in the workload of the test below, by omitting the false reports of each signer of the last 8 views. Two seeds gave the same figures:
+
+| The faulty region | Reports that count, of 60 | Refused transactions |
+|---|---|---|
+| Votes, without the rule | 60 | 7,413 |
+| Votes, with the rule | 4 | 1,455 |
+| Withholds its prepare votes, with the rule | 60 | 7,425 |
+
+The 4 reports precede the first proof that the emulation saw, so the real rule might pass the test. But withholding costs a faulty region nothing, so it is no fix.
+
 **Why no rule of the proposers removes both.** Take a region of at most f validators, and a load L above 10 Mbit/s.
 
 1. In one run the region is correct, and its links carry 10 Mbit/s.
