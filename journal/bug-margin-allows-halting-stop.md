@@ -56,12 +56,4 @@ and a validator repeats up to 15 probes in each period.
 So most of the remaining validators must reach a quorum. Healthy and crashed cases stay exact, and so does the margin under false reports of f validators. The halts and margins above are from before this rule.
 That a majority suffices is not proved. The test is `margin_of_a_large_set_is_0_if_only_a_minority_reaches_a_quorum`.
 
-**Open.** Each case has an expected failure, whose check holds without the trigger.
-
-| Trigger | Margin, and what the links allow | A fix would need | Test |
-|---|---|---|---|
-| A tenth of the links of 100 validators failed 19 s ago | 30, 24 | More probes as n grows | `margin_of_a_large_set_covers_cut_links_before_the_sweep_ends` |
-| All of 22 restart while links are cut | 7, at most 6. It was 0 before | Stored results of the sweep, or a low margin for a whole sweep after each start | `restart_does_not_raise_the_margin_of_a_large_set_above_what_the_links_allow` |
-| 7 faulty gatherers of 22 omit `Fact::Unreached` | Likewise | The count in `Fact::Voter`, which is rejected above | `gatherers_that_omit_reports_of_cut_links_do_not_raise_the_margin` |
-
-A restart of one validator left that margin at 0, and one of seven raised it to 4. One faulty gatherer raised it to 6 or 7 at times.
+[A majority proved too few](bug-majority-margin-allows-slow-stop.md), and this design also [took untested links for working](bug-margin-assumes-working-links.md). Those entries have the present rules.

@@ -123,7 +123,11 @@ impl Readiness {
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
         self.update_up_validators(reason, (surveys, is_voter), links, chain, context);
-        if reason.is_none() && self.health.quorum_margin == 0 && context.config.get_fault_bound() > 0 {
+        if reason.is_none()
+            && self.health.quorum_margin == 0
+            && context.config.get_fault_bound() > 0
+            && !links.sweep.is_starting()
+        {
             self.report_zero_margin(context.now.monotonic_us);
         }
         if std::mem::replace(&mut self.health.not_ready_reason, reason) != reason {

@@ -35,10 +35,13 @@ pub enum Fact {
     /// The signer's wall clock shows at most `wall_us`.
     Clock { wall_us: u64 },
     /// The signer would cast a prepare vote for a valid proposal, or waits only for enough peers to start.
+    /// In a large set, its probes show no failed link.
     Voter,
+    /// Replaces `Voter` if the signer's links have failed or are not yet tested. Only `Unreached` bounds their number.
+    PartiallyConnectedVoter,
     /// The signer cast no prepare vote in `view` or a later one earlier than `Timeouts::get_vote_age_us` ago.
     Recent { view: View },
-    /// In a large set: the signer's links to some validators that sign `Voter` have failed, and to at most `max_count`.
+    /// In a large set: the signer's links to some voters have failed, and to at most `max_count`.
     Unreached { max_count: u32 },
 }
 
@@ -52,12 +55,16 @@ impl Fact {
         Some(Self::Unreached { max_count })
     }
 
+    pub fn is_voter(&self) -> bool {
+        matches!(self, Self::Voter | Self::PartiallyConnectedVoter)
+    }
+
     /// Facts are ordered by this index.
     pub fn get_kind_index(&self) -> usize {
         match self {
             Self::State { .. } => 0,
             Self::Clock { .. } => 1,
-            Self::Voter => 2,
+            Self::Voter | Self::PartiallyConnectedVoter => 2,
             Self::Recent { .. } => 3,
             Self::Unreached { .. } => 4,
         }
@@ -168,7 +175,7 @@ pub enum SurveyStep {
 impl SurveyStep {
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
         let are_sets = |groups: &[AnswerGroup]| {
-            groups.len() <= 3 * MAX_GROUPS_PER_KIND + 2
+            groups.len() <= 3 * MAX_GROUPS_PER_KIND + 3
                 && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
         };
         match self {

@@ -12,7 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::IteratorRandom;
 use tiercert_types::{Bitmap, ValidatorIndex};
 
-use super::{context::Context, outbox::Outbox, sweep::Sweep};
+use super::{
+    context::Context,
+    outbox::Outbox,
+    sweep::{Sweep, compute_margin_reduction},
+};
 use crate::message::Message;
 
 /// With more peers, a round tests a sample of this size.
@@ -131,6 +135,11 @@ impl Links {
         ValidatorIndex::iter_all(validator_count).filter(|&index| !self.is_reached(index, context)).collect()
     }
 
+    /// The count that this validator signs in a survey, which is 0 in a small set. See [`Sweep::count_unreached_peers`].
+    pub fn count_unreached_peers(&self, voters: &Bitmap, context: &Context) -> Option<usize> {
+        if is_sampled(context) { self.sweep.count_unreached_peers(voters) } else { Some(0) }
+    }
+
     /// The peers that `reporter` does not reach. The reply of an unreached peer is outdated.
     fn get_report(&self, reporter: ValidatorIndex, context: &Context) -> Option<&BTreeSet<ValidatorIndex>> {
         self.peers.get(&reporter)?.unreached_peers.as_ref().filter(|_| self.is_reached(reporter, context))
@@ -155,7 +164,7 @@ impl Links {
     }
 
     /// Returns the most failures among `up_validators` after which one of them still reaches t of them, itself included.
-    /// In a large set most of the remaining ones must, since nothing gives the roles to a single one.
+    /// In a large set t of the remaining ones must, since any of them can hold a role.
     /// That is at least 0, since other links may suffice for the present quorum. `unreached_counts` come from the surveys
     /// of a large set, and omit the validators that reach all.
     pub fn compute_max_margin(
@@ -165,24 +174,18 @@ impl Links {
         context: &Context,
     ) -> i64 {
         let spare_count = up_validators.count() as i64 - context.config.threshold as i64;
-        let mut lost_counts: Vec<_> = if is_sampled(context) {
-            unreached_counts
-                .filter(|&(validator, _)| up_validators.contains(validator))
-                .map(|(_, count)| count)
-                .collect()
-        } else {
-            let count_lost_peers = |validator| self.count_lost_peers(validator, up_validators, context);
-            up_validators.iter_validators().map(count_lost_peers).collect()
-        };
-        let omitted_count = (up_validators.count() - lost_counts.len()) as i64;
+        if is_sampled(context) {
+            let counts = unreached_counts.filter(|&(validator, _)| up_validators.contains(validator));
+            let reduction = compute_margin_reduction(counts.map(|(_, count)| count).collect());
+            return (spare_count - reduction as i64).max(0);
+        }
+        let count_lost_peers = |validator| self.count_lost_peers(validator, up_validators, context);
+        let mut lost_counts = Vec::from_iter(up_validators.iter_validators().map(count_lost_peers));
         lost_counts.sort_unstable();
         // The failures may take the validators with the fewest lost peers, and peers that the next one reaches.
-        let up_count = up_validators.count() as i64;
-        let get_max_failures =
-            |count: i64| if is_sampled(context) { 2 * count - up_count - 1 } else { count - 1 };
-        let counts = (omitted_count..).zip([0].into_iter().chain(lost_counts));
-        counts
-            .map(|(count, lost_count)| (spare_count - lost_count as i64).min(get_max_failures(count)))
+        (0..)
+            .zip(lost_counts)
+            .map(|(rank, lost_count)| (spare_count - lost_count as i64).min(rank))
             .fold(0, i64::max)
     }
 

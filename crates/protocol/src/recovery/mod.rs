@@ -104,7 +104,7 @@ impl Surveys {
         self.requester.voters.get_signed_time_us(validator, context)
     }
 
-    /// The validators that have lately signed [`Fact::Unreached`], each with its `max_count`.
+    /// The voters that may not reach all others, each with the most that it does not reach.
     pub fn iter_unreached_counts(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> {
         self.requester.voters.iter_unreached_counts()
     }
@@ -197,10 +197,10 @@ impl Surveys {
                 (account, ANSWER_US)
             }
             SurveyStep::Result { path, groups } if let Some((account, _)) = self.find_nonce(path) => {
-                // The reservation covers one check, since a faulty caller can make a result take 18.
+                // The reservation covers the two checks of the voters, since a faulty caller can make a result take 27.
                 if account == Account::PeriodicSurveys && budget.is_refused(Account::Surveys, sender, now_us)
                 {
-                    groups.retain(|group| group.fact == Fact::Voter);
+                    groups.retain(|group| group.fact.is_voter());
                     self.check_account = account;
                 }
                 (account, get_message_cost_us(0))
@@ -222,10 +222,11 @@ impl Surveys {
     }
 
     /// `condition` is that of this validator, and `is_voter` whether it signs [`Fact::Voter`] if it is not behind.
+    /// `unreached_count` is `None` while its links are not yet tested.
     pub fn handle_step(
         &mut self,
         (sender, step): (ValidatorIndex, SurveyStep),
-        (condition, is_voter, unreached_count): (Condition, bool, usize),
+        (condition, is_voter, unreached_count): (Condition, bool, Option<usize>),
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
@@ -270,11 +271,13 @@ impl Surveys {
                     // A validator that has just started does not know yet how far behind it is.
                     let is_behind =
                         condition == Condition::Recovering && environment.get_highest_view() < min_view;
-                    facts.extend((is_voter && !is_behind).then_some(Fact::Voter));
+                    let voter =
+                        if unreached_count == Some(0) { Fact::Voter } else { Fact::PartiallyConnectedVoter };
+                    facts.extend((is_voter && !is_behind).then_some(voter));
                     let is_recent =
                         condition != Condition::Recovering && prepare_votes.is_recent(min_view, context);
                     facts.extend(is_recent.then_some(Fact::Recent { view: min_view }));
-                    facts.extend(Fact::from_unreached_count(unreached_count).filter(|_| is_voter));
+                    facts.extend(unreached_count.and_then(Fact::from_unreached_count).filter(|_| is_voter));
                     let (root, signers) =
                         (path.compute_root(), Bitmap::from_indices(config.validator_count, [config.index]));
                     let groups = facts.into_iter().map(|fact| {

@@ -125,7 +125,7 @@ impl Requester {
         let (states, others) =
             groups.split_at(groups.partition_point(|group| matches!(group.fact, Fact::State { .. })));
         let (clocks, others) = others.split_at(others.partition_point(|group| group.fact < Fact::Voter));
-        let (voters, others) = others.split_at(others.partition_point(|group| group.fact == Fact::Voter));
+        let (voters, others) = others.split_at(others.partition_point(|group| group.fact.is_voter()));
         let (recent, unreached) =
             others.split_at(others.partition_point(|group| matches!(group.fact, Fact::Recent { .. })));
         // The t voters of any prepare proof include a correct signer.
@@ -136,18 +136,15 @@ impl Requester {
         {
             self.recent_view = Some((*view, time_us));
         }
-        if let [group] = voters
-            && are_valid(voters)
-        {
-            for group in unreached.iter().take(MAX_GROUPS_PER_KIND) {
-                if let Fact::Unreached { max_count } = group.fact
-                    && are_valid(std::slice::from_ref(group))
-                {
-                    self.voters.record_unreached_count(&group.aggregate.signers, max_count, issued_at_us);
-                }
+        if (1..=2).contains(&voters.len()) && are_valid(voters) {
+            let reports = unreached.iter().take(MAX_GROUPS_PER_KIND);
+            for group in reports.filter(|&group| are_valid(std::slice::from_ref(group))).chain(voters) {
+                self.voters.record_links(group, issued_at_us);
             }
-            self.voters.insert_result(&group.aggregate.signers, issued_at_us, environment.context);
-            if group.aggregate.signers.count() >= config.threshold {
+            let mut signers = Bitmap::new(config.validator_count);
+            voters.iter().for_each(|group| signers.union_with(&group.aggregate.signers));
+            self.voters.insert_result(&signers, issued_at_us, environment.context);
+            if signers.count() >= config.threshold {
                 self.quorum_at_us = self.quorum_at_us.max(Some(issued_at_us));
             }
         }
@@ -183,7 +180,11 @@ impl Requester {
                     condition,
                     peers: join_peers(std::slice::from_ref(group), config),
                 }),
-                Fact::Clock { .. } | Fact::Voter | Fact::Recent { .. } | Fact::Unreached { .. } => None,
+                Fact::Clock { .. }
+                | Fact::Voter
+                | Fact::PartiallyConnectedVoter
+                | Fact::Recent { .. }
+                | Fact::Unreached { .. } => None,
             };
             restart.insert_result(states.iter().filter_map(to_state_group).collect());
         }

@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use tiercert_types::{Bitmap, ValidatorIndex};
 
 use super::tree::get_period_us;
-use crate::{overlay::context::Context, time::Timers};
+use crate::{
+    message::{AnswerGroup, Fact},
+    overlay::context::Context,
+    time::Timers,
+};
 
 /// An answer counts for this many periods, so that one failed survey drops nobody.
 const LIFETIME_PERIOD_COUNT: u64 = 3;
@@ -18,8 +22,9 @@ pub struct Voters {
     signers: Bitmap,
     /// The issue time of the latest nonce that was answered.
     surveyed_at_us: Option<u64>,
-    /// Each validator's latest [`Fact::Unreached`](crate::message::Fact), after the issue time of that survey's nonce.
-    reports: BTreeMap<ValidatorIndex, (u64, u32)>,
+    /// By validator, the latest bound that it has signed on its unreached peers, after the issue time of that survey's nonce.
+    /// One without a bound counts as reaching nobody, so an omitted report cannot raise the margin.
+    reports: Vec<Option<(u64, u32)>>,
     /// For each validator that may not reach all `signers`, the most that it does not reach.
     unreached_counts: Vec<(ValidatorIndex, usize)>,
 }
@@ -30,7 +35,7 @@ impl Voters {
             results: VecDeque::new(),
             signers: Bitmap::new(validator_count),
             surveyed_at_us: None,
-            reports: BTreeMap::new(),
+            reports: vec![None; validator_count],
             unreached_counts: Vec::new(),
         }
     }
@@ -50,10 +55,17 @@ impl Voters {
     }
 
     /// Takes effect with the next [`Self::insert_result`].
-    pub fn record_unreached_count(&mut self, signers: &Bitmap, max_count: u32, issued_at_us: u64) {
-        for signer in signers.iter_validators() {
-            let report = self.reports.entry(signer).or_default();
-            *report = (issued_at_us, max_count).max(*report);
+    pub fn record_links(&mut self, group: &AnswerGroup, issued_at_us: u64) {
+        for signer in group.aggregate.signers.iter_validators() {
+            let report = &mut self.reports[signer.as_usize()];
+            *report = match group.fact {
+                Fact::Voter => Some((issued_at_us, 0)).max(*report),
+                Fact::Unreached { max_count } => Some((issued_at_us, max_count)).max(*report),
+                Fact::PartiallyConnectedVoter => {
+                    report.filter(|&(time_us, count)| count > 0 || time_us > issued_at_us)
+                }
+                Fact::State { .. } | Fact::Clock { .. } | Fact::Recent { .. } => return,
+            };
         }
     }
 
@@ -71,7 +83,8 @@ impl Voters {
                 results.for_each(|(_, (_, signers))| seen.union_with(signers));
                 signer_count - seen.count()
             });
-            let count = unseen_count + self.reports.get(&validator).map_or(0, |&(_, count)| count as usize);
+            let report = self.reports[validator.as_usize()];
+            let count = report.map_or(usize::MAX, |(_, count)| unseen_count + count as usize);
             if count > 0 && (result_set > 0 || validator == config.index) {
                 self.unreached_counts.push((validator, count));
             }
@@ -108,7 +121,9 @@ impl Voters {
             self.signers = Bitmap::new(context.config.validator_count);
             self.results.iter().for_each(|(_, signers)| self.signers.union_with(signers));
             let lifetime_us = LIFETIME_PERIOD_COUNT * get_period_us(context);
-            self.reports.retain(|_, (time_us, _)| *time_us + lifetime_us > context.now.monotonic_us);
+            for report in &mut self.reports {
+                report.take_if(|(time_us, _)| *time_us + lifetime_us <= context.now.monotonic_us);
+            }
             self.update_unreached_counts(context);
         }
     }

@@ -232,8 +232,11 @@ impl Validator {
                 if !self.surveys.admit_step(sender, &mut step, &mut self.budget, &self.context) {
                     return;
                 }
-                let condition =
-                    (self.get_condition(), self.is_voter(), self.overlay.links.sweep.count_unreached_peers());
+                let condition = (
+                    self.get_condition(),
+                    self.is_voter(),
+                    self.overlay.links.count_unreached_peers(self.surveys.get_voters(), &self.context),
+                );
                 self.surveys.handle_step(
                     (sender, step),
                     condition,

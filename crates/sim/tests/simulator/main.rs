@@ -19,6 +19,7 @@ mod hosts;
 mod load;
 mod lost_logs;
 mod margin;
+mod margin_sweep;
 mod nonces;
 mod outages;
 mod overlay;

@@ -549,15 +549,13 @@ fn assert_safe_ring_margin(simulation: &Simulation) {
 
 /// `delay_us` is the detection delay, plus the two thirds that failed links add in a small set.
 #[test]
-#[should_panic(expected = "probability 0.1: the links allow")]
 fn margin_of_a_large_set_covers_cut_links_before_the_sweep_ends() {
     let delay_us = (10 * SECOND + 100 * 15 * MILLISECOND) * 5 / 3;
     assert_safe_margin(Config::new(100), 0.1, delay_us).unwrap();
 }
 
-/// A new process reports no unreached peer until its sweep has found them again.
+/// A new process knows no unreached peer until its sweep has found them again.
 #[test]
-#[should_panic(expected = "the margin exceeds what the links allow")]
 fn restart_does_not_raise_the_margin_of_a_large_set_above_what_the_links_allow() {
     let mut simulation = start_cluster_with_ring(&[]).unwrap();
     wait_for_ring_sweep(&mut simulation).unwrap();
@@ -580,7 +578,6 @@ fn remove_unreached_groups(message: &Message) -> Option<Message> {
 }
 
 #[test]
-#[should_panic(expected = "the margin exceeds what the links allow")]
 fn gatherers_that_omit_reports_of_cut_links_do_not_raise_the_margin() {
     let byzantine = Vec::from_iter(15..22);
     let mut simulation = start_cluster_with_ring(&byzantine).unwrap();
@@ -691,9 +688,7 @@ fn validator_with_irregular_syncs_is_down_in_every_seed() {
     }
 }
 
-/// A known issue: `journal/bug-majority-margin-allows-slow-stop.md`.
 #[test]
-#[should_panic(expected = "finality stalls")]
 fn finality_keeps_its_rate_within_the_margin_if_a_bare_majority_reaches_a_quorum() {
     for seed in 0..8 {
         let (regions, delays_ms) = (Vec::from_iter((0..22).map(|process| process % 3)), vec![vec![0; 3]; 3]);

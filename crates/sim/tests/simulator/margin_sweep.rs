@@ -1,0 +1,123 @@
+//! `quorum_margin` in sets whose validators take many survey periods to probe all of their peers.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use tiercert_protocol::{Fact, Message, SurveyStep};
+use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
+
+use crate::support::*;
+
+fn get_period_us(simulation: &Simulation) -> u64 {
+    (3300 + 5 * simulation.processes.len() as u64) * MILLISECOND
+}
+
+/// Cuts the links between processes that are equal modulo `group_count`.
+fn cut_links_within_groups(simulation: &mut Simulation, group_count: usize) {
+    for first in 0..group_count {
+        let group = Vec::from_iter((first..simulation.processes.len()).step_by(group_count));
+        drop_traffic(simulation, &group, &group, &Traffic::ALL);
+    }
+}
+
+/// Runs for `period_count` survey periods, and returns the lowest and the highest margin of any running process.
+fn measure_margins(simulation: &mut Simulation, period_count: u64) -> Result<(i64, i64), Violation> {
+    let (mut min_margin, mut max_margin) = (i64::MAX, i64::MIN);
+    for _ in 0..10 * period_count {
+        for validator in
+            (0..simulation.processes.len()).filter_map(|process| simulation.get_validator(process))
+        {
+            let margin = validator.get_health().quorum_margin;
+            (min_margin, max_margin) = (min_margin.min(margin), max_margin.max(margin));
+        }
+        simulation.run_for(get_period_us(simulation) / 10)?;
+    }
+    Ok((min_margin, max_margin))
+}
+
+/// Each of 160 validators loses 9 peers, and f is 53.
+#[test]
+fn margin_covers_cut_links_after_five_periods_and_through_a_restart() -> TestResult {
+    let mut simulation = start_cluster(Config::new(160))?;
+    simulation.run_for(3 * get_period_us(&simulation))?;
+    cut_links_within_groups(&mut simulation, 16);
+    simulation.run_for(5 * get_period_us(&simulation))?;
+    for is_restarted in [false, true] {
+        let (_, max_margin) = measure_margins(&mut simulation, 15)?;
+        assert!((1..=53 - 9).contains(&max_margin), "is_restarted {is_restarted}: margin {max_margin}");
+        restart_processes(&mut simulation, &Vec::from_iter(0..160));
+    }
+    Ok(())
+}
+
+#[test]
+fn margin_is_exact_three_periods_after_a_start_with_crashed_peers() -> TestResult {
+    for crashed_count in [0, 30] {
+        let mut simulation = Simulation::new(Config { models_connections: true, ..Config::new(160) });
+        (0..crashed_count).for_each(|index| simulation.crash(5 * index));
+        simulation.run_for(3 * get_period_us(&simulation))?;
+        let expected = 53 - crashed_count as i64;
+        assert_eq!(measure_margins(&mut simulation, 3)?, (expected, expected));
+    }
+    Ok(())
+}
+
+/// Of 22 validators, the first seven have no links among each other, which leaves a margin of at most 1.
+fn start_cluster_with_cut_group(byzantine: &[usize]) -> Result<Simulation, Violation> {
+    let regions = (0..22).map(|index| index % 3).collect();
+    let mut simulation = start_cluster(Config { regions, ..build_config(22, byzantine) })?;
+    let group = Vec::from_iter(0..7);
+    drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
+    simulation.run_for(40 * SECOND)?;
+    Ok(simulation)
+}
+
+/// While they catch up, each takes the others for crashed.
+#[test]
+fn return_of_a_group_without_links_does_not_raise_the_margin() -> TestResult {
+    for downtime_us in [0, 5 * SECOND, 30 * SECOND, 120 * SECOND] {
+        let mut simulation = start_cluster_with_cut_group(&[])?;
+        (0..7).for_each(|process| simulation.crash(process));
+        simulation.run_for(downtime_us)?;
+        (0..7).for_each(|process| simulation.start(process));
+        let (_, max_margin) = measure_margins(&mut simulation, 15)?;
+        assert!(max_margin <= 1, "downtime_us {downtime_us}: margin {max_margin}");
+    }
+    Ok(())
+}
+
+/// The members of the group then take each other for crashed.
+#[test]
+fn gatherers_that_omit_voters_with_cut_links_do_not_raise_the_margin() -> TestResult {
+    let mut simulation = start_cluster_with_cut_group(&Vec::from_iter(15..22))?;
+    let (replacements, is_replaced) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let (replacement_sink, flag_sink) = (replacements.clone(), is_replaced.clone());
+    simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
+        flag_sink.set(false);
+        if sender >= 15
+            && let Message::Survey { step: SurveyStep::Result { path, groups }, certificates } = message
+        {
+            let groups = groups.iter().filter(|group| group.fact != Fact::PartiallyConnectedVoter);
+            let step = SurveyStep::Result { path: path.clone(), groups: groups.cloned().collect() };
+            let replacement = Message::Survey { step, certificates: certificates.clone() };
+            replacement_sink.borrow_mut().push((sender, recipients.to_vec(), replacement));
+            flag_sink.set(true);
+        }
+    }));
+    simulation.network.filter = Some(Box::new(move |_| !is_replaced.get()));
+    for _ in 0..12_000 {
+        simulation.run_for(10 * MILLISECOND)?;
+        for (sender, recipients, message) in replacements.take() {
+            for recipient in recipients {
+                simulation.inject_message(to_index(sender), recipient.as_usize(), message.clone());
+            }
+        }
+        for process in 0..15 {
+            let health = simulation.get_validator(process).unwrap().get_health();
+            assert!(health.quorum_margin <= 1, "process {process}: {health:?}");
+        }
+    }
+    Ok(())
+}
