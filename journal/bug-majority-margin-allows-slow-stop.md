@@ -19,3 +19,13 @@ False reports of b validators lower it by at most b, apart from ending the excep
 **Cost.** With failed links the margin is lower, also in most of the 30 runs that had kept their rate. It was 0 in 6 runs in place of 1.
 
 **Test.** `finality_keeps_its_rate_within_the_margin_if_a_bare_majority_reaches_a_quorum`.
+
+## A single failed link
+
+**Found by** a simulation of that exception. With exactly t of 17 validators, 6 of 136 single links left 5 or 6 blocks in 20 slots.
+
+**Cause,** traced in one of them. The link joined the two combiners of a shard. Their sums overlapped, and each lacked the other's vote, so every certificate took a timeout.
+
+**Fix.** While few validators are spare, a combiner that does not reach the other, active one also sends its vote to the aggregators of all regions. That is up to six more messages for each of its votes.
+
+**Test.** `exactly_t_validators_keep_their_rate_with_one_cut_link` has those six cases. The other 130 links were not run again.

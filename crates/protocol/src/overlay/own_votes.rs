@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tiercert_consensus::{BlockId, VotePermit};
-use tiercert_types::{Signature, Statement, ValidatorIndex};
+use tiercert_types::{Signature, Statement, ValidatorIndex, View};
 
 use super::{
     context::{COLLECTOR_COUNT, Context},
@@ -51,6 +51,22 @@ pub fn is_repeated(statement: &Statement, chain: &Chain) -> bool {
             height <= chain.get_preliminary_height() + REPEATED_HEIGHT_COUNT
                 || chain.get_windows().is_near_top_height(height)
         })
+}
+
+/// Returns the aggregators of `view` if this validator is a combiner that does not reach the other, active one of its shard.
+/// Their sums then overlap, and each lacks the other's vote, which a quorum may need.
+fn list_direct_aggregators(view: View, context: &Context) -> Vec<ValidatorIndex> {
+    let (config, roles) = (&context.config, context.get_roles(view));
+    let mut combiners =
+        roles.shards[config.shard].combiners.iter().take(config.topology.get_combiner_count());
+    let is_link_cut = combiners.clone().any(|&combiner| combiner == config.index)
+        && combiners
+            .any(|&peer| context.failures.is_down(peer) && context.get_current_roles().active.contains(peer));
+    if !is_link_cut || !context.has_thin_margin() {
+        return Vec::new();
+    }
+    let regions = roles.regions.iter();
+    regions.flat_map(|region| context.select(&region.aggregators, 0, config.topology.redundancy)).collect()
 }
 
 impl OwnVotes {
@@ -107,6 +123,10 @@ impl OwnVotes {
             };
             if !combiners.is_empty() {
                 outbox.send(combiners, build_vote(false));
+                let aggregators = list_direct_aggregators(view, context);
+                if !aggregators.is_empty() {
+                    outbox.send(aggregators, build_vote(true));
+                }
             }
             self.hedge_count += u64::from(attempt > previous_attempt);
             if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT {

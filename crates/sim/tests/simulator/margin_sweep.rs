@@ -121,3 +121,30 @@ fn gatherers_that_omit_voters_with_cut_links_do_not_raise_the_margin() -> TestRe
     }
     Ok(())
 }
+
+/// A single failed link does not lower the margin, so f validators may crash. Each link here joins two role holders of a shard.
+#[test]
+fn exactly_t_validators_keep_their_rate_with_one_cut_link() -> TestResult {
+    let cases = [
+        ([8, 2], [7, 11, 12, 13, 14]),
+        ([10, 1], [4, 7, 8, 12, 13]),
+        ([10, 4], [0, 3, 6, 11, 14]),
+        ([14, 2], [4, 8, 11, 13, 15]),
+        ([14, 8], [1, 3, 4, 9, 13]),
+        ([15, 12], [4, 6, 8, 11, 16]),
+    ];
+    let mut block_counts = Vec::new();
+    for (link, crashed) in cases {
+        let regions = (0..17).map(|index| index % 3).collect();
+        let mut simulation = start_cluster(Config { regions, models_connections: true, ..Config::new(17) })?;
+        drop_traffic(&mut simulation, &link, &link, &Traffic::ALL);
+        simulation.run_for(5 * SECOND)?;
+        crashed.into_iter().for_each(|process| simulation.crash(process));
+        simulation.run_for(15 * SECOND)?;
+        let first_count = simulation.get_chain().len();
+        simulation.run_for(10 * SECOND)?;
+        block_counts.push(simulation.get_chain().len() - first_count);
+    }
+    assert!(block_counts.iter().all(|&count| count >= 17), "blocks in 20 slots: {block_counts:?}");
+    Ok(())
+}
