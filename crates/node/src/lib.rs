@@ -99,7 +99,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         writer.request_segment();
     }
     let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
-    let scrub = scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
+    let progress_file = scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
     let notifier = Notifier::new(network.get_waker());
     let log = LogWriter::start(writer, notifier.clone().into())?;
     let (watchdog, stop_signals) = Watchdog::start(log.get_activity())?;
@@ -135,7 +135,7 @@ pub fn run(config_path: &Path) -> Result<()> {
             .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
         log,
         worker: worker::Worker::start(scheme, completion_sender.clone())?,
-        damage: DamageMonitor::new(reader.clone()),
+        damage: DamageMonitor::new(reader.clone(), progress_file),
         history: history::History::start(reader, completion_sender)?,
     };
     driver.set_faults(config.development.faults);
@@ -144,7 +144,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     drop((api_stop, watchdog));
     // After a storage error, the directory may be another one.
     if result.is_ok() {
-        scrub.store_damage();
+        driver.damage.store_before_exit();
     }
     let log_result = driver.log.close();
     api_thread.join().expect("a panic aborts the process").context("the HTTP server failed")?;

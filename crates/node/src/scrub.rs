@@ -1,14 +1,13 @@
 //! Runs the scrub on a thread of its own, and repairs damaged heights that have become readable again.
 
 use std::{
-    sync::Arc,
+    sync::mpsc::{SyncSender, sync_channel},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
-use tiercert_storage::{Reader, SCRUB_INTERVAL, Scrubber};
+use tiercert_storage::{ProgressFile, Reader, SCRUB_INTERVAL, Scrubber};
 use tiercert_types::{Height, ValidatorIndex};
 use tokio::sync::mpsc;
 
@@ -17,28 +16,9 @@ use crate::{completion::Completion, threads::spawn_thread};
 /// The most damaged heights that one step reads again. The protocol verifies each one that is readable.
 const MAX_RETRY_COUNT: usize = 128;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
-/// An exit waits this long for a running step, which stores the damage too.
-const EXIT_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub struct ScrubHandle {
-    scrubber: Arc<Mutex<Scrubber>>,
-    reader: Reader,
-}
-
-impl ScrubHandle {
-    /// Stores the damage that was found since the last step, so that the next start knows it.
-    pub fn store_damage(&self) {
-        if self.reader.get_damaged_count() > 0
-            && let Some(mut scrubber) = self.scrubber.try_lock_for(EXIT_LOCK_TIMEOUT)
-            && let Err(error) = scrubber.store_progress()
-        {
-            tracing::warn!(%error, "the damaged heights were not stored");
-        }
-    }
-}
 
 struct Scrub {
-    scrubber: Arc<Mutex<Scrubber>>,
+    scrubber: Scrubber,
     reader: Reader,
     index: ValidatorIndex,
     completions: mpsc::Sender<Completion>,
@@ -51,11 +31,11 @@ pub fn start_scrub(
     reader: Reader,
     index: ValidatorIndex,
     completions: mpsc::Sender<Completion>,
-) -> Result<ScrubHandle> {
-    let scrubber = Arc::new(Mutex::new(Scrubber::start(reader.clone())?));
-    let handle = ScrubHandle { scrubber: scrubber.clone(), reader: reader.clone() };
+) -> Result<ProgressFile> {
+    let scrubber = Scrubber::start(reader.clone())?;
+    let progress_file = scrubber.get_progress_file();
     let scrub = Scrub { scrubber, reader, index, completions, retry_height: Height::ZERO };
-    spawn_thread("scrub", move || scrub.run_steps()).map(|_| handle)
+    spawn_thread("scrub", move || scrub.run_steps()).map(|_| progress_file)
 }
 
 impl Scrub {
@@ -67,8 +47,7 @@ impl Scrub {
             std::thread::sleep(step_at.saturating_duration_since(Instant::now()));
             (!self.completions.is_closed()).then_some(())?;
             self.retry_damaged_heights()?;
-            let result = self.scrubber.lock().run_step();
-            if let Err(error) = result
+            if let Err(error) = self.scrubber.run_step()
                 && step_at >= next_warning_at
             {
                 next_warning_at = step_at + WARNING_INTERVAL;
@@ -100,20 +79,47 @@ impl Scrub {
     }
 }
 
-/// Reports newly found damage to the event loop, and to the log at most once in [`WARNING_INTERVAL`].
+fn store_damage(progress_file: &ProgressFile) {
+    if let Err(error) = progress_file.store_damage() {
+        tracing::debug!(%error, "the damaged heights were not stored: the next step of the scrub repeats that");
+    }
+}
+
+/// Stores newly found damage, and reports it to the event loop, and to the log at most once in [`WARNING_INTERVAL`].
 pub struct DamageMonitor {
     reader: Reader,
+    progress_file: ProgressFile,
+    /// Wakes the `damage` thread, which exists from the first damage on.
+    store_requests: Option<SyncSender<()>>,
     warned_at: Option<Instant>,
 }
 
 impl DamageMonitor {
-    pub fn new(reader: Reader) -> Self {
-        Self { reader, warned_at: None }
+    pub fn new(reader: Reader, progress_file: ProgressFile) -> Self {
+        Self { reader, progress_file, store_requests: None, warned_at: None }
+    }
+
+    fn request_store(&mut self) {
+        if self.store_requests.is_none() {
+            let ((sender, requests), file) = (sync_channel(1), self.progress_file.clone());
+            let thread = spawn_thread("damage", move || requests.iter().for_each(|()| store_damage(&file)));
+            self.store_requests = thread.ok().map(|_| sender);
+        }
+        // A full queue holds a request already.
+        let _ = self.store_requests.as_ref().map(|sender| sender.try_send(()));
+    }
+
+    /// Blocks until the known damage is durable.
+    pub fn store_before_exit(&self) {
+        if self.reader.get_damaged_count() > 0 {
+            store_damage(&self.progress_file);
+        }
     }
 
     pub fn take_input(&mut self) -> Option<Input> {
         let heights = self.reader.take_new_damage();
         let first = heights.first()?.0;
+        self.request_store();
         if self.warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
             self.warned_at = Some(Instant::now());
             tracing::warn!(

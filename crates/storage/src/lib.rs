@@ -28,7 +28,7 @@ pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
 pub use reader::Reader;
 pub use recovery::{open, open_with_limits};
-pub use scrub::{SCRUB_INTERVAL, Scrubber};
+pub use scrub::{ProgressFile, SCRUB_INTERVAL, Scrubber};
 pub use writer::{Limits, Writer};
 
 pub const FORMAT_VERSION: u32 = 1;

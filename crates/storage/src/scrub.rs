@@ -1,8 +1,9 @@
 //! Reads the whole log in steps, so that damage is found while peers can still repair it.
 
-use std::{collections::BTreeSet, ops::Range, path::Path, time::Duration};
+use std::{collections::BTreeSet, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tiercert_types::Height;
 
@@ -30,8 +31,9 @@ const ACTIVE_CHECK_STEPS: u64 = 5;
 /// These checks of the active segment bypass the page cache.
 const UNCACHED_CHECK_STEPS: u64 = 12 * ACTIVE_CHECK_STEPS;
 const PROGRESS_NAME: &str = "scrub.progress";
+const NEXT_PROGRESS_NAME: &str = "scrub.tmp";
 
-/// What outlasts a restart. The scrub syncs it only for new damage, since any other loss only repeats work.
+/// What outlasts a restart. It is synced only with damage or suspects, since any other loss only repeats work.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Progress {
     /// The height at which an unfinished pass continues, or zero.
@@ -58,7 +60,7 @@ pub struct Scrubber {
     /// The heights that are read before the pass, at the highest rate.
     suspects: RangeSet<u64>,
     missing: MissingSegments,
-    stored_progress: Progress,
+    progress_file: ProgressFile,
 }
 
 /// Returns the bytes that each step reads, for a pass over `history_bytes`.
@@ -70,16 +72,50 @@ fn read_progress(directory: &Path) -> Option<Progress> {
     read_value_file(directory.join(PROGRESS_NAME)).ok()?
 }
 
-fn write_progress(directory: &Path, progress: &Progress) -> Result<NamedFile> {
+/// A power cut can destroy a file that is written in place, which only one without damage or suspects may be.
+fn write_progress(directory: &Path, progress: &Progress) -> Result<()> {
     let path = directory.join(PROGRESS_NAME);
-    if let Some(file) = tolerate_corruption(write_value_file(path.clone(), progress))? {
-        return Ok(file);
-    }
     // A write into a corrupt page can fail for as long as its file exists.
-    std::fs::remove_file(&path).add_context("remove", &path)?;
-    let file = write_value_file(path, progress)?;
-    file.sync().and_then(|()| sync_parent(&file.path))?;
-    Ok(file)
+    if progress.damaged.is_empty()
+        && progress.suspects.is_empty()
+        && tolerate_corruption(write_value_file(path.clone(), progress))?.is_some()
+    {
+        return Ok(());
+    }
+    let file = write_value_file(directory.join(NEXT_PROGRESS_NAME), progress)?;
+    file.sync()?;
+    std::fs::rename(&file.path, &path).add_context("rename", &file.path)?;
+    file.sync().and_then(|()| sync_parent(&path))
+}
+
+/// Stores the damaged heights from any thread, however long a step of the scrub takes.
+#[derive(Clone)]
+pub struct ProgressFile {
+    reader: Reader,
+    /// The content of the file. Its lock is held during each write.
+    stored: Arc<Mutex<Progress>>,
+}
+
+impl ProgressFile {
+    pub fn store_damage(&self) -> Result<()> {
+        self.update_progress(|_| {})
+    }
+
+    fn update_progress(&self, edit_progress: impl FnOnce(&mut Progress)) -> Result<()> {
+        let mut stored = self.stored.lock();
+        let catalog = self.reader.0.catalog.lock();
+        let indexed_height = catalog.synced.map_or(Height::ZERO, |(header, _)| header.tip_height);
+        let mut heights = catalog.damaged.clone();
+        heights.extend(catalog.recent.range(..=indexed_height).map(|(height, _)| height.0..height.0 + 1));
+        drop(catalog);
+        let mut progress = Progress { damaged: heights.into_iter().collect(), ..stored.clone() };
+        edit_progress(&mut progress);
+        if progress != *stored {
+            write_progress(&self.reader.0.directory, &progress)?;
+            *stored = progress;
+        }
+        Ok(())
+    }
 }
 
 /// Has the next [`Scrubber::start`] in `directory` read `heights` first, also in another process.
@@ -89,7 +125,7 @@ pub fn record_suspects(directory: &Path, heights: RangeSet<u64>) -> Result<()> {
     }
     let mut progress = read_progress(directory).unwrap_or_default();
     progress.suspects.extend(heights);
-    write_progress(directory, &progress)?.sync()
+    write_progress(directory, &progress)
 }
 
 fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
@@ -195,8 +231,9 @@ impl Scrubber {
         let mut suspects = collect_ranges(&missing.heights);
         collect_ranges(&stored_progress.missing.heights).into_iter().for_each(|range| suspects.remove(range));
         suspects.extend(collect_ranges(&stored_progress.suspects));
+        let progress_file = ProgressFile { reader: reader.clone(), stored: Arc::new(stored_progress.into()) };
         let mut scrubber =
-            Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, missing, stored_progress };
+            Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, missing, progress_file };
         scrubber.check_suspects()?;
         Ok(scrubber)
     }
@@ -266,7 +303,7 @@ impl Scrubber {
 
     /// Returns the position of the previous process, until the first pass begins.
     fn get_resumed_height(&self) -> Height {
-        if self.next_pass_step == 0 { self.stored_progress.next_height } else { Height::ZERO }
+        if self.next_pass_step == 0 { self.progress_file.stored.lock().next_height } else { Height::ZERO }
     }
 
     fn start_pass(&mut self) -> Result<Pass> {
@@ -295,27 +332,16 @@ impl Scrubber {
         Ok(())
     }
 
-    /// Each step does this. Before an exit, it keeps the damage that reads have found since.
-    pub fn store_progress(&mut self) -> Result<()> {
-        let catalog = self.reader.0.catalog.lock();
-        let indexed_height = catalog.synced.map_or(Height::ZERO, |(header, _)| header.tip_height);
-        let mut heights = catalog.damaged.clone();
-        heights.extend(catalog.recent.range(..=indexed_height).map(|(height, _)| height.0..height.0 + 1));
-        drop(catalog);
-        let stored_heights = collect_ranges(&self.stored_progress.damaged);
-        let has_new_damage = heights.iter().any(|range| stored_heights.gaps(range).next().is_some());
-        let damaged = heights.into_iter().collect();
-        let suspects = self.suspects.iter().cloned().collect();
+    pub fn get_progress_file(&self) -> ProgressFile {
+        self.progress_file.clone()
+    }
+
+    fn store_progress(&self) -> Result<()> {
         let next_height = self.pass.as_ref().map_or(self.get_resumed_height(), |pass| pass.next_height);
-        let progress = Progress { next_height, damaged, suspects, missing: self.missing.clone() };
-        if progress != self.stored_progress {
-            let file = write_progress(&self.reader.0.directory, &progress)?;
-            if has_new_damage {
-                file.sync().and_then(|()| sync_parent(&file.path))?;
-            }
-            self.stored_progress = progress;
-        }
-        Ok(())
+        self.progress_file.update_progress(|progress| {
+            (progress.next_height, progress.missing) = (next_height, self.missing.clone());
+            progress.suspects = self.suspects.iter().cloned().collect();
+        })
     }
 }
 

@@ -61,7 +61,7 @@ fn exit_before_the_first_step_keeps_the_position_of_the_pass() {
     let log = create_long_log();
     damage_height(&log, LONG_HEIGHT_COUNT);
     assert_eq!(run_steps(&log, 2), []);
-    Scrubber::start(log.open().1).unwrap().store_progress().unwrap();
+    Scrubber::start(log.open().1).unwrap().get_progress_file().store_damage().unwrap();
     assert_eq!(run_steps(&log, 1), [Height(LONG_HEIGHT_COUNT)]);
 }
 

@@ -67,3 +67,20 @@ fn scrub_syncs_its_progress_only_for_new_damage() {
     assert!(!find_damaged_heights(&reader).is_empty());
     assert_eq!([is_progress_synced(), is_progress_synced()], [true, false]);
 }
+
+#[test]
+fn progress_with_damage_is_replaced_durably_and_never_overwritten() {
+    let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 7);
+    log.remove_file(&get_sealed_name(1));
+    let (mut writer, reader, _) = log.open();
+    let mut scrubber = tiercert_storage::Scrubber::start(reader).unwrap();
+    scrubber.run_step().unwrap();
+    fs::hard_link(log.get_path("scrub.progress"), log.get_path("link")).unwrap();
+    let old_bytes = log.read_file("link");
+    writer.append(&[tiercert_types::Record::Final(CHAIN.build_final(1))]).unwrap();
+    writer.start_segment().unwrap();
+    SYNCED_PATHS.set(Some(Vec::new()));
+    scrubber.run_step().unwrap();
+    assert!(SYNCED_PATHS.take().unwrap().iter().any(|path| path.ends_with("scrub.progress")));
+    assert!(log.read_file("link") == old_bytes && log.read_file("scrub.progress") != old_bytes);
+}
