@@ -15,8 +15,8 @@ The checks that compare times judge all hosts' events below the lower of the two
 | Monotonic times for events | The validators' slots follow the step |
 | Cutting each history at the recorded step | Other threads record events before the detection, and other hosts follow host 0 |
 
-**In CI.** Virtual machines do get stepped. `.ci/run` watches the clock itself, and runs a failed step once more only if it saw such a step meanwhile.
-That can hide an intermittent failure that coincides with one. A threshold of 25 ms was rejected: that tolerance belongs to the voters, who may use all of it,
+**In CI.** Virtual machines do get stepped. That fails any `bench run` in progress, and so CI. A watcher in `.ci/run` that then repeated the failed step once was built and removed,
+since it can hide an intermittent failure. A threshold of 25 ms was rejected: that tolerance belongs to the voters, who may use all of it,
 and a step changes the measured latencies by its size.
 
 **Tests.** `step_of_the_clock_fails_the_run_and_breaks_no_promise` in `crates/cli/tests/process/bench.rs`, and the three with `step_of_the_clock` in `crates/bench/tests/histories/exemptions.rs`.
