@@ -20,7 +20,13 @@ in TCP slow start, to which Linux returns a connection that was idle. Four cause
 
 **Tried in vain.** A search that kept the endpoint with the least time for each block. A first single block then lost against any batch of ten, even of a slower endpoint.
 
-**Tests.** `downloads_stay_at_an_endpoint_whose_connection_is_slow_only_at_first` and `a_batch_gets_more_time_after_a_timeout`. In `clients/typescript/test/outcome.test.ts`,
-"the search leaves an endpoint that sends blocks slowly" and the three after it.
+**A regression.** A search then left a working endpoint for a frozen one, and waited out a batch's timeout there, as another independent test by a model showed.
+A new endpoint now first serves a single block, which has a probe. Rust also leaves an endpoint that refuses a part of a batch.
+
+**Open.** A reader that is 85 blocks behind stays at an endpoint that takes 440 ms for each body, and is 78 behind after 30 s. Half an interval as the limit was rejected on paper:
+every endpoint 150 ms away takes 304 ms, so the changes would never end. The test "a reader that is far behind leaves an endpoint that barely exceeds the chain's rate" is expected to fail.
+
+**Tests.** `a_frozen_endpoint_gets_no_batch_after_a_slow_one_is_left`, `an_endpoint_that_fails_in_a_batch_is_left`, `downloads_stay_at_an_endpoint_whose_connection_is_slow_only_at_first` and `a_batch_gets_more_time_after_a_timeout`. In `clients/typescript/test/outcome.test.ts`,
+"the search leaves an endpoint that sends blocks slowly" and those after it.
 
 **Cost.** After four changes, a client falls eight intervals behind before it leaves a slow endpoint.

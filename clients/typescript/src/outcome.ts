@@ -41,6 +41,9 @@ function checkCandidate(candidate: UnverifiedBlock | undefined, blockHash: strin
 }
 
 export class OutcomeSearch {
+  /** The endpoint that served the last single block. */
+  #servingUrl: string | undefined;
+
   constructor(
     private readonly reader: Reader,
     private readonly id: string,
@@ -109,6 +112,7 @@ export class OutcomeSearch {
       block: await this.reader.fetchBlockByHash(endpoint, height, blockHash, { signal, progress }),
     }));
     this.reader.endpoints.recordDownload(endpoint, value.startMs);
+    this.#servingUrl = endpoint;
     return value.block;
   }
 
@@ -227,6 +231,8 @@ export class OutcomeSearch {
         [height, expectedHash] = [height - 1, block.header.parent_hash];
       }
       batchLength = Math.min(MAX_CONCURRENT_REQUESTS, Math.ceil(BATCH_BYTES / largestBytes));
+      // A batch has no probe, so a new endpoint first serves a single block.
+      if (reader.endpoints.getPreferred().url !== this.#servingUrl) batchLength = 1;
     }
   }
 }

@@ -73,6 +73,32 @@ test("downloads stay at an endpoint whose connection is slow only at first", asy
   assert.deepEqual(indices, [0, 1, 1, 1]);
 });
 
+test("the search sends no batch to a frozen endpoint after it leaves a slow one", async (context) => {
+  let blockCount = 0;
+  const { client } = await startEndpoints(
+    context,
+    [
+      createDelayedValidator(() => 600).handler,
+      ({ url }) => {
+        blockCount += Number(url?.startsWith("/v1/blocks/"));
+      },
+    ],
+    { probeDelayMs: 300, requestTimeoutMs: 10_000 },
+    chain.genesis,
+  );
+  assert.equal((await client.getOutcome(absent)).value.outcome, "never_included");
+  assert(blockCount < 10, `the frozen endpoint got ${blockCount} requests for blocks`);
+});
+
+test("a reader that is far behind leaves an endpoint that barely exceeds the chain's rate", {
+  todo: true,
+}, async (context) => {
+  const validators = [createDelayedValidator(() => 400), new MockValidator(chain)];
+  const { client, endpoints } = await connect(context, validators, { probeDelayMs: 500 });
+  for (let height = 1; height <= 15; height++) await client.getTransactions(chain.getFinality(height));
+  assert.equal((await client.getTransactions(chain.getFinality(16))).endpoint, endpoints[1]);
+});
+
 test("consecutive downloads use one connection", async (context) => {
   const [validator, ports] = [new MockValidator(chain), new Set<number | undefined>()];
   validator.routes.set("/v1/blocks/1", (request, response) => {

@@ -234,7 +234,7 @@ impl Client {
     ) -> Result<Option<(VerifiedBlock, usize)>, Error> {
         let (mut height, mut expected_hash, mut batch_length) =
             (last_header.height, last_header.compute_hash(), 1);
-        let mut timeout_factor = 1;
+        let (mut timeout_factor, mut serving_index) = (1, None);
         while height >= 1 {
             let (start, batch_timeout) =
                 (Instant::now(), self.get_grace_period().saturating_mul(timeout_factor));
@@ -247,7 +247,11 @@ impl Client {
             for candidate in candidates {
                 let block = match candidate {
                     Some(block) if block.header.compute_hash() == expected_hash => block,
-                    _ => self.get_block_with_retries(height, &expected_hash).await?,
+                    _ => {
+                        let served = self.get_block_with_retries(height, &expected_hash).await?;
+                        serving_index = Some(served.endpoint_index);
+                        served.value
+                    }
                 };
                 if let Some(index) = block.transaction_ids.iter().position(|candidate_id| candidate_id == id)
                 {
@@ -261,6 +265,10 @@ impl Client {
                 (height, expected_hash) = (height - 1, block.header.parent_hash);
             }
             batch_length = BATCH_BYTES.div_ceil(largest_bytes).min(MAX_CONCURRENT_REQUESTS);
+            // A batch has no probe, so a new endpoint first serves a single block.
+            if serving_index != Some(self.endpoints.preferred_index.load(Ordering::Relaxed)) {
+                batch_length = 1;
+            }
         }
         Ok(None)
     }
@@ -275,8 +283,8 @@ impl Client {
         &self,
         height: Height,
         block_hash: &Hash,
-    ) -> Result<VerifiedBlock, Error> {
-        Ok(self.get_block_by_hash(height, block_hash, &self.build_retry_policy()).await?.value)
+    ) -> Result<Served<VerifiedBlock>, Error> {
+        self.get_block_by_hash(height, block_hash, &self.build_retry_policy()).await
     }
 
     async fn get_finality_with_retries(
@@ -312,6 +320,9 @@ impl Client {
         .await;
         let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
         self.endpoints.record_download(index, start.elapsed(), interval);
+        if start.elapsed() < batch_timeout && blocks.iter().any(Option::is_none) {
+            self.endpoints.preferred_index.store((index + 1) % self.endpoints.get_count(), Ordering::Relaxed);
+        }
         blocks
     }
 }

@@ -236,3 +236,31 @@ async fn a_batch_gets_more_time_after_a_timeout() {
     let block_count = requests.iter().filter(|(_, path, _)| path.starts_with("/v1/blocks/")).count();
     assert!(block_count < 58, "{block_count} blocks were requested");
 }
+
+fn count_block_requests(endpoint: &tiercert_client::testing::MockEndpoint) -> usize {
+    endpoint.state.requests.lock().iter().filter(|(_, path, _)| path.starts_with("/v1/blocks/")).count()
+}
+
+#[tokio::test]
+async fn a_frozen_endpoint_gets_no_batch_after_a_slow_one_is_left() {
+    let options =
+        Options { probe_delay: SHORT_TIMEOUT, hedge_delay: Duration::from_secs(10), ..get_options() };
+    let behaviors = [Behavior::DelayingBlocks(Duration::from_millis(600)), Behavior::Silent];
+    let (client, [_slow, frozen]) = start_endpoints(&CHAIN, behaviors, options);
+    assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+    assert!(count_block_requests(&frozen) < 10, "{} requests", count_block_requests(&frozen));
+}
+
+/// The first endpoint answers only the first request for block 95 with invalid data.
+#[tokio::test]
+async fn an_endpoint_that_fails_in_a_batch_is_left() {
+    let has_failed = std::sync::atomic::AtomicBool::new(false);
+    let failing = tamper_with(move |path, value| {
+        if path == "/v1/blocks/95" && !has_failed.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            *value = json!(null);
+        }
+    });
+    let (client, [_failing, healthy]) = start_endpoints(&CHAIN, [failing, Behavior::Honest], get_options());
+    assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+    assert!(count_block_requests(&healthy) > 0);
+}
