@@ -18,7 +18,7 @@ False reports of b validators lower it by at most b, apart from ending the excep
 
 **Cost.** With failed links the margin is lower, also in most of the 30 runs that had kept their rate. It was 0 in 6 runs in place of 1.
 
-**Test.** `finality_keeps_its_rate_within_the_margin_if_a_bare_majority_reaches_a_quorum`.
+**Test.** `finality_keeps_its_rate_within_the_margin_if_a_bare_majority_reaches_a_quorum`. The finder's script now shows a margin of 0 on 22 processes.
 
 ## A single failed link
 

@@ -34,10 +34,12 @@ Without faults, all 500 showed 166 from 4 s after their start. These runs preced
 | Only silent peers that the surveys list count | Over failed links the surveys omit them. A restart of 7 of 22 raised the margin from 0 to 3 |
 | Two validators without a report pass for one failed link | The first two of a returning group counted untested |
 
-`crates/sim/tests/simulator/margin_sweep.rs` has further tests.
+`crates/sim/tests/simulator/margin_sweep.rs` has further tests. On 22 processes, in one run each, the finder's ring lowered the margin to 0 within 8 s, where it stayed through restarts of 3, 7 and all 22.
+Without cuts it was 7 about 2 s after all were ready again.
 
 **Cost.** Up to 7 more handshakes at a start, and a returning validator counts up to two periods later. After links fail, the margin is too low for n/15 periods, as above, and a validator
 made 5.1 handshakes for each block in place of 0.37 in the second row. Unreached peers that then crash lower it twice for 20 periods. `Fact` has a new encoding.
 
 **Limits.** The bound is statistical. A group of g validators without links among each other causes only g²/n failed probes in each period, so it shows fully only after a sweep, also after its restart.
+`margin_covers_cut_links_within_a_small_group_after_five_periods` is expected to fail: with 10 of 160 the margin is 53, and the rule gives 44.
 No design with a constant number of probes for each validator can avoid that. Faulty gatherers that hide its unreached peers from a validator for 23 periods, or just after its start, make it take them for crashed.

@@ -148,3 +148,15 @@ fn exactly_t_validators_keep_their_rate_with_one_cut_link() -> TestResult {
     assert!(block_counts.iter().all(|&count| count >= 17), "blocks in 20 slots: {block_counts:?}");
     Ok(())
 }
+
+/// A known issue: `journal/bug-margin-assumes-working-links.md`. Each of 10 validators loses 9 peers, and f is 53.
+#[test]
+#[should_panic(expected = "the margin misses failed links")]
+fn margin_covers_cut_links_within_a_small_group_after_five_periods() {
+    let mut simulation = start_cluster(Config::new(160)).unwrap();
+    let group = Vec::from_iter((0..160).step_by(16));
+    drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
+    simulation.run_for(5 * get_period_us(&simulation)).unwrap();
+    let (_, max_margin) = measure_margins(&mut simulation, 1).unwrap();
+    assert!(max_margin <= 53 - 9, "the margin misses failed links: {max_margin}");
+}
