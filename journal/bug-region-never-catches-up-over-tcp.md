@@ -52,3 +52,7 @@ Four seeds each, under the ordinary load unless stated:
 
 On real processes with 1% loss, in one run each on a busy machine, the validator gained 171 heights instead of 57 while the chain added 225. So it still falls behind there, and in the simulator it is
 almost never ready. The tests are `region_does_not_fall_further_behind_with_udp_blocked_and_1_percent_loss` and `only_bulk_messages_to_another_region_are_dropped_for_a_starved_stored_block`.
+
+**Further seeds.** At ebe74bb, before the second fix, `region_that_is_slower_than_the_chain_catches_up_under_smaller_blocks` missed its 180 s in 2 of 20 seeds. At 4b0d32f none of 200 seeds does,
+those two included: the median is 77 s, and the worst 145 s. The old misses were not traced. In the slowest four of 40 seeds, the blocks were small from the 15th second on, as intended.
+The two distant peers often had no request, and the height paused for up to 20 s, which suggests a wait for one answer on a slow connection.

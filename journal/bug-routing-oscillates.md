@@ -10,5 +10,5 @@ Found by an independent test of the core, by a model. Five of seven validators f
 
 **Cost.** After a stall, two neighbours that both lack a direct quorum keep querying, with up to 15 messages each in 2.2 s.
 
-**Open.** The same test found that a hub with syncs of 2 s saves a block often enough to prevent routing, so that the line is ready for 30 to 55% of the time.
-The probable cause is that of `line_that_never_stalls_stays_ready_under_load`.
+The same test found that a hub with syncs of 2 s saves a block often enough to prevent routing, so that the line is ready for 30 to 55% of the time.
+Failed link probes now [start the queries](bug-line-of-validators-halts.md) too, and in one run on real processes that line was always ready.

@@ -1,8 +1,9 @@
-//! Carries messages through other validators when a quorum is connected, but none of it reaches t-1 others directly.
+//! Carries messages through other validators when a quorum is connected, but few or none of it reach t-1 others directly.
 //!
-//! The roles need such a validator, so without routing a line or a ring would halt. After a stall, each validator of a
-//! small set asks all peers for their routes. It *routes* only while those lead to a quorum and its direct links do not.
-//! It then also sends a signed copy of each message for an indirect peer along the shortest route.
+//! The roles need such validators, so without routing a line or a star would halt. After a stall, or if its probes fail, a
+//! validator asks all peers for their routes. It *routes* only while those lead to a quorum and its direct links do not.
+//! It then also sends a signed copy of each message for an indirect peer along the shortest route. A validator with a
+//! direct quorum only relays, and only while more than f neighbours need routes.
 //!
 //! A relay can drop or delay a copy, as the network can, and cannot forge or repeat one. Routes are not authenticated,
 //! so a faulty peer can attract and drop all copies. See `journal/bug-line-of-validators-halts.md`.
@@ -20,13 +21,17 @@ use crate::{
 };
 
 /// In a larger set, asking all peers would make every outage expensive.
-const MAX_VALIDATOR_COUNT: usize = 16;
+const MAX_VALIDATOR_COUNT: usize = 64;
+/// After this many times `staleness_us` without a new saved height, a direct quorum may include faulty peers.
+const SUSPICION_TIMEOUT_COUNT: u64 = 4;
+/// It is then ignored until this many times `staleness_us` after the stall, unless all routes become direct.
+const SUSPICION_DURATION_COUNT: u64 = 100;
 /// The queries begin after this many times `staleness_us` without a new saved height.
 const STALL_TIMEOUT_COUNT: u64 = 2;
 /// A peer's routes expire this many query intervals after the last query that it answered.
 const ROUTE_INTERVAL_COUNT: u64 = 3;
-/// A nonce takes up to one query interval for each hop of a route.
-const NONCE_INTERVAL_COUNT: u64 = MAX_VALIDATOR_COUNT as u64 + ROUTE_INTERVAL_COUNT;
+/// A nonce takes up to one query interval for each hop of a route. This allows for 16 hops.
+const NONCE_INTERVAL_COUNT: u64 = 16 + ROUTE_INTERVAL_COUNT;
 /// A message is dropped if this many later ones of its origin have overtaken it.
 const REPLAY_WINDOW_SIZE: usize = 256;
 /// The price of verifying a routed message or passing it on, apart from its size.
@@ -65,9 +70,15 @@ pub struct Router {
     /// The height of the highest saved certificate, and when it was first seen.
     progress: Option<(Height, u64)>,
     query_at_us: u64,
+    /// When each peer last sent a query.
+    queried_at_us: BTreeMap<ValidatorIndex, u64>,
+    /// Whether so many peers have just sent one that they may need this validator as a relay.
+    is_query_requested: bool,
     is_voting: bool,
+    /// Until this time, the validator routes even if its direct links have a quorum.
+    suspicion_expiry_us: u64,
     neighbours: BTreeMap<ValidatorIndex, Neighbour>,
-    /// By destination, the next hop and its route. Empty unless the direct links lack a quorum.
+    /// By destination, the next hop and its route. Empty unless this validator needs routes or is a relay.
     routes: BTreeMap<ValidatorIndex, (ValidatorIndex, Route)>,
     sent_count: u64,
     /// By origin, the highest pairs of a nonce's issue time and a sequence number that were accepted.
@@ -81,7 +92,10 @@ impl Router {
             query_key: NonceKey(Hash::compute(&[b"tiercert/route-query-key", &seed.to_be_bytes()]).0),
             progress: None,
             query_at_us: 0,
+            queried_at_us: BTreeMap::new(),
+            is_query_requested: false,
             is_voting: false,
+            suspicion_expiry_us: 0,
             neighbours: BTreeMap::new(),
             routes: BTreeMap::new(),
             sent_count: 0,
@@ -90,18 +104,47 @@ impl Router {
     }
 
     fn is_routing(&self, context: &Context) -> bool {
-        !self.routes.is_empty() && self.routes.len() + 1 >= context.config.threshold
+        let other_voters = self
+            .neighbours
+            .iter()
+            .filter(|(peer, neighbour)| neighbour.is_voting && !self.routes.contains_key(peer));
+        !self.routes.is_empty() && self.routes.len() + other_voters.count() + 1 >= context.config.threshold
     }
 
-    /// Whether peers have lately answered a query, and too few of them vote.
+    /// Whether peers have lately answered a query, and too few of them vote or their quorum is suspected.
     fn lacks_direct_quorum(&self, context: &Context) -> bool {
         let voter_count = self.neighbours.values().filter(|neighbour| neighbour.is_voting).count();
-        !self.neighbours.is_empty() && voter_count + usize::from(self.is_voting) < context.config.threshold
+        !self.neighbours.is_empty()
+            && (voter_count + usize::from(self.is_voting) < context.config.threshold
+                || (context.now.monotonic_us < self.suspicion_expiry_us))
     }
 
-    /// A validator that needs no routes offers none, so that nobody can route anything to it.
-    pub fn handle_query(&self, sender: ValidatorIndex, nonce: Hash, context: &Context, outbox: &mut Outbox) {
-        let config = &context.config;
+    /// Whether more than f neighbours offer a route to themselves, so that a correct one needs routes.
+    fn is_relay(&self, context: &Context) -> bool {
+        let destinations = self.neighbours.iter().filter(|(peer, neighbour)| {
+            neighbour.routes.last().is_some_and(|route| route.destination == **peer)
+        });
+        destinations.count() > context.config.validator_count - context.config.threshold
+    }
+
+    /// A validator that needs no routes offers none to itself, so that nobody can route anything to it.
+    pub fn handle_query(
+        &mut self,
+        sender: ValidatorIndex,
+        nonce: Hash,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let (config, now_us) = (&context.config, context.now.monotonic_us);
+        if config.validator_count > MAX_VALIDATOR_COUNT {
+            return;
+        }
+        self.queried_at_us.retain(|_, time_us| now_us < *time_us + get_query_interval_us(context));
+        self.queried_at_us.insert(sender, now_us);
+        // The answers to the last query must have expired, or the queries would cause each other for good.
+        self.is_query_requested = self.neighbours.is_empty()
+            && now_us >= self.query_at_us
+            && self.queried_at_us.len() > config.validator_count - config.threshold;
         let mut routes = Vec::from_iter(self.routes.values().map(|(_, route)| route.clone()));
         routes.extend(self.lacks_direct_quorum(context).then(|| Route {
             destination: config.index,
@@ -131,10 +174,13 @@ impl Router {
         let config = &context.config;
         self.neighbours.retain(|_, neighbour| context.now.monotonic_us < neighbour.expiry_us);
         self.routes.clear();
-        if !self.lacks_direct_quorum(context) {
+        if !self.lacks_direct_quorum(context) && !self.is_relay(context) {
             return;
         }
-        for (&peer, neighbour) in &self.neighbours {
+        // Each validator prefers other relays among equally short routes, which spreads the load.
+        for (&peer, neighbour) in
+            self.neighbours.range(config.index..).chain(self.neighbours.range(..config.index))
+        {
             for route in neighbour.routes.iter().filter(|route| !route.path.contains(config.index)) {
                 let known = self.routes.get(&route.destination);
                 if known.is_none_or(|(_, known)| route.path.count() < known.path.count()) {
@@ -153,7 +199,7 @@ impl Router {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        if !self.is_routing(context) || !is_routable(bytes) {
+        if !self.lacks_direct_quorum(context) || !self.is_routing(context) || !is_routable(bytes) {
             return;
         }
         let indirect = recipients.iter().filter(|recipient| !self.neighbours.contains_key(recipient));
@@ -209,7 +255,14 @@ impl Router {
         Some((message.origin, message.payload))
     }
 
-    pub fn poll(&mut self, saved_height: Height, is_voting: bool, context: &Context, outbox: &mut Outbox) {
+    /// `is_isolated` is whether too few peers have replied to the latest link probes.
+    pub fn poll(
+        &mut self,
+        saved_height: Height,
+        (is_voting, is_isolated): (bool, bool),
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
         if config.validator_count > MAX_VALIDATOR_COUNT {
             return;
@@ -220,8 +273,18 @@ impl Router {
         }
         self.progress.take_if(|(height, _)| *height != saved_height);
         let (_, since_us) = *self.progress.get_or_insert((saved_height, now_us));
+        if now_us >= since_us + SUSPICION_TIMEOUT_COUNT * context.timeouts.staleness_us {
+            self.suspicion_expiry_us = now_us + SUSPICION_DURATION_COUNT * context.timeouts.staleness_us;
+        } else if self.suspicion_expiry_us > 0
+            && self.routes.keys().all(|peer| self.neighbours.contains_key(peer))
+        {
+            self.suspicion_expiry_us = 0;
+            self.select_routes(context);
+        }
         // A block can be saved while the routes are still incomplete.
-        if (!self.routes.is_empty()
+        if (std::mem::take(&mut self.is_query_requested)
+            || !self.routes.is_empty()
+            || is_isolated
             || outbox.timers.poll(since_us + STALL_TIMEOUT_COUNT * context.timeouts.staleness_us))
             && outbox.timers.poll(self.query_at_us)
         {

@@ -575,7 +575,8 @@ impl Validator {
     }
 
     fn advance_recovery(&mut self) {
-        self.router.poll(self.chain.get_highest_saved(), self.is_voting(), &self.context, &mut self.outbox);
+        let status = (self.is_voting(), self.overlay.links.is_isolated());
+        self.router.poll(self.chain.get_highest_saved(), status, &self.context, &mut self.outbox);
         if self.is_quorum_running() && !self.surveys.is_starting() {
             let get_signed_time_us = |peer| self.surveys.get_signed_time_us(peer, &self.context);
             self.overlay.links.poll(get_signed_time_us, &self.context, &mut self.outbox);

@@ -1,10 +1,10 @@
-//! A quorum in which no validator reaches t-1 others directly.
+//! A quorum in which at most a few validators reach t-1 others directly.
 
 use rand::RngExt;
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{Message, RoutedMessage};
+use tiercert_protocol::{Message, Route, RoutedMessage};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{ByteArray, Hash, Level, Refusal, State};
+use tiercert_types::{Bitmap, ByteArray, Hash, Level, Refusal, State, get_threshold};
 
 use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 
@@ -129,16 +129,13 @@ fn relay_can_neither_forge_nor_repeat_a_message() -> TestResult {
     Ok(())
 }
 
-/// A known issue: `journal/bug-line-of-validators-halts.md`.
 #[test]
-#[should_panic(expected = "a new block at level saved")]
 fn line_in_a_set_of_17_validators_makes_progress() {
     start_line(17, 12).unwrap().wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
 }
 
-/// Likewise. Validators 5 and 6 answer route queries and cast no vote.
+/// Validators 5 and 6 answer route queries and cast no vote.
 #[test]
-#[should_panic(expected = "a new block at level saved")]
 fn line_makes_progress_beside_faulty_validators_that_answer_queries() {
     let mut simulation = start_line(7, 5).unwrap();
     [5, 6].into_iter().for_each(|process| simulation.start(process));
@@ -147,6 +144,35 @@ fn line_makes_progress_beside_faulty_validators_that_answer_queries() {
     drop_traffic(&mut simulation, &[5, 6], &LINE, &traffic);
     simulation.run_for(30 * SECOND).unwrap();
     simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).unwrap();
+}
+
+/// A known issue: `journal/bug-line-of-validators-halts.md`. Validator 7 offers a route to each peer, and relays nothing.
+#[test]
+#[should_panic(expected = "blocks in 60 s")]
+fn line_keeps_its_rate_beside_a_faulty_validator_that_attracts_the_routes() {
+    let mut simulation = start_line(10, 7).unwrap();
+    let initial_count = simulation.get_chain().len();
+    simulation.run_for(60 * SECOND).unwrap();
+    let queries = record_messages(&mut simulation, |sender, message| match message {
+        Message::RouteQuery { nonce } => Some((sender, *nonce)),
+        _ => None,
+    });
+    let routes = [0, 1, 2, 3, 4, 5, 6].map(to_index).map(|destination| Route {
+        destination,
+        nonce: Hash::default(),
+        path: Bitmap::from_indices(10, [to_index(7), destination]),
+    });
+    let first_count = simulation.get_chain().len();
+    for _ in 0..600 {
+        simulation.run_for(100 * MILLISECOND).unwrap();
+        for (process, nonce) in queries.take() {
+            let answer = Message::Routes { nonce, is_voting: false, routes: routes.to_vec() };
+            simulation.deliver_message(to_index(7), process, answer);
+        }
+    }
+    let block_count = simulation.get_chain().len() - first_count;
+    let expected_count = first_count - initial_count;
+    assert!(2 * block_count >= expected_count, "{block_count} instead of {expected_count} blocks in 60 s");
 }
 
 #[test]
@@ -159,14 +185,13 @@ fn line_makes_progress_beside_starters_that_only_answer_queries() -> TestResult 
     simulation.wait_for_new_block(&LINE, Level::Saved, 60 * SECOND).map(drop)
 }
 
-/// A known issue: `journal/bug-one-remaining-link-stalls.md`. Of exactly t validators, one reaches only validator 1.
-#[test]
-#[should_panic(expected = "finality stalls")]
-fn validator_with_one_link_does_not_stall_exactly_t_of_40() {
-    let regions = Vec::from_iter((0..40).map(|process| process % 3));
-    let mut simulation = start_cluster(Config { regions, ..Config::new(40) }).unwrap();
-    (27..40).for_each(|process| simulation.crash(process));
-    let unreached = Vec::from_iter(2..27);
+/// Of exactly t validators, one reaches only validator 1.
+fn check_finality_with_one_link(validator_count: usize) {
+    let (regions, threshold) =
+        (Vec::from_iter((0..validator_count).map(|process| process % 3)), get_threshold(validator_count));
+    let mut simulation = start_cluster(Config { regions, ..Config::new(validator_count) }).unwrap();
+    (threshold..validator_count).for_each(|process| simulation.crash(process));
+    let unreached = Vec::from_iter(2..threshold);
     drop_traffic(&mut simulation, &[0], &unreached, &Traffic::ALL);
     drop_traffic(&mut simulation, &unreached, &[0], &Traffic::ALL);
     simulation.run_for(20 * SECOND).unwrap();
@@ -174,9 +199,20 @@ fn validator_with_one_link_does_not_stall_exactly_t_of_40() {
     assert!(gap_ms <= 10_000, "finality stalls for {gap_ms} ms");
 }
 
-/// Likewise. Of t+1 validators, validator 21 reaches all, and each other one its six nearest in a ring.
+#[test]
+fn validator_with_one_link_does_not_stall_exactly_t_of_40() {
+    check_finality_with_one_link(40);
+}
+
+/// A known issue: `journal/bug-one-remaining-link-stalls.md`.
 #[test]
 #[should_panic(expected = "finality stalls")]
+fn validator_with_one_link_does_not_stall_exactly_t_of_67() {
+    check_finality_with_one_link(67);
+}
+
+/// Of t+1 validators, validator 21 reaches all, and each other one its six nearest in a ring.
+#[test]
 fn one_validator_that_reaches_all_suffices_among_22() {
     let regions = Vec::from_iter((0..22).map(|process| process % 3));
     let mut simulation = start_cluster(Config { regions, ..Config::new(22) }).unwrap();
@@ -190,9 +226,7 @@ fn one_validator_that_reaches_all_suffices_among_22() {
     assert!(gap_ms <= 10_000, "finality stalls for {gap_ms} ms");
 }
 
-/// A known issue: `journal/bug-line-of-validators-halts.md`.
 #[test]
-#[should_panic(expected = "submissions got 503")]
 fn line_that_never_stalls_stays_ready_under_load() {
     let mut simulation = start_cluster(Config { regions: vec![0, 1, 2, 0, 1], ..Config::new(5) }).unwrap();
     let order = [4, 2, 0, 3, 1];
@@ -245,4 +279,56 @@ fn static_line_does_not_stall_again() {
         trial.record_figure("longest gap (ms)", gap_ms, 5000);
         Ok(())
     });
+}
+
+/// Of exactly t validators, only validator 1 has a link to each other one.
+fn check_readiness_of_star(validator_count: usize) -> Result<Simulation, Violation> {
+    let (regions, threshold) =
+        (Vec::from_iter((0..validator_count).map(|process| process % 3)), get_threshold(validator_count));
+    let mut simulation = start_cluster(Config { regions, ..Config::new(validator_count) })?;
+    (threshold..validator_count).for_each(|process| simulation.crash(process));
+    for sender in (0..threshold).filter(|&process| process != 1) {
+        let recipients = Vec::from_iter((0..threshold).filter(|process| ![1, sender].contains(process)));
+        drop_traffic(&mut simulation, &[sender], &recipients, &Traffic::ALL);
+    }
+    simulation.run_for(40 * SECOND)?;
+    let mut ready_count = 0;
+    for process in (0..threshold).cycle().take(100) {
+        simulation.run_for(300 * MILLISECOND)?;
+        ready_count += usize::from(simulation.get_state(process) == Some(State::Ready));
+    }
+    assert!(ready_count >= 95, "{ready_count} of 100 samples are ready");
+    Ok(simulation)
+}
+
+/// A known issue: `journal/bug-one-remaining-link-stalls.md`. The routed messages exceed the hub's budget.
+#[test]
+#[should_panic(expected = "samples are ready")]
+fn star_of_exactly_t_in_40_stays_ready() {
+    check_readiness_of_star(40).unwrap();
+}
+
+/// Without routes it saves a block every 2 s, so only the queries of its neighbours make the hub a relay.
+#[test]
+fn star_that_never_stalls_stays_ready_and_ends_its_queries_with_the_cut() -> TestResult {
+    let mut simulation = check_readiness_of_star(16)?;
+    simulation.network.drop_rules.clear();
+    simulation.run_for(15 * SECOND)?;
+    assert_eq!(count_routing_messages(&mut simulation, 20 * SECOND)?, [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn outage_without_cut_links_routes_nothing_and_causes_no_query_above_64_validators() -> TestResult {
+    for (validator_count, expects_queries) in [(64, true), (65, false)] {
+        let mut simulation = start_cluster(Config::new(validator_count))?;
+        (40..validator_count).for_each(|process| simulation.crash(process));
+        let [query_count, routed_count] = count_routing_messages(&mut simulation, 15 * SECOND)?;
+        assert_eq!((query_count > 0, routed_count), (expects_queries, 0));
+        (40..validator_count).for_each(|process| simulation.start(process));
+        wait_until_ready(&mut simulation, &Vec::from_iter(0..validator_count), 30 * SECOND)?;
+        simulation.run_for(10 * SECOND)?;
+        assert_eq!(count_routing_messages(&mut simulation, 10 * SECOND)?, [0, 0]);
+    }
+    Ok(())
 }
