@@ -40,6 +40,8 @@ const WEIGHT_DECAY: f64 = 0.7;
 const SAMPLE_COUNT: usize = 12;
 const LINK_LIMIT_COUNT: usize = 9;
 const OWN_LIMIT_BLOCK_COUNT: usize = 256;
+/// A timely block of this validator raises `own_limit` to at most this multiple of its size.
+const MAX_OWN_GROWTH: u64 = 4;
 
 /// How one block reached this validator.
 #[derive(Clone, Copy, Debug)]
@@ -256,7 +258,7 @@ impl Capacity {
         }
         let target_us = get_target_us(&self.timeouts, vote_round_us);
         if delivery.is_own {
-            return self.record_own_block(delivery, target_us);
+            return self.record_own_block(delivery, target_us, vote_round_us);
         }
         // The links also carry the parity, the copies beyond a quorum and the next transactions.
         let max_transfer_us = target_us.max(self.timeouts.block_interval_us) * TRANSFER_PERCENT / 100
@@ -301,7 +303,15 @@ impl Capacity {
         &mut self,
         Delivery { body_bytes, duration_us, is_skipped, .. }: Delivery,
         target_us: u64,
+        vote_round_us: u64,
     ) {
+        // An outage of the quorum prolongs a view too, so each timely block raises the limit to the size that it shows.
+        if !is_skipped && duration_us < target_us {
+            let delay_us = vote_round_us.min(duration_us);
+            let shown_bytes = scale_value(body_bytes, target_us - delay_us, duration_us - delay_us);
+            let raised_bytes = shown_bytes.unwrap_or(u64::MAX).min(body_bytes * MAX_OWN_GROWTH);
+            self.own_limit.0 = self.own_limit.0.max(raised_bytes);
+        }
         let usual_us =
             self.samples.iter().map(|sample| sample.delivery.duration_us).fold(target_us, u64::max);
         let is_usual =
@@ -392,6 +402,27 @@ mod tests {
                 (deliver_full_blocks(&mut capacity, 14, bytes_per_us, 0), 275_000 * bytes_per_us);
             assert!(expected.abs_diff(limit as u64) < expected / 20, "{limit} at {bytes_per_us} bytes/us");
         }
+    }
+
+    /// Returns the own limit after an outage and four full blocks on an uplink of `bytes_per_ms`.
+    fn compute_own_limit_after_outage(bytes_per_ms: u64) -> usize {
+        let mut capacity = Capacity::new(&Config::for_test(4));
+        deliver_full_blocks(&mut capacity, 14, 10, 0);
+        let outage = Delivery { is_own: true, ..build_delivery(50_000, 0, 5_000_000) };
+        capacity.record_delivery(outage, VOTE_ROUND_US);
+        assert_eq!(capacity.get_own_limit() as u64, MIN_BYTES);
+        for _ in 0..4 {
+            let body_bytes = capacity.get_own_limit() as u64;
+            let duration_us = VOTE_ROUND_US + body_bytes * 1000 / bytes_per_ms;
+            capacity.record_delivery(Delivery { body_bytes, duration_us, ..outage }, VOTE_ROUND_US);
+        }
+        capacity.get_own_limit()
+    }
+
+    #[test]
+    fn timely_blocks_raise_the_own_limit_only_to_what_the_uplink_carries() {
+        assert!((37_000..=37_500).contains(&compute_own_limit_after_outage(100)));
+        assert!(compute_own_limit_after_outage(100_000) > 2_000_000);
     }
 
     #[test]

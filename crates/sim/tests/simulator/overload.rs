@@ -227,6 +227,39 @@ fn slow_proposers_cause_no_refusal_at_the_start_of_a_load() {
     check_slow_proposers(1);
 }
 
+/// Of four validators, one is down and another is paused 12 times for 3 s. Measures from 5 s after the last pause.
+fn check_load_after_short_outages(config: Config, bytes_per_second: u64) {
+    run_trials(get_seed_count(), |trial| {
+        let mut run = Run::start(trial, config.clone(), None)?;
+        let senders = [Sender::new(0..2, bytes_per_second, 4096..=4096)];
+        run.simulation.crash(3);
+        run.apply_load(&senders, 6)?;
+        for pause_index in 0..12 {
+            run.simulation.pause(2);
+            run.apply_load(&senders, 3)?;
+            run.simulation.resume(2);
+            run.apply_load(&senders, 1 + pause_index % 3 / 2)?;
+        }
+        run.apply_load(&senders, 5)?;
+        run.submissions.clear();
+        run.apply_load(&senders, 30)?;
+        run.finish_without_refusal(5000)
+    });
+}
+
+#[test]
+fn short_outages_do_not_shrink_later_blocks() {
+    for bytes_per_second in [200_000, 1_000_000] {
+        let config = Config { regions: vec![0; 4], delays_ms: vec![vec![0]], ..Config::new(4) };
+        check_load_after_short_outages(config, bytes_per_second);
+    }
+}
+
+#[test]
+fn short_outages_do_not_shrink_later_blocks_in_three_regions() {
+    check_load_after_short_outages(Config::new(4), 200_000);
+}
+
 /// Prints the throughput at each load, for the best throughput that any offered load achieves.
 #[test]
 #[ignore = "a measurement"]
