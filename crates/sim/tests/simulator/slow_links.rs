@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::RngExt;
-use tiercert_network::testing::{ExcessPolicy, Path};
+use tiercert_network::testing::{ExcessPolicy, Path, Topology, VirtualNetwork};
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, SECOND, Violation};
 use tiercert_types::Level;
@@ -308,4 +308,71 @@ fn overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_
         run.apply_load(&senders, 20)?;
         run.check_finality(&senders[0].entries)
     });
+}
+
+/// Validator 0 has a link of `mbit_s`, and the others have 1 Gbit/s.
+fn start_with_one_slow_link(
+    trial: &mut Trial,
+    config: Config,
+    mbit_s: f64,
+    excess_policy: ExcessPolicy,
+) -> Result<Run<'_>, Violation> {
+    // The network has one rate for each region, so validator 0 gets a copy of its region there.
+    let region_count = config.delays_ms.len();
+    let regions = Vec::from_iter((0..region_count).chain([config.regions[0]]));
+    let create_path = |from: usize, to: usize| Path {
+        delay: Duration::from_micros(config.delays_ms[from][to] * 1000 + 100),
+        ..Path::default()
+    };
+    let topology = Topology {
+        node_regions: [&[region_count], &config.regions[1..]].concat(),
+        paths: regions
+            .iter()
+            .map(|&from| regions.iter().map(|&to| create_path(from, to)).collect())
+            .collect(),
+        node_mbit_s: [vec![Some(1000.0); region_count], vec![Some(mbit_s)]].concat(),
+        excess_policy,
+        mtu: 1500,
+        congestion_control: String::new(),
+    };
+    let network = VirtualNetwork::new(topology, trial.rng.random());
+    let mut run = Run::start(trial, config, None)?;
+    run.simulation.network.packet_network = Some(network);
+    run.simulation.run_for(SECOND)?;
+    Ok(run)
+}
+
+fn build_one_region(validator_count: usize) -> Config {
+    Config { regions: vec![0; validator_count], delays_ms: vec![vec![0]], ..Config::new(validator_count) }
+}
+
+/// Validator 0 has a link of 10 Mbit/s, and f others are down. Measures after 20 s of the overload.
+fn check_overload_of_one_slow_link(config: Config, seed_count: u64, max_round_ms: u64) {
+    run_trials(seed_count, |trial| {
+        let (validator_count, policy) =
+            (config.regions.len(), ExcessPolicy::Queue(Duration::from_millis(100)));
+        let mut run = start_with_one_slow_link(trial, config.clone(), 10.0, policy)?;
+        let running = Vec::from_iter(0..validator_count - (validator_count - 1) / 3);
+        (running.len()..validator_count).for_each(|process| run.simulation.crash(process));
+        let senders = [Sender { lifetime_ms: 60_000, ..Sender::new(1..3, 2_600_000, 16_000..=16_000) }];
+        run.apply_load(&senders, 20)?;
+        let start_us = run.simulation.get_time_us();
+        let bytes_per_second = run.apply_load(&senders, 30)?;
+        run.trial.record_figure(
+            "bytes per second below 200,000",
+            200_000u64.saturating_sub(bytes_per_second),
+            0,
+        );
+        let rounds = measure_past_rounds(&mut run.simulation, &running, Level::Full, start_us)?;
+        run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, max_round_ms);
+        run.trial.record_figure("missed slots of 60", rounds.missed_slot_count as u64, 12);
+        Ok(())
+    });
+}
+
+/// A known issue: `journal/bug-one-slow-link-prolongs-rounds.md`.
+#[test]
+#[should_panic(expected = "misses in 2 seeds")]
+fn overload_of_one_slow_link_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
+    check_overload_of_one_slow_link(build_one_region(7), 2, 1500);
 }
