@@ -7,7 +7,8 @@ use tiercert_types::{DurableState, Height, ValidatorIndex, View};
 
 use crate::{Error, NodeConfig, Result};
 
-/// Marks the log as a copy, from which the validator never resumes.
+/// Marks the log as a copy, from which the validator never resumes. The floor file passes the mark on to any log
+/// that replaces this one before it has recovered.
 pub fn mark_log_restored(config_path: &Path) -> Result<()> {
     let config = NodeConfig::read(config_path)?;
     let cause = "there is no vote log to mark. If the disk is not mounted, mount it and repeat this command. A validator \
@@ -54,7 +55,8 @@ pub fn mark_log_current(
         );
     }
     // A catch-up adds blocks and certificates to such a log, but neither a floor nor a vote.
-    if state.is_copy && state.floor == View::ZERO && state.votes.is_empty() && !has_never_started {
+    let is_copy = state.is_copy || writer.is_restored();
+    if is_copy && state.floor == View::ZERO && state.votes.is_empty() && !has_never_started {
         return reject_log(
             "the vote log holds no vote, like a backup from before the first start. Pass --never-started only if this \
              validator has never run on any other data directory",

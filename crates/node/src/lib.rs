@@ -72,7 +72,8 @@ pub fn run(config_path: &Path) -> Result<()> {
         tracing::warn!(
             "the vote log is missing or damaged: this validator votes once t running peers have answered"
         );
-    } else if durable_state.is_copy {
+    } else if durable_state.is_copy || writer.is_restored() {
+        durable_state.is_copy = true;
         tracing::warn!("the vote log is a copy: this validator votes once t running peers have answered");
     }
     let (transaction_index, unindexed_heights) = history::rebuild_transaction_index(&genesis, &reader)?;

@@ -74,14 +74,19 @@ impl Writer {
 
     /// Has each [`Self::sync`] keep the log's position in the file at `path`, outside the data directory. Returns whether
     /// that file shows that the validator has used a later log. This one is then durably marked as a copy.
+    /// Unless it is lost, it also takes over the file's mark of a restore: see [`Self::is_restored`].
     pub fn attach_floor_file(&mut self, path: PathBuf) -> Result<bool> {
         let floor_file = self.floor_file.insert(FloorFile::read(path, self.appender.header.identity)?);
         let Checkpoint { state, is_outdated: was_outdated, replayed_position, .. } = &mut self.checkpoint;
         let position = if *was_outdated { Default::default() } else { *replayed_position };
         let is_outdated = !state.is_lost && floor_file.exceeds_position(position);
+        let is_restored = !state.is_lost && floor_file.is_restored();
         if is_outdated && !*was_outdated {
             (state.is_copy, *was_outdated) = (true, true);
             self.start_segment()?;
+        }
+        if is_restored && !self.is_restored() {
+            self.set_restored(true)?;
         }
         Ok(is_outdated)
     }
@@ -137,9 +142,16 @@ impl Writer {
     }
 
     /// Durably marks the log as restored, which makes it a copy, or as neither restored nor a copy.
+    /// The floor file repeats the mark, unless the log is lost or that file is not writable.
     pub fn set_restored(&mut self, is_restored: bool) -> Result<()> {
         if !is_restored {
             self.begin_replacement()?;
+        }
+        if let Some(floor_file) = self.floor_file.as_mut().filter(|_| !self.checkpoint.state.is_lost) {
+            match floor_file.set_restored(is_restored) {
+                Err(error) if is_restored => tracing::warn!("only this data directory is marked: {error}"),
+                result => result?,
+            }
         }
         (self.checkpoint.state.is_copy, self.checkpoint.is_restored) = (is_restored, is_restored);
         // A new segment would put this log ahead of its original, as only a vote may.

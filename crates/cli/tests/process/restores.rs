@@ -131,6 +131,30 @@ fn log_that_is_marked_restored_or_lost_never_resumes_and_says_so() {
     wait_for_vote_log(&cluster, 1, VoteLogState::Lost);
 }
 
+/// A rename hides the disk's log, as an unmount does. No start can tell that log from a rolled-back one.
+#[test]
+fn restore_mark_on_a_mount_point_applies_to_the_disk_until_it_recovers() {
+    let mut cluster = TestCluster::start(4);
+    let path = get_data_directory(&cluster, 0);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+    cluster.processes.kill(&ALL);
+    create_backup(&cluster, 0);
+    fs::rename(&path, path.with_extension("disk")).unwrap();
+    fs::rename(path.with_extension("backup"), &path).unwrap();
+    cluster.workspace.run(&format_command(&cluster, "mark-restored", 0));
+    fs::remove_dir_all(&path).and_then(|()| fs::rename(path.with_extension("disk"), &path)).unwrap();
+    let start_without_peers = |cluster: &mut TestCluster| {
+        cluster.restart(&[0]);
+        wait_for_status(&cluster.get_api_url(0), |status| status.vote_log.is_some()).vote_log
+    };
+    assert_eq!(start_without_peers(&mut cluster), Some(VoteLogState::Copy));
+
+    cluster.restart(&[1, 2, 3]);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+    cluster.processes.kill(&ALL);
+    assert_eq!(start_without_peers(&mut cluster), Some(VoteLogState::Unconfirmed));
+}
+
 /// Runs validator 0 on an empty directory until it has recovered, and starts it on its original one while no other
 /// validator runs. A rename hides the files and keeps their identity, as a mount does.
 fn start_on_remounted_disk(cluster: &mut TestCluster) -> Option<VoteLogState> {

@@ -126,6 +126,31 @@ fn a_log_that_is_marked_restored_is_marked_current_only_on_request_also_after_a_
 }
 
 #[test]
+fn a_restore_mark_applies_to_a_later_data_directory_until_it_is_undone() {
+    let (ceremony, config_path) = initialize_one();
+    let [data_directory, disk_directory] = ["1/data", "disk"].map(|name| ceremony.get_path(name));
+    fs::rename(&data_directory, &disk_directory).and_then(|()| fs::create_dir(&data_directory)).unwrap();
+    fs::copy(disk_directory.join("first.log"), data_directory.join("first.log")).unwrap();
+    mark_log_restored(&config_path).unwrap();
+    fs::remove_dir_all(&data_directory).and_then(|()| fs::rename(disk_directory, data_directory)).unwrap();
+    assert_refused(mark_log_current(&config_path, false, true), "--never-started");
+    assert_refused(mark_log_current(&config_path, true, false), "--undo-mark-restored");
+    assert!(read_log_state(&config_path).is_copy);
+    for undoes_restored in [true, false] {
+        mark_log_current(&config_path, true, undoes_restored).unwrap();
+    }
+}
+
+#[test]
+fn an_unwritable_floor_file_does_not_prevent_the_restore_mark() {
+    let (_ceremony, config_path) = initialize_one();
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, format!("floor_file = \"missing/floor\"\n{config}")).unwrap();
+    mark_log_restored(&config_path).unwrap();
+    assert!(read_log_state(&config_path).is_copy);
+}
+
+#[test]
 fn a_missing_or_empty_data_directory_is_not_reported_as_marked() {
     let (ceremony, config_path) = initialize_one();
     let data_directory = ceremony.get_path("1/data");
