@@ -43,3 +43,7 @@ made 5.1 handshakes for each block in place of 0.37 in the second row. Unreached
 **Limits.** The bound is statistical. A group of g validators without links among each other causes only g²/n failed probes in each period, so it shows fully only after a sweep, also after its restart.
 `margin_covers_cut_links_within_a_small_group_after_five_periods` is expected to fail: with 10 of 160 the margin is 53, and the rule gives 44.
 No design with a constant number of probes for each validator can avoid that. Faulty gatherers that hide its unreached peers from a validator for 23 periods, or just after its start, make it take them for crashed.
+
+**Open.** `gatherers_that_omit_a_group_with_cut_links_in_their_region_do_not_raise_the_margin` is expected to fail. Of 22 simulated validators, one region has seven faulty ones, which omit
+`PartiallyConnectedVoter` from their results, and seven without links among each other. With three choices of the faulty ones, a correct validator showed a margin of 7 in place of 1 after 74 to 77 s.
+With both groups spread over three regions, none of eight choices raised it in 120 s. No fix was tried.

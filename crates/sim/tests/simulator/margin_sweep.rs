@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ops::Range,
     rc::Rc,
 };
 
@@ -91,12 +92,50 @@ fn return_of_a_group_without_links_does_not_raise_the_margin() -> TestResult {
 /// The members of the group then take each other for crashed.
 #[test]
 fn gatherers_that_omit_voters_with_cut_links_do_not_raise_the_margin() -> TestResult {
-    let mut simulation = start_cluster_with_cut_group(&Vec::from_iter(15..22))?;
+    assert_margin_with_omitted_voters(start_cluster_with_cut_group(&Vec::from_iter(15..22))?, 15..22, 1)
+}
+
+/// Of 22 validators, region 0 has the seven in `byzantine`, and seven without links among each other. The margin is at most 2,
+/// which it reaches if five of that group count as down, since a single failed link lowers nothing.
+fn start_cluster_with_cut_group_in_one_region(byzantine: Range<usize>) -> Result<Simulation, Violation> {
+    let regions = (0..22).map(|index| if index < 14 { 0 } else { 1 + index % 2 }).collect();
+    let group = Vec::from_iter((0..14).filter(|process| !byzantine.contains(process)));
+    let mut simulation = start_cluster(Config { regions, ..build_config(22, &Vec::from_iter(byzantine)) })?;
+    drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
+    simulation.run_for(40 * SECOND)?;
+    Ok(simulation)
+}
+
+#[test]
+fn margin_covers_a_group_with_cut_links_in_one_region() -> TestResult {
+    (1..4).try_for_each(|first| {
+        let simulation = start_cluster_with_cut_group_in_one_region(first..first + 7)?;
+        assert_margin_with_omitted_voters(simulation, 0..0, 2)
+    })
+}
+
+/// A known issue: `journal/bug-margin-assumes-working-links.md`.
+#[test]
+#[should_panic(expected = "quorum_margin exceeds 2")]
+fn gatherers_that_omit_a_group_with_cut_links_in_their_region_do_not_raise_the_margin() {
+    for first in 1..4 {
+        let simulation = start_cluster_with_cut_group_in_one_region(first..first + 7).unwrap();
+        assert_margin_with_omitted_voters(simulation, first..first + 7, 2).unwrap();
+    }
+}
+
+/// For 120 s, the processes in `byzantine` omit `Fact::PartiallyConnectedVoter` from their survey results.
+fn assert_margin_with_omitted_voters(
+    mut simulation: Simulation,
+    byzantine: Range<usize>,
+    max_margin: i64,
+) -> TestResult {
+    let correct_processes = Vec::from_iter((0..22).filter(|process| !byzantine.contains(process)));
     let (replacements, is_replaced) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
     let (replacement_sink, flag_sink) = (replacements.clone(), is_replaced.clone());
     simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
         flag_sink.set(false);
-        if sender >= 15
+        if byzantine.contains(&sender)
             && let Message::Survey { step: SurveyStep::Result { path, groups }, certificates } = message
         {
             let groups = groups.iter().filter(|group| group.fact != Fact::PartiallyConnectedVoter);
@@ -114,9 +153,12 @@ fn gatherers_that_omit_voters_with_cut_links_do_not_raise_the_margin() -> TestRe
                 simulation.inject_message(to_index(sender), recipient.as_usize(), message.clone());
             }
         }
-        for process in 0..15 {
+        for &process in &correct_processes {
             let health = simulation.get_validator(process).unwrap().get_health();
-            assert!(health.quorum_margin <= 1, "process {process}: {health:?}");
+            assert!(
+                health.quorum_margin <= max_margin,
+                "quorum_margin exceeds {max_margin} on process {process}: {health:?}"
+            );
         }
     }
     Ok(())

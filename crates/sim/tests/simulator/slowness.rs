@@ -190,3 +190,31 @@ fn syncs_of_500_ms_and_slow_merges_leave_distant_validators_ready() {
     simulation.processes.iter_mut().for_each(|process| process.max_job_us = 150 * MILLISECOND);
     assert_simulation_ready_with_serial_syncs(simulation, 500);
 }
+
+/// Checks six validators every 10 ms for 12 s, and again for 12 s after the seventh has paused.
+fn assert_ready_after_a_pause(sync_ms: u64) {
+    let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
+    let mut simulation = start_cluster(Config { delays_ms, ..Config::new(7) }).unwrap();
+    simulation.processes.iter_mut().for_each(|process| process.serial_sync_us = Some(sync_ms * MILLISECOND));
+    simulation.run_for(10 * SECOND).unwrap();
+    for phase in ["before", "after"] {
+        let count_unready = |_| {
+            simulation.run_for(10 * MILLISECOND).unwrap();
+            (0..6).filter(|&process| simulation.get_state(process) != Some(State::Ready)).count()
+        };
+        assert_eq!((0..1200).map(count_unready).sum::<usize>(), 0, "samples are not ready {phase} the pause");
+        simulation.pause(6);
+    }
+}
+
+#[test]
+fn one_paused_validator_leaves_distant_validators_ready_with_syncs_of_5_ms() {
+    assert_ready_after_a_pause(5);
+}
+
+/// A known issue: `journal/bug-one-failure-with-slow-syncs-causes-refusals.md`.
+#[test]
+#[should_panic(expected = "samples are not ready after the pause")]
+fn one_paused_validator_leaves_distant_validators_ready_with_syncs_of_350_ms() {
+    assert_ready_after_a_pause(350);
+}
