@@ -202,3 +202,32 @@ fn margin_covers_cut_links_within_a_small_group_after_five_periods() {
     let (_, max_margin) = measure_margins(&mut simulation, 1).unwrap();
     assert!(max_margin <= 53 - 9, "the margin misses failed links: {max_margin}");
 }
+
+/// Sets the one-way delay between regions 0 and 1, where the region of a process is its index modulo 3.
+fn set_path_delay(simulation: &mut Simulation, delay_ms: u64) {
+    for first in (0..simulation.processes.len()).step_by(3) {
+        for second in (1..simulation.processes.len()).step_by(3) {
+            simulation.network.set_delay_us(first, second, delay_ms * MILLISECOND);
+            simulation.network.set_delay_us(second, first, delay_ms * MILLISECOND);
+        }
+    }
+}
+
+/// The regions have 8, 7 and 7 validators, and t is 15. After one crash in region 2, each quorum needs the slow path.
+#[test]
+#[should_panic(expected = "the margin misses a slow path")]
+fn margin_covers_a_slow_path_between_two_regions() {
+    for (seed, delay_ms) in [(0, 800), (1, 800), (2, 1200), (3, 2000)] {
+        let regions = (0..22).map(|index| index % 3).collect();
+        let delays_ms = vec![vec![0, 75, 75], vec![75, 0, 75], vec![75, 75, 0]];
+        let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
+        let mut simulation = start_cluster(config).unwrap();
+        set_path_delay(&mut simulation, delay_ms);
+        simulation.run_for(40 * SECOND).unwrap();
+        let (_, max_margin) = measure_margins(&mut simulation, 15).unwrap();
+        assert_eq!(max_margin, 0, "the margin misses a slow path with delay_ms {delay_ms}");
+        set_path_delay(&mut simulation, 75);
+        simulation.run_for(40 * SECOND).unwrap();
+        assert_eq!(measure_margins(&mut simulation, 3).unwrap(), (7, 7), "delay_ms {delay_ms}");
+    }
+}
