@@ -10,8 +10,11 @@ The lowering raised the floor to the old tip's view, and a later block could hid
 
 **Rejected on paper.** Refusing such a start. Moving a segment away is the remedy for one that is permanently unreadable.
 
-**Limit.** The blocks are found by their index entries. Deleting the index while their segment is still absent, or after the tip was lowered to 0, leaves them to peers.
+**A second cause,** which another independent test by a model found. The blocks are found by their index entries, and a rebuild while their segment was absent wrote none.
+The header of a sealed segment still shows the old tip. While the tip is below that and the next height has no entry, each start now rebuilds the missing entries.
+Keeping `heights.incomplete` instead was rejected on paper: that empty file does not tell up to which height entries are missing.
 
-**Tests.** `zeroed_index_does_not_lower_a_sealed_tip` and `blocks_of_segments_that_were_absent_at_a_start_return_with_them`.
+**Tests.** `zeroed_index_does_not_lower_a_sealed_tip`, `blocks_of_segments_that_were_absent_at_a_start_return_with_them`
+and `blocks_of_segments_that_were_absent_at_an_index_rebuild_return_with_them`.
 
-**Cost.** Each start reads one more index entry. Returned blocks are stored twice.
+**Cost.** Each start reads one more index entry. Returned blocks are stored twice. A start that rebuilds entries reads the frame headers of the whole history.

@@ -47,6 +47,15 @@ struct DroppedPage {
     range: Range<u64>,
 }
 
+/// The position of the tip, as the frame headers and segment headers show it.
+#[derive(Clone, Copy)]
+pub struct TipPosition {
+    /// Whether the tip is the last height of the index, and so in a sealed segment.
+    pub is_indexed: bool,
+    /// The height of the tip, if a sealed segment shows that it was once higher.
+    pub lowered_height: Option<Height>,
+}
+
 fn create_incomplete_marker(directory: &Directory) -> Result<()> {
     NamedFile::create(directory.path.join(INCOMPLETE_INDEX_NAME))?.sync()?;
     directory.sync()
@@ -63,6 +72,14 @@ fn is_empty_entry(entry: &[u8]) -> bool {
 
 fn get_entry_offset(height: Height) -> u64 {
     (height.0 - 1) * ENTRY_BYTES
+}
+
+/// Whether the tip was lowered, and `file` has no readable entry for the next height.
+fn lacks_successor_entry(file: &NamedFile, tip: TipPosition) -> bool {
+    tip.lowered_height.is_some_and(|height| {
+        let entry = file.read_at(get_entry_offset(height + 1), ENTRY_BYTES as usize);
+        entry.ok().is_none_or(|entry| is_empty_entry(&entry))
+    })
 }
 
 fn decode_extent(entry: &[u8]) -> Extent {
@@ -176,6 +193,7 @@ fn rebuild_index(
     directory: &Directory,
     identity: Identity,
     indexed_height: Height,
+    tip: TipPosition,
     old_file: Option<NamedFile>,
 ) -> Result<(NamedFile, RangeSet<u64>)> {
     let path = directory.path.join(INDEX_NAME);
@@ -189,13 +207,13 @@ fn rebuild_index(
             visit_readable_pages(old_file, |offset, page| file.write_at(offset, page))?;
             kept_heights = filter_heights(file, |extent| extent.segment != 0)?;
             kept_heights.iter().for_each(|range| unindexed.remove(range.clone()));
-            if unindexed.is_empty() {
+            if unindexed.is_empty() && !lacks_successor_entry(file, tip) {
                 return Ok(());
             }
         }
         match index_sealed_segments(directory, identity, file, &kept_heights, &mut unindexed)? {
             // The error may be transient, and must not lower the tip.
-            Some(error) if unindexed.contains(&indexed_height.0) => Err(error),
+            Some(error) if tip.is_indexed && unindexed.contains(&indexed_height.0) => Err(error),
             Some(_) if !unindexed.is_empty() => {
                 is_incomplete = true;
                 create_incomplete_marker(directory)
@@ -227,13 +245,13 @@ fn filter_heights(file: &NamedFile, mut is_match: impl FnMut(Extent) -> bool) ->
 
 impl HeightIndex {
     /// Opens the index, after rebuilding it if it does not reach `indexed_height` or its end is corrupt. If it is marked
-    /// as incomplete or lacks the entry of the tip, only the missing entries are rebuilt. Also returns the heights that such a
-    /// rebuild found in no segment.
+    /// as incomplete or lacks the entry of the tip or that after a lowered tip, only the missing entries are rebuilt.
+    /// Also returns the heights that such a rebuild found in no segment.
     pub fn open(
         directory: &Directory,
         identity: Identity,
         indexed_height: Height,
-        is_tip_indexed: bool,
+        tip: TipPosition,
     ) -> Result<(Self, RangeSet<u64>)> {
         let length = indexed_height.0 * ENTRY_BYTES;
         let checked_length = length.min(CHECKED_BYTES);
@@ -242,13 +260,17 @@ impl HeightIndex {
                 file.read_at(length - checked_length, checked_length as usize),
             )?
             .map(|end| {
-                (file, is_tip_indexed && end.rchunks(ENTRY_BYTES as usize).next().is_some_and(is_empty_entry))
+                (file, tip.is_indexed && end.rchunks(ENTRY_BYTES as usize).next().is_some_and(is_empty_entry))
             }),
             _ => None,
         };
         let (file, unindexed) = match usable {
-            Some((file, false)) if !directory.contains(INCOMPLETE_INDEX_NAME)? => (file, RangeSet::new()),
-            _ => rebuild_index(directory, identity, indexed_height, usable.map(|(file, _)| file))?,
+            Some((file, false))
+                if !directory.contains(INCOMPLETE_INDEX_NAME)? && !lacks_successor_entry(&file, tip) =>
+            {
+                (file, RangeSet::new())
+            }
+            _ => rebuild_index(directory, identity, indexed_height, tip, usable.map(|(file, _)| file))?,
         };
         let (has_read_error, dropped_pages) = Default::default();
         Ok((Self { file: Mutex::new(Arc::new(file)), has_read_error, dropped_pages }, unindexed))

@@ -13,7 +13,7 @@ use crate::{
     file::NamedFile,
     first_log::activate_first_log,
     format::{Entry, Extent, Identity, SegmentHeader},
-    index::HeightIndex,
+    index::{HeightIndex, TipPosition},
     origin::Origin,
     reader::{Reader, Shared},
     scan::{Scan, scan_segment},
@@ -62,11 +62,11 @@ pub fn open_with_limits(
 }
 
 fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
-    sync_sealed_segments(directory, identity)?;
+    let max_tip_height = sync_sealed_segments(directory, identity)?;
     directory.sync_ancestors()?;
     activate_first_log(directory, identity)?;
     match find_active_segment(directory, identity)? {
-        Some((file, header)) => recover_active(directory, file, header),
+        Some((file, header)) => recover_active(directory, file, header, max_tip_height),
         None => recover_sealed(directory, identity),
     }
 }
@@ -75,9 +75,9 @@ fn create_reader(
     directory: &Directory,
     identity: Identity,
     indexed_height: Height,
-    is_tip_indexed: bool,
+    tip: TipPosition,
 ) -> Result<Reader> {
-    let (index, unindexed) = HeightIndex::open(directory, identity, indexed_height, is_tip_indexed)?;
+    let (index, unindexed) = HeightIndex::open(directory, identity, indexed_height, tip)?;
     record_suspects(&directory.path, unindexed)?;
     if indexed_height > Height::ZERO {
         index.sync()?;
@@ -110,14 +110,19 @@ fn recover_active(
     directory: &Directory,
     file: NamedFile,
     mut header: SegmentHeader,
+    max_tip_height: Height,
 ) -> Result<(Appender, Checkpoint, Reader)> {
     file.disable_readahead();
     let scan = scan_segment(&file, &header)?;
-    let has_tip = scan
-        .entries
-        .iter()
-        .any(|(entry, _)| matches!(*entry, Entry::Final { height, .. } if height > header.tip_height));
-    let reader = create_reader(directory, header.identity, header.tip_height, !has_tip)?;
+    let tip_height = scan.entries.iter().fold(header.tip_height, |tip_height, (entry, _)| match *entry {
+        Entry::Final { height, .. } => tip_height.max(height),
+        _ => tip_height,
+    });
+    let tip = TipPosition {
+        is_indexed: tip_height == header.tip_height,
+        lowered_height: (tip_height < max_tip_height).then_some(tip_height),
+    };
+    let reader = create_reader(directory, header.identity, header.tip_height, tip)?;
     let path = file.path.clone();
     let file = Arc::new(file);
     reader.0.catalog.lock().active = Some((header.number, file.clone()));
@@ -153,7 +158,8 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
     let mut number = newest.as_ref().map_or(1, |(_, header)| header.number.saturating_add(1));
     tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
     let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
-    let reader = create_reader(directory, identity, indexed_height, true)?;
+    let tip = TipPosition { is_indexed: true, lowered_height: None };
+    let reader = create_reader(directory, identity, indexed_height, tip)?;
     let mut checkpoint = match newest {
         Some((file, header)) => {
             let checkpoint = replay_segment(&reader, &header, &scan_segment(&file, &header)?)?.0;

@@ -3,6 +3,7 @@
 use std::{ops::Range, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::Height;
 
 use crate::{
     directory::{ACTIVE_NAME, Directory, get_sealed_name, list_sealed_segments},
@@ -44,12 +45,13 @@ pub fn find_newest_segment(
 }
 
 /// Makes the sealed segments durable, since a restored copy may exist only in the page cache. Fails if one of the
-/// newest is not for `identity`, or if the process may not read it.
-pub fn sync_sealed_segments(directory: &Directory, identity: Identity) -> Result<()> {
+/// newest is not for `identity`, or if the process may not read it. Returns the highest tip height in their headers.
+pub fn sync_sealed_segments(directory: &Directory, identity: Identity) -> Result<Height> {
     let numbers = directory.list_sealed_segments()?;
     if numbers.len() > CHECKED_SEGMENT_COUNT {
         directory.sync_file_system()?;
     }
+    let mut max_tip_height = Height::ZERO;
     for &number in numbers.iter().rev().take(CHECKED_SEGMENT_COUNT) {
         let Some(file) =
             tolerate_corruption(NamedFile::find(directory.path.join(get_sealed_name(number))))?.flatten()
@@ -57,10 +59,12 @@ pub fn sync_sealed_segments(directory: &Directory, identity: Identity) -> Result
             continue;
         };
         // A header with a read error gives damaged heights, which peers repair.
-        tolerate_corruption(SegmentHeader::read(&file, identity))?;
+        if let Some(header) = tolerate_corruption(SegmentHeader::read(&file, identity))?.flatten() {
+            max_tip_height = max_tip_height.max(header.tip_height);
+        }
         file.sync()?;
     }
-    Ok(())
+    Ok(max_tip_height)
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -232,3 +232,24 @@ fn blocks_of_segments_that_were_absent_at_a_start_return_with_them() {
         assert_eq!(find_damaged_heights(&reader), []);
     }
 }
+
+#[test]
+fn blocks_of_segments_that_were_absent_at_an_index_rebuild_return_with_them() {
+    for first_number in [1, 2] {
+        let log = create_log_with_sealed_tip();
+        let names = (first_number..=3).map(get_sealed_name);
+        let segments = Vec::from_iter(names.map(|name| (log.read_file(&name), name)));
+        segments.iter().for_each(|(_, name)| log.remove_file(name));
+        log.remove_file(INDEX);
+        for (number, (bytes, name)) in (u64::from(first_number)..).zip(&segments) {
+            (0..2).for_each(|_| assert_eq!(log.open().2.get_tip_height(), Height(2 * (number - 1))));
+            log.write_file(name, bytes);
+        }
+        for _ in 0..2 {
+            let (_, reader, state) = log.open();
+            assert_eq!((&state.tip, &state.blocks), (&log.model.tip, &log.model.blocks));
+            assert_eq!((&state.votes, &state.proofs), (&log.model.votes, &log.model.proofs));
+            assert_eq!(find_damaged_heights(&reader), []);
+        }
+    }
+}

@@ -259,3 +259,21 @@ fn unreadable_old_segment_does_not_prevent_a_start_with_an_incomplete_index() {
     log.assert_intact();
     assert!(!log.get_path("heights.incomplete").exists());
 }
+
+#[test]
+fn unreadable_newest_segment_prevents_an_index_rebuild_only_if_it_has_the_tip() {
+    let mut log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 5);
+    log.open().0.start_segment().unwrap();
+    log.remove_file(INDEX);
+    set_unreadable_page(&log, &get_sealed_name(3), 0);
+    assert!(matches!(log.try_open(), Err(Error::UnreadableSegment { .. })));
+    UNREADABLE_PAGE.set(None);
+
+    log.commit(&[6, 7].map(|height| Record::Final(CHAIN.build_final(height))));
+    log.remove_file(INDEX);
+    set_unreadable_page(&log, &get_sealed_name(3), 0);
+    assert_eq!(log.open().2, log.model);
+    assert_eq!(find_damaged_heights(&log.open().1), [5, 6].map(Height));
+    UNREADABLE_PAGE.set(None);
+    log.assert_intact();
+}
