@@ -34,7 +34,7 @@ beside it. Only voting validators count now: `validators_with_empty_disks_do_not
 
 | Case | Fix | Test |
 |---|---|---|
-| More than 16 validators | Routing [covers 64](bug-one-remaining-link-stalls.md) | `line_in_a_set_of_17_validators_makes_progress` |
+| More than 16 validators | Routing [covers 40](bug-one-remaining-link-stalls.md) | `line_in_a_set_of_17_validators_makes_progress` |
 | Faulty validators answer the queries, and so pass for a direct quorum | After 12 s without a saved block, a validator routes despite its direct quorum. That lasts 5 minutes, or until all its routes are direct. Such validators can then cause the next stall | `line_makes_progress_beside_faulty_validators_that_answer_queries` |
 | A line that never stalls did not route, and answered 60 to 68% of a load of 2 MB/s with 503 | A validator also queries while too few peers reply to its link probes | `line_that_never_stalls_stays_ready_under_load` |
 
@@ -44,7 +44,7 @@ In one run on real processes, that line then accepted 900 of 900 submissions. Qu
 
 | Case | Why | Test that is expected to fail |
 |---|---|---|
-| More than 64 validators, or routes of over 16 hops | Asking all peers would make the cost of every outage grow with n | `validator_with_one_link_does_not_stall_exactly_t_of_67` |
+| More than 40 validators, or routes of over 16 hops | Asking all peers would make the cost of every outage grow with n | `validator_with_one_link_does_not_stall_exactly_t_of_67` |
 | A faulty validator attracts the routes, and relays nothing | Routes are not authenticated. Flooding each message over all links would tolerate it, and multiply the traffic by the number of links | `line_keeps_its_rate_beside_a_faulty_validator_that_attracts_the_routes` |
 
 **Tests.** `quorum_in_a_line_topology_makes_progress`, and `routing.rs` for restarts, the margin, the end of routing, forgeries and replays.

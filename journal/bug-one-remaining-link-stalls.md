@@ -12,7 +12,7 @@ and 4 to 12 blocks became final in 80 s.
 
 **Fix.** Sending the vote to that peer at once would not suffice, since a collector passes no vote on. [Routing](bug-line-of-validators-halts.md) does, with three changes:
 
-- It covers 64 validators instead of 16.
+- It covers 40 validators instead of 16. The figures below had a limit of 64, which [proved too high](bug-route-exchange-prevents-recovery.md).
 - A validator with a direct quorum relays while more than f neighbours need routes. Before, it offered none, so a star never routed.
 - A validator queries once when more than f peers have just queried it. A star of 11 in 16 saved a block every 2 s and was never ready, so its hub saw no stall.
 
@@ -39,7 +39,7 @@ A hub's budget passes 1,000 messages a second, and a star of 13 needs over 2,000
 That makes two measured cases worse. The star of 16 in 22 finalizes 8 to 15% of its load instead of 11 to 17%, and a star of all 7 finalizes 63 to 84% of 2 MB/s instead of 87 to 92%.
 Half the price for a relayed message gave the star of 13 between 37 and 46 blocks. That was rejected, since it doubles what faulty peers can cost.
 
-**Still open.** Sets of more than 64. The answers to one validator's queries grow with n cubed: 70 MB in a round with 666 of 1,000 running.
+**Still open.** Sets of more than 40. The answers to one validator's queries grow with n cubed: 70 MB in a round with 666 of 1,000 running.
 Routes that each pair finds on demand would scale, and were not built.
 
 **Tests.** `validator_with_one_link_does_not_stall_exactly_t_of_40`, `one_validator_that_reaches_all_suffices_among_22` and `star_that_never_stalls_stays_ready_and_ends_its_queries_with_the_cut`.

@@ -38,7 +38,7 @@ and a quorum, and the origin of flat surveys is drawn from all n validators in e
 
 **Cost.** While such a set has no progress, a faulty validator can make each of the others begin a flat survey every 1.7 s, within the budget for surveys.
 
-**Still open.** In a larger set, those surveys would cost n connections at each validator. With up to 64, [routing](bug-one-remaining-link-stalls.md) carries the ordinary surveys instead.
+**Still open.** In a larger set, those surveys would cost n connections at each validator. With up to 40, [routing](bug-one-remaining-link-stalls.md) carries the ordinary surveys instead.
 Beyond that, the wait is one term, divided by the fraction of the validators that reach the starter and a quorum.
 
 **Tests.** `starter_with_one_link_votes_within_30_s_among_19_validators` and `starter_with_one_link_votes_within_30_s_among_34_validators`.

@@ -20,8 +20,8 @@ use crate::{
     overlay::{context::Context, outbox::Outbox},
 };
 
-/// In a larger set, asking all peers would make every outage expensive.
-const MAX_VALIDATOR_COUNT: usize = 64;
+/// In a larger set, asking all peers would make every outage expensive. See `journal/bug-route-exchange-prevents-recovery.md`.
+const MAX_VALIDATOR_COUNT: usize = 40;
 /// After this many times `staleness_us` without a new saved height, a direct quorum may include faulty peers.
 const SUSPICION_TIMEOUT_COUNT: u64 = 4;
 /// It is then ignored until this many times `staleness_us` after the stall, unless all routes become direct.

@@ -319,13 +319,15 @@ fn star_that_never_stalls_stays_ready_and_ends_its_queries_with_the_cut() -> Tes
 }
 
 #[test]
-fn outage_without_cut_links_routes_nothing_and_causes_no_query_above_64_validators() -> TestResult {
-    for (validator_count, expects_queries) in [(64, true), (65, false)] {
+fn outage_without_cut_links_routes_nothing_and_causes_no_query_above_40_validators() -> TestResult {
+    for (validator_count, running_count, expects_queries) in
+        [(40, 25, true), (41, 25, false), (64, 40, false), (65, 40, false)]
+    {
         let mut simulation = start_cluster(Config::new(validator_count))?;
-        (40..validator_count).for_each(|process| simulation.crash(process));
+        (running_count..validator_count).for_each(|process| simulation.crash(process));
         let [query_count, routed_count] = count_routing_messages(&mut simulation, 15 * SECOND)?;
         assert_eq!((query_count > 0, routed_count), (expects_queries, 0));
-        (40..validator_count).for_each(|process| simulation.start(process));
+        (running_count..validator_count).for_each(|process| simulation.start(process));
         wait_until_ready(&mut simulation, &Vec::from_iter(0..validator_count), 30 * SECOND)?;
         simulation.run_for(10 * SECOND)?;
         assert_eq!(count_routing_messages(&mut simulation, 10 * SECOND)?, [0, 0]);
