@@ -221,7 +221,12 @@ impl Links {
         unreached_peers: Vec<ValidatorIndex>,
         context: &Context,
     ) {
-        self.sweep.handle_reply(peer);
+        // An isolated validator may itself be slow, which says nothing about the link.
+        if self.is_isolated || is_reply_timely(peer, sent_at_us, context) {
+            self.sweep.handle_reply(peer);
+        } else {
+            self.sweep.handle_late_reply(peer, sent_at_us, context.now.monotonic_us);
+        }
         if !is_sampled(context) && peer != context.config.index {
             let state = self.peers.entry(peer).or_default();
             let is_first = state.unreached_peers.replace(unreached_peers.into_iter().collect()).is_none();
@@ -277,6 +282,7 @@ impl Links {
             }
         }
         self.sweep.poll(&mut outbox.timers);
+        outbox.send(self.sweep.take_late_peers(), Message::Probe { sent_at_us: now_us });
         if let Some(round) = &mut self.round
             && !round.is_passed()
             && round.attempt_count <= ATTEMPT_COUNT

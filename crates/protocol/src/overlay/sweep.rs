@@ -1,10 +1,10 @@
-//! Probes all peers of a large set in turn, and counts those that answer surveys but not this validator's probes.
+//! Probes all peers of a large set in turn, and counts those that answer surveys but not this validator's probes in time.
 //!
 //! The validator signs that count in each survey, which limits the quorum margin of all. A crashed peer signs no survey, so
 //! it causes no report. A newly failed link outdates the earlier replies, so the validator extrapolates to those peers until it
 //! has probed them again. See `journal/bug-margin-assumes-working-links.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::seq::SliceRandom;
 use tiercert_types::{Bitmap, ValidatorIndex};
@@ -22,15 +22,18 @@ const TOTAL_PROBE_COUNT: usize = 256;
 const MAX_DOWN_ROUND_COUNT: u32 = 20;
 /// After this many rounds, the surveys show the first samples of validators that started together.
 const START_ROUND_COUNT: u64 = 4;
+/// A handshake or a brief stall can delay a reply, so this many late ones cause another probe over the open connection.
+const MAX_LATE_REPLY_COUNT: u32 = 3;
 
-/// A peer that has not replied to its last probe.
+/// A peer that has not replied in time to its last probe.
 struct SilentPeer {
     probed_at_us: u64,
     state: PeerState,
     /// The consecutive rounds at whose start it did not count in the quorum margin.
     down_round_count: u32,
+    late_reply_count: u32,
     is_in_first_sample: bool,
-    /// Whether all other peers have been probed since the batch that found it unreached.
+    /// Whether all other peers have been probed since the batch that found it unreached. A late reply also sets it.
     is_sweep_complete: bool,
 }
 
@@ -74,11 +77,31 @@ pub struct Sweep {
     /// When the repeated probes of this round time out.
     deadline_us: Option<u64>,
     silent_peers: BTreeMap<ValidatorIndex, SilentPeer>,
+    /// The peers to probe again after a late reply.
+    late_peers: BTreeSet<ValidatorIndex>,
 }
 
 impl Sweep {
     pub fn handle_reply(&mut self, peer: ValidatorIndex) {
         self.silent_peers.remove(&peer);
+    }
+
+    /// Takes a late reply to the probe of `sent_at_us`. After `MAX_LATE_REPLY_COUNT` in a row, it counts as lost.
+    pub fn handle_late_reply(&mut self, index: ValidatorIndex, sent_at_us: u64, now_us: u64) {
+        let Some(peer) = self.silent_peers.get_mut(&index) else { return };
+        if peer.late_reply_count < MAX_LATE_REPLY_COUNT {
+            // The peer's host may be saturated, which the handshakes of a faster sweep would worsen.
+            (peer.state, peer.is_in_first_sample, peer.is_sweep_complete) = (PeerState::Probed, false, true);
+        }
+        if peer.late_reply_count <= MAX_LATE_REPLY_COUNT && sent_at_us >= peer.probed_at_us {
+            peer.probed_at_us = now_us;
+            peer.late_reply_count += 1;
+            self.late_peers.insert(index);
+        }
+    }
+
+    pub fn take_late_peers(&mut self) -> BTreeSet<ValidatorIndex> {
+        std::mem::take(&mut self.late_peers)
     }
 
     /// Whether the margin may still lack the first samples of validators that started with this one.
@@ -159,6 +182,8 @@ impl Sweep {
         running.sort_by_key(|(_, peer)| (peer.state, peer.probed_at_us));
         for (index, peer) in running.into_iter().take(MAX_BATCH_SIZE) {
             (peer.probed_at_us, peer.state) = (now_us, peer.state.max(PeerState::ProbedAgain));
+            // This probe may need a handshake, so a late reply causes one more.
+            peer.late_reply_count = peer.late_reply_count.min(MAX_LATE_REPLY_COUNT);
             self.deadline_us = Some(now_us + context.timeouts.survey_period_us / 2);
             if !recipients.contains(&index) {
                 recipients.push(index);
@@ -169,6 +194,7 @@ impl Sweep {
                 probed_at_us: now_us,
                 state: PeerState::Probed,
                 down_round_count: 0,
+                late_reply_count: 0,
                 is_in_first_sample: self.round_count == 1,
                 is_sweep_complete: false,
             });

@@ -215,7 +215,6 @@ fn set_path_delay(simulation: &mut Simulation, delay_ms: u64) {
 
 /// The regions have 8, 7 and 7 validators, and t is 15. After one crash in region 2, each quorum needs the slow path.
 #[test]
-#[should_panic(expected = "the margin misses a slow path")]
 fn margin_covers_a_slow_path_between_two_regions() {
     for (seed, delay_ms) in [(0, 800), (1, 800), (2, 1200), (3, 2000)] {
         let regions = (0..22).map(|index| index % 3).collect();
