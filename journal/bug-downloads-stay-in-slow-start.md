@@ -23,6 +23,10 @@ in TCP slow start, to which Linux returns a connection that was idle. Four cause
 **A regression.** A search then left a working endpoint for a frozen one, and waited out a batch's timeout there, as another independent test by a model showed.
 A new endpoint now first serves a single block, which has a probe. Rust also leaves an endpoint that refuses a part of a batch.
 
+**A second regression,** from a further independent test by a model. After one refusal in each batch, Rust left a fast endpoint for a slow one: 7 to 21 s for 93 blocks, instead of 1 to 2 s.
+It now stays if at most half of the batch is refused, and their number times the batch's duration is within the probe delay. Those blocks then fail over only at their second refusal.
+The first condition alone was rejected on paper: eight serial requests of 300 ms would follow each batch. Test: `a_fast_endpoint_is_left_only_if_it_refuses_most_of_a_batch`.
+
 **Open.** A reader that is 85 blocks behind stays at an endpoint that takes 440 ms for each body, and is 78 behind after 30 s. Half an interval as the limit was rejected on paper:
 every endpoint 150 ms away takes 304 ms, so the changes would never end. The test "a reader that is far behind leaves an endpoint that barely exceeds the chain's rate" is expected to fail.
 

@@ -312,17 +312,22 @@ impl Client {
         }
         let index = self.endpoints.preferred_index.load(Ordering::Relaxed);
         let start = Instant::now();
-        let blocks = join_all((1..=height).rev().take(block_count).map(|height| async move {
+        let results = join_all((1..=height).rev().take(block_count).map(|height| async move {
             let total_bytes = &AtomicUsize::new(0);
             let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES / block_count, total_bytes);
-            timeout(batch_timeout, block).await.ok()?.ok()
+            timeout(batch_timeout, block).await.unwrap_or(Err(Failure::Timeout))
         }))
         .await;
         let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
         self.endpoints.record_download(index, start.elapsed(), interval);
-        if start.elapsed() < batch_timeout && blocks.iter().any(Option::is_none) {
+        // The next endpoint may be slow, so a few refused blocks are requested here again, if that is likely to be fast.
+        let failures = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        let should_stay = failures.iter().all(|failure| matches!(failure, Failure::Refused { .. }))
+            && failures.len() * 2 <= block_count
+            && start.elapsed() * failures.len() as u32 <= self.endpoints.get_probe_delay();
+        if start.elapsed() < batch_timeout && !should_stay {
             self.endpoints.preferred_index.store((index + 1) % self.endpoints.get_count(), Ordering::Relaxed);
         }
-        blocks
+        results.into_iter().map(Result::ok).collect()
     }
 }

@@ -264,3 +264,19 @@ async fn an_endpoint_that_fails_in_a_batch_is_left() {
     assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
     assert!(count_block_requests(&healthy) > 0);
 }
+
+#[tokio::test]
+async fn a_fast_endpoint_is_left_only_if_it_refuses_most_of_a_batch() {
+    for (refused_heights, is_left) in [(95..=95, false), (1..=99, true)] {
+        let behaviors = [Behavior::Overloaded, Behavior::Honest];
+        let (client, [first, second]) = start_endpoints(&CHAIN, behaviors, get_options());
+        // `Overloaded` refuses only a path without an earlier request.
+        let served_heights = (1..=101).filter(|height| !refused_heights.contains(height));
+        first.state.requests.lock().extend(
+            served_heights
+                .map(|height| (Default::default(), format!("/v1/blocks/{height}"), Default::default())),
+        );
+        assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+        assert_eq!(count_block_requests(&second) > 0, is_left, "{refused_heights:?}");
+    }
+}
