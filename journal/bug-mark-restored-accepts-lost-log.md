@@ -29,3 +29,4 @@ The write that ends a replacement clears the flag before any vote, and so does `
 **Cost.** A current directory that is put back after the mark and before the recovery is a `copy` too. During a halt it needs `mark-current --undo-mark-restored`.
 
 **Limit.** If the floor file is unusable, or is itself rolled back after the command, only the first directory has the mark.
+The command warned only of an unwritable file, as another independent test by a model showed. It now logs a read error too: `mark_restored_warns_of_an_unreadable_floor_file`.

@@ -21,7 +21,7 @@ pub struct MarkCurrentArguments {
     /// Accept a log without a vote, because this validator has never run on any other data directory.
     #[arg(long)]
     never_started: bool,
-    /// Accept a log that `mark-restored` has marked, because this validator never ran after its backup was taken.
+    /// Accept a log that `mark-restored` has marked or that replaced one, because it holds this validator's last vote.
     #[arg(long)]
     undo_mark_restored: bool,
 }

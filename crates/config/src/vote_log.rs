@@ -16,7 +16,9 @@ pub fn mark_log_restored(config_path: &Path) -> Result<()> {
     let (mut writer, state) =
         open_log(&config)?.ok_or_else(|| Error::reject_file(&config.data_dir, cause))?;
     // The mark adds a segment, which could hide that the log is behind. An unusable floor file must not prevent the mark.
-    let _ = writer.attach_floor_file(config.get_floor_path());
+    if let Err(error) = writer.attach_floor_file(config.get_floor_path()) {
+        tracing::warn!("only this data directory is marked: {error}");
+    }
     writer.set_restored(true)?;
     if state.is_lost {
         let cause = "the vote log is lost, as after a start on an empty directory. If the disk is not mounted, mount it \
@@ -50,8 +52,9 @@ pub fn mark_log_current(
     }
     if writer.is_restored() && !undoes_restored {
         return reject_log(
-            "the vote log is marked as restored, and has not recovered since, so it may lack votes. Pass \
-             --undo-mark-restored only if this validator has never run after that backup was taken",
+            "the vote log is marked as restored, or has replaced one that was, and has not recovered since, so it may \
+             lack votes. Pass --undo-mark-restored only if it is the log with which this validator last voted, or a \
+             backup that was taken after that",
         );
     }
     // A catch-up adds blocks and certificates to such a log, but neither a floor nor a vote.

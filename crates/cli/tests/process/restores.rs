@@ -272,3 +272,36 @@ fn start_without_a_vote_leaves_an_earlier_copy_current() {
     cluster.restart(&[0, 1, 2]);
     cluster.save_transaction(0, "after");
 }
+
+#[test]
+fn mark_restored_warns_of_an_unreadable_floor_file() {
+    let mut cluster = TestCluster::start(4);
+    cluster.processes.kill(&ALL);
+    let config_path = cluster.processes.get_layout().validators[&0].config.clone();
+    fs::create_dir(config_path.with_file_name("unreadable")).unwrap();
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, format!("floor_file = \"unreadable\"\n{config}")).unwrap();
+    let command = format_command(&cluster, "mark-restored", 0);
+    cluster.workspace.spawn(&command).assert_exit(0, "only this data directory is marked");
+}
+
+/// See journal/bug-last-directory-inherits-restore-mark.md.
+#[test]
+#[should_panic(expected = "the last data directory counts as a copy")]
+fn last_directory_that_replaces_a_marked_backup_is_current() {
+    let mut cluster = TestCluster::start(4);
+    let path = get_data_directory(&cluster, 0);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Confirmed);
+    cluster.processes.kill(&ALL);
+    create_backup(&cluster, 0);
+    fs::rename(&path, path.with_extension("last")).unwrap();
+    fs::rename(path.with_extension("backup"), &path).unwrap();
+    cluster.workspace.run(&format_command(&cluster, "mark-restored", 0));
+    cluster.restart(&[0]);
+    wait_for_vote_log(&cluster, 0, VoteLogState::Copy);
+    cluster.processes.kill(&[0]);
+    fs::remove_dir_all(&path).and_then(|()| fs::rename(path.with_extension("last"), &path)).unwrap();
+    cluster.restart(&[0]);
+    let status = wait_for_status(&cluster.get_api_url(0), |status| status.vote_log.is_some());
+    assert_ne!(status.vote_log, Some(VoteLogState::Copy), "the last data directory counts as a copy");
+}
