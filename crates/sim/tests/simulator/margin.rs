@@ -651,6 +651,31 @@ fn margin_allows_no_failures_that_end_service_if_all_delays_exceed_the_maximum()
     }
 }
 
+/// Validators 0 and 1 of 22 form a region whose one-way delay to the others rises from 150 ms to `delay_ms`.
+fn start_cluster_with_slow_region(seed: u64, delay_ms: u64) -> Result<Simulation, Violation> {
+    let regions = (0..22).map(|index| if index < 2 { 2 } else { index % 2 }).collect();
+    let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
+    let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
+    let mut simulation = start_cluster(config)?;
+    for slow_process in 0..2 {
+        for other_process in 2..22 {
+            simulation.network.set_delay_us(slow_process, other_process, delay_ms * MILLISECOND);
+            simulation.network.set_delay_us(other_process, slow_process, delay_ms * MILLISECOND);
+        }
+    }
+    Ok(simulation)
+}
+
+/// A known issue: `journal/bug-margin-counts-slow-region.md`.
+#[test]
+#[should_panic(expected = "validator 0 is not ready after failures within the margin")]
+fn margin_allows_no_quorum_that_needs_a_slow_region_of_two() {
+    for seed in 0..4 {
+        let simulation = start_cluster_with_slow_region(seed, 535).unwrap();
+        require_readiness_after_allowed_crashes(simulation, 22).unwrap();
+    }
+}
+
 /// Each sync of validator 3 that begins in the first 500 ms of every `period_ms` takes 1.5 s, and the others 4 ms.
 /// Returns in how many of 600 samples after the detection delay validator 0 counts it.
 fn count_up_samples_with_periodic_slow_syncs(period_ms: u64) -> Result<usize, Violation> {
