@@ -280,3 +280,21 @@ async fn a_fast_endpoint_is_left_only_if_it_refuses_most_of_a_batch() {
         assert_eq!(count_block_requests(&second) > 0, is_left, "{refused_heights:?}");
     }
 }
+
+/// A known issue: `journal/bug-outcome-search-leaves-fast-endpoint.md`. The first endpoint refuses 10 of 16 blocks once.
+#[tokio::test]
+#[should_panic(expected = "the search waited for the slow endpoint")]
+async fn a_fast_endpoint_that_refuses_part_of_a_batch_is_not_left_for_a_slow_one() {
+    let block_delay = Duration::from_millis(1500);
+    let behaviors = [Behavior::Overloaded, Behavior::DelayingBlocks(block_delay)];
+    let options = Options { probe_delay: SHORT_TIMEOUT, ..get_options() };
+    let (client, [fast, _slow]) = start_endpoints(&CHAIN, behaviors, options);
+    // `Overloaded` refuses only a path without an earlier request.
+    let served_heights = (1..=101).filter(|height| height % 16 < 6);
+    fast.state.requests.lock().extend(
+        served_heights.map(|height| (Default::default(), format!("/v1/blocks/{height}"), Default::default())),
+    );
+    let start = std::time::Instant::now();
+    assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
+    assert!(start.elapsed() < block_delay, "the search waited for the slow endpoint: {:?}", start.elapsed());
+}
