@@ -230,3 +230,30 @@ fn margin_covers_a_slow_path_between_two_regions() {
         assert_eq!(measure_margins(&mut simulation, 3).unwrap(), (7, 7), "delay_ms {delay_ms}");
     }
 }
+
+/// A known issue: `journal/bug-margin-ignores-intermittently-slow-path.md`. The path is slow for 10 s of every 12.5 s.
+#[test]
+#[should_panic(expected = "validator 0 is not ready after failures within the margin")]
+fn margin_covers_an_intermittently_slow_path_between_two_regions() {
+    for seed in 0..4 {
+        let regions = (0..22).map(|index| index % 3).collect();
+        let delays_ms = vec![vec![0, 75, 75], vec![75, 0, 75], vec![75, 75, 0]];
+        let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
+        let mut simulation = start_cluster(config).unwrap();
+        for cycle_index in 0..10 {
+            set_path_delay(&mut simulation, 1200);
+            simulation.run_for(10 * SECOND).unwrap();
+            let health = simulation.get_validator(0).unwrap().get_health();
+            if cycle_index == 4 {
+                assert_eq!(health.not_ready_reason, None, "before any crash");
+                let margin = health.quorum_margin.max(0) as usize;
+                (2..22).step_by(3).take(margin).for_each(|process| simulation.crash(process));
+            } else if cycle_index > 4 {
+                let reason = health.not_ready_reason;
+                assert_eq!(reason, None, "validator 0 is not ready after failures within the margin");
+            }
+            set_path_delay(&mut simulation, 75);
+            simulation.run_for(2500 * MILLISECOND).unwrap();
+        }
+    }
+}
