@@ -16,6 +16,7 @@ use tiercert_types::{
 use crate::{
     diagnosis::Log,
     fixture::{Cluster, MAX_MESSAGE_BYTES},
+    limits::enter_own_process,
     relay::{Conditions, Relay, start_node, start_relayed, wait_for_paths},
 };
 
@@ -152,6 +153,10 @@ async fn an_occupied_udp_port_is_logged_and_messages_go_over_tcp() {
 
 #[tokio::test]
 async fn a_restarted_peer_gets_a_new_path_and_its_messages_are_no_duplicates() {
+    // Until its `exec`, the child of a concurrent test would keep the stopped node's listener open.
+    if !enter_own_process() {
+        return;
+    }
     let mut cluster = Cluster::new(2);
     (0..2).for_each(|index| start_node(&mut cluster, index));
     cluster.connect_nodes(0, 1).await;

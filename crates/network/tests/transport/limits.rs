@@ -139,7 +139,7 @@ fn run_in_own_process() -> Option<String> {
 }
 
 /// Runs the calling test in a process of its own, and returns true in that process.
-fn enter_own_process() -> bool {
+pub fn enter_own_process() -> bool {
     run_in_own_process().inspect(|stdout| assert!(stdout.contains("1 passed"), "{stdout}")).is_none()
 }
 
