@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use crate::ticker::Ticker;
+
 /// Freed buffers up to this size stay in the heap. Otherwise every block pays for page faults and for zeroing.
 const RETAINED_BUFFER_BYTES: i32 = 16 << 20;
 /// The resident memory beyond the live allocations that is kept for reuse.
@@ -18,8 +20,9 @@ pub fn configure_allocator() -> Result<()> {
         libc::mallopt(libc::M_TRIM_THRESHOLD, RETAINED_BUFFER_BYTES);
     }
     let release_periodically = || {
+        let mut ticker = Ticker::new(CHECK_INTERVAL);
         loop {
-            std::thread::sleep(CHECK_INTERVAL);
+            ticker.wait_for_tick();
             release_free_memory();
         }
     };

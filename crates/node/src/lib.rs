@@ -21,6 +21,7 @@ mod log_writer;
 mod notifier;
 mod scrub;
 mod threads;
+mod ticker;
 mod watchdog;
 mod worker;
 

@@ -11,7 +11,7 @@ use tiercert_storage::{ProgressFile, Reader, SCRUB_INTERVAL, Scrubber};
 use tiercert_types::{Height, ValidatorIndex};
 use tokio::sync::mpsc;
 
-use crate::{completion::Completion, threads::spawn_thread};
+use crate::{completion::Completion, threads::spawn_thread, ticker::Ticker};
 
 /// The most damaged heights that one step reads again. The protocol verifies each one that is readable.
 const MAX_RETRY_COUNT: usize = 128;
@@ -41,10 +41,10 @@ pub fn start_scrub(
 impl Scrub {
     /// Returns when the driver has stopped.
     fn run_steps(mut self) -> Option<()> {
-        let (mut step_at, mut next_warning_at) = (Instant::now(), Instant::now());
+        let (mut ticker, mut next_warning_at) = (Ticker::new(SCRUB_INTERVAL), Instant::now());
         loop {
-            step_at = Instant::now().max(step_at + SCRUB_INTERVAL);
-            std::thread::sleep(step_at.saturating_duration_since(Instant::now()));
+            ticker.wait_for_tick();
+            let step_at = Instant::now();
             (!self.completions.is_closed()).then_some(())?;
             self.retry_damaged_heights()?;
             if let Err(error) = self.scrubber.run_step()

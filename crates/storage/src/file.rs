@@ -3,6 +3,7 @@
 use std::{
     fs::{File, OpenOptions},
     io::ErrorKind,
+    num::NonZeroU64,
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
@@ -56,6 +57,11 @@ impl NamedFile {
     /// Makes the next reads come from the disk. It is only a hint.
     pub fn evict_cache(&self) {
         let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+    }
+
+    /// As [`Self::evict_cache`], for the folios that lie wholly within `length` bytes from `offset`.
+    pub fn evict_range(&self, offset: u64, length: u64) {
+        let _ = fadvise(&self.file, offset, NonZeroU64::new(length), Advice::DontNeed);
     }
 
     /// Whether the file was deleted or renamed, or another one has taken its path.

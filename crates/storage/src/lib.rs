@@ -5,6 +5,7 @@
 
 #![deny(unsafe_code)]
 
+mod active_check;
 mod appender;
 mod buffer;
 mod checkpoint;

@@ -45,17 +45,36 @@ struct Headers {
     gaps: Vec<Gap>,
 }
 
+/// Reads frame headers with one system call for each page.
+pub struct HeaderReader<'a> {
+    file: &'a NamedFile,
+    page_offset: Option<u32>,
+    page: Vec<u8>,
+}
+
+impl<'a> HeaderReader<'a> {
+    pub fn new(file: &'a NamedFile) -> Self {
+        Self { file, page_offset: None, page: Vec::new() }
+    }
+
+    /// Returns the bytes of the frame header at `offset`.
+    pub fn read_bytes(&mut self, offset: u32) -> Result<&[u8]> {
+        let page_offset = offset - offset % READ_BYTES;
+        if self.page_offset != Some(page_offset) {
+            self.page = self.file.read_at(page_offset.into(), READ_BYTES as usize)?;
+            self.page_offset = Some(page_offset);
+        }
+        Ok(&self.page[(offset - page_offset) as usize..][..FRAME_HEADER_BYTES])
+    }
+}
+
 fn read_headers(file: &NamedFile, segment: &SegmentHeader) -> Result<Headers> {
     let file_length = file.get_length()?.min(MAX_SCAN_BYTES) as u32;
     let (mut frames, mut gaps) = (Vec::new(), Vec::new());
-    let (mut page_offset, mut page) = (0, file.read_at(0, READ_BYTES as usize)?);
+    let mut headers = HeaderReader::new(file);
     let (mut offset, mut is_in_gap) = (FIRST_FRAME_OFFSET, false);
     while offset < file_length || !is_in_gap {
-        if offset >= page_offset + READ_BYTES {
-            page_offset = offset - offset % READ_BYTES;
-            page = file.read_at(page_offset.into(), READ_BYTES as usize)?;
-        }
-        let bytes = &page[(offset - page_offset) as usize..][..FRAME_HEADER_BYTES];
+        let bytes = headers.read_bytes(offset)?;
         let header = FrameHeader::decode(bytes, segment, offset);
         match header {
             Some(header) => frames.push((offset, header)),
@@ -66,13 +85,6 @@ fn read_headers(file: &NamedFile, segment: &SegmentHeader) -> Result<Headers> {
         offset += header.map_or(FRAME_HEADER_BYTES as u32, |header| header.get_frame_length());
     }
     Ok(Headers { frames, gaps })
-}
-
-/// Whether both copies of the segment header, and all frame headers before `synced_offset`, are intact. The writer
-/// may append meanwhile.
-pub fn has_intact_headers(file: &NamedFile, segment: &SegmentHeader, synced_offset: u32) -> Result<bool> {
-    Ok(file.read_at(0, FIRST_FRAME_OFFSET as usize)? == segment.encode()
-        && read_headers(file, segment)?.gaps.iter().all(|gap| gap.offset >= synced_offset))
 }
 
 pub fn scan_segment(file: &NamedFile, segment: &SegmentHeader) -> Result<Scan> {

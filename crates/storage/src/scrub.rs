@@ -8,12 +8,12 @@ use rangemap::RangeSet;
 use tiercert_types::Height;
 
 use crate::{
+    active_check::ActiveCheck,
     directory::{get_sealed_name, list_sealed_segments, sync_parent},
     error::{IoContext, Result, tolerate_corruption},
     file::NamedFile,
     format::{Extent, SegmentHeader},
     reader::{MIN_SCRUB_BYTES, Reader, Shared},
-    scan::has_intact_headers,
     sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_successor_headers},
     value_file::{read_value_file, write_value_file},
 };
@@ -27,9 +27,6 @@ const PASS_STEPS: u64 = PERIOD_STEPS * 5 / 6;
 const MIN_STEP_BYTES: u64 = 2 << 20;
 /// 32 MiB a second, in reads that follow one another, so that a sync waits behind at most one.
 const MAX_STEP_BYTES: u64 = 64 << 20;
-const ACTIVE_CHECK_STEPS: u64 = 5;
-/// These checks of the active segment bypass the page cache.
-const UNCACHED_CHECK_STEPS: u64 = 12 * ACTIVE_CHECK_STEPS;
 const PROGRESS_NAME: &str = "scrub.progress";
 const NEXT_PROGRESS_NAME: &str = "scrub.tmp";
 
@@ -57,6 +54,10 @@ pub struct Scrubber {
     step: u64,
     pass: Option<Pass>,
     next_pass_step: u64,
+    /// The steps from the next whole pass to its successor. The first value is random, so that validators that start
+    /// together do not begin every pass together.
+    period_steps: u64,
+    active_check: ActiveCheck,
     /// The heights that are read before the pass, at the highest rate.
     suspects: RangeSet<u64>,
     missing: MissingSegments,
@@ -232,8 +233,17 @@ impl Scrubber {
         collect_ranges(&stored_progress.missing.heights).into_iter().for_each(|range| suspects.remove(range));
         suspects.extend(collect_ranges(&stored_progress.suspects));
         let progress_file = ProgressFile { reader: reader.clone(), stored: Arc::new(stored_progress.into()) };
-        let mut scrubber =
-            Self { reader, step: 0, pass: None, next_pass_step: 0, suspects, missing, progress_file };
+        let mut scrubber = Self {
+            reader,
+            step: 0,
+            pass: None,
+            next_pass_step: 0,
+            period_steps: rand::random_range(PERIOD_STEPS / 2..=PERIOD_STEPS),
+            active_check: ActiveCheck::new(active.number),
+            suspects,
+            missing,
+            progress_file,
+        };
         scrubber.check_suspects()?;
         Ok(scrubber)
     }
@@ -241,9 +251,7 @@ impl Scrubber {
     /// Adds what it finds to the damaged heights of the reader. After an error, the next step repeats what failed.
     pub fn run_step(&mut self) -> Result<()> {
         self.step += 1;
-        if self.step % ACTIVE_CHECK_STEPS == 1 {
-            self.check_active_segment();
-        }
+        self.check_active_segment();
         let index_result = self.reader.0.index.restore_dropped_pages(&self.reader.0.directory);
         let result = self.check_suspects().and_then(|()| self.continue_pass());
         self.store_progress().and(result).and(index_result)
@@ -258,14 +266,14 @@ impl Scrubber {
         };
         let heights = Vec::from_iter(catalog.recent.keys().map(|height| height.0..height.0 + 1));
         drop(catalog);
-        if self.step % UNCACHED_CHECK_STEPS == 1 {
-            file.evict_cache();
-        }
         // The numbers differ during a change of segment.
         if number == header.number
-            && !has_intact_headers(&file, &header, synced_offset)
+            && !self
+                .active_check
+                .run_step(&file, &header, synced_offset)
                 .unwrap_or_else(|error| error.is_resource_shortage())
         {
+            file.evict_cache();
             self.reader.0.catalog.lock().damaged_segment = Some(number);
             self.suspects.extend(heights);
         }
@@ -316,7 +324,12 @@ impl Scrubber {
         let step_bytes = compute_step_bytes(file_bytes + last_height.0 * MIN_SCRUB_BYTES);
         // Another pass follows a resumed one at once, since the time at which that began is unknown.
         let next_height = self.get_resumed_height();
-        self.next_pass_step = self.step + if next_height > Height::ZERO { 0 } else { PERIOD_STEPS };
+        self.next_pass_step = self.step
+            + if next_height > Height::ZERO {
+                0
+            } else {
+                std::mem::replace(&mut self.period_steps, PERIOD_STEPS)
+            };
         Ok(Pass { next_height, last_height, step_bytes })
     }
 

@@ -3,11 +3,12 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use rustix::fs::{Advice, fadvise};
-use tiercert_storage::{Error, Scrubber, Writer};
+use tiercert_storage::{Error, Reader, Scrubber, Writer};
 use tiercert_types::{Height, Record};
 
-use crate::test_log::*;
+use crate::{fixtures::Chain, test_log::*};
 
+const DAY_STEPS: u64 = 24 * 3600 / 2;
 /// A step reads 512 of these small blocks.
 const LONG_HEIGHT_COUNT: u64 = 1500;
 
@@ -66,7 +67,7 @@ fn exit_before_the_first_step_keeps_the_position_of_the_pass() {
 }
 
 #[test]
-fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_start() {
+fn resumed_pass_is_followed_by_a_whole_one_and_that_by_one_every_day() {
     let log = create_long_log();
     run_steps(&log, 3);
     damage_height(&log, 1);
@@ -74,12 +75,33 @@ fn resumed_pass_is_followed_by_a_whole_one_and_that_by_another_a_day_after_its_s
     let mut scrubber = Scrubber::start(reader.clone()).unwrap();
     (0..2).for_each(|_| scrubber.run_step().unwrap());
     assert_eq!(reader.take_new_damage(), [Height(1)]);
-    damage_height(&log, 2);
-    let step_count = (1..50_000).find(|_| {
+    let step_counts = [2, 3].map(|height| {
+        damage_height(&log, height);
+        count_steps_until_damage(&mut scrubber, &reader)
+    });
+    assert!((DAY_STEPS / 2..=DAY_STEPS).contains(&step_counts[0]), "{step_counts:?}");
+    assert_eq!(step_counts[1], DAY_STEPS);
+}
+
+#[test]
+fn validators_that_start_together_begin_their_second_pass_in_different_steps() {
+    let step_counts = [(); 3].map(|()| {
+        let log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 3);
+        let (_writer, reader, _) = log.open();
+        let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+        scrubber.run_step().unwrap();
+        damage_height(&log, 1);
+        count_steps_until_damage(&mut scrubber, &reader)
+    });
+    assert_ne!(step_counts, [step_counts[0]; 3]);
+}
+
+fn count_steps_until_damage(scrubber: &mut Scrubber, reader: &Reader) -> u64 {
+    let step_count = (1..=DAY_STEPS).find(|_| {
         scrubber.run_step().unwrap();
         !reader.take_new_damage().is_empty()
     });
-    assert_eq!(step_count, Some(24 * 3600 / 2));
+    step_count.expect("a pass begins within a day")
 }
 
 /// Returns the bytes that this thread reads from block devices during `operation`, or 0 if the kernel counts none.
@@ -213,6 +235,49 @@ fn damaged_header_in_the_active_segment_is_found_before_it_costs_the_votes() {
         writer.sync().unwrap();
         drop(writer);
         log.assert_intact();
+    }
+}
+
+/// The blocks of two minutes at 1,000 transactions a second. The first pass has ended on return.
+fn open_busy_log(log: &TestLog) -> (Writer, Scrubber) {
+    let chain = Chain { transaction_count: 2, payload_bytes: 60_000, ..CHAIN };
+    let (mut writer, reader, _) = log.open();
+    let mut scrubber = Scrubber::start(reader).unwrap();
+    scrubber.run_step().unwrap();
+    (1..=240).for_each(|height| writer.append(&chain.build_batches(height).concat()).unwrap());
+    writer.sync().unwrap();
+    (writer, scrubber)
+}
+
+#[test]
+fn uncached_check_of_the_active_segment_is_spread_over_two_minutes() {
+    let mut log = TestLog::create(usize::MAX);
+    log.directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (_writer, mut scrubber) = open_busy_log(&log);
+    let mut measure_step = |_| count_device_bytes(|| scrubber.run_step().unwrap());
+    let header_bytes: usize = (0..5).map(&mut measure_step).sum();
+    if header_bytes < 240 * 4096 {
+        return eprintln!("SKIPPED: the kernel counts no device reads for the target directory");
+    }
+    let step_bytes = Vec::from_iter((0..60).map(measure_step));
+    assert!(step_bytes.iter().sum::<usize>() >= 240 * 4096, "{step_bytes:?}");
+    assert!(step_bytes.iter().all(|&bytes| bytes <= header_bytes / 3), "{step_bytes:?} of {header_bytes}");
+}
+
+#[test]
+fn header_that_is_damaged_after_its_first_check_is_found_within_ten_seconds() {
+    for frame_index in [0, 700, 1300] {
+        let log = TestLog::create(usize::MAX);
+        let (mut writer, mut scrubber) = open_busy_log(&log);
+        (0..5).for_each(|_| scrubber.run_step().unwrap());
+        let bytes = log.read_file(ACTIVE);
+        let is_frame =
+            |&offset: &usize| bytes[offset + 62..offset + 64] == [0xa5; 2] && bytes[offset + 7] == 0;
+        let offset = (1024..bytes.len()).step_by(64).filter(is_frame).nth(frame_index).unwrap();
+        flip_bit(&log, ACTIVE, offset as u64 + 20);
+        (0..5).for_each(|_| scrubber.run_step().unwrap());
+        writer.sync().unwrap();
+        assert!(log.get_path(&get_sealed_name(1)).exists(), "frame {frame_index}");
     }
 }
 
