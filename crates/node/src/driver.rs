@@ -83,7 +83,7 @@ impl Driver {
         let mut is_stopping = false;
         loop {
             self.advance();
-            if self.validator.has_handed_over() {
+            if self.validator.is_shutdown_complete() {
                 return Ok(());
             }
             self.network.wait_for_work(self.clock.get_wake_instant(self.validator.get_deadline_us()));
@@ -95,10 +95,10 @@ impl Driver {
                 }
                 if is_terminated {
                     tracing::info!(
-                        "handing over roles and turns before the exit: SIGINT or a second SIGTERM ends that"
+                        "releasing roles and turns before the exit: SIGINT or a second SIGTERM ends that"
                     );
                     self.ledger.begin_shutdown();
-                    self.handle_input(Input::HandOver);
+                    self.handle_input(Input::Shutdown);
                     // Only a poll that is pending registers the waker again.
                     waker.wake_by_ref();
                 }

@@ -15,7 +15,7 @@ use crate::{log_writer::DiskActivity, threads::spawn_thread};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STALL_TIME: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
-/// Longer than the handover and the end of the HTTP server, and within the documented 10 s.
+/// Longer than the graceful shutdown of the protocol and the end of the HTTP server, and within the documented 10 s.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(9500);
 /// The time for another thread to write the last log line.
 const LOG_DELAY: Duration = Duration::from_millis(200);

@@ -298,7 +298,7 @@ impl Ingress<'_> {
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             Message::SpaceClaim => Message::SpaceClaim,
-            Message::Handover => Message::Handover,
+            Message::Shutdown => Message::Shutdown,
             Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
             Message::DiskRate { bytes_per_ms } => Message::DiskRate { bytes_per_ms },
             Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },

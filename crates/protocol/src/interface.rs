@@ -54,8 +54,8 @@ pub enum Input {
     },
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
-    /// The process will exit once [`Validator::has_handed_over`](crate::Validator::has_handed_over).
-    HandOver,
+    /// The process will exit once [`Validator::is_shutdown_complete`](crate::Validator::is_shutdown_complete).
+    Shutdown,
 }
 
 #[derive(Debug)]

@@ -438,7 +438,7 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         body_bytes: u32,
     },
     /// To a proposer: the sender is about to exit, and must not be reported as active.
-    Handover,
+    Shutdown,
     /// From its requester to a relay, and from that to its witness.
     EvidenceRequest(EvidenceRequest),
     /// Returns through the same relay.

@@ -15,7 +15,7 @@ pub const SUSPICION_US: u64 = 4_000_000;
 pub const MAX_UNHEDGED_INTERVAL_US: u64 = 1_000_000;
 
 /// The longest wait for the others to take over, before an exit.
-pub const HANDOVER_US: u64 = 8_000_000;
+pub const SHUTDOWN_US: u64 = 8_000_000;
 
 /// Faulty role holders can delay certificates, and must not raise the timeout that replaces them. So `hedge_us`
 /// exceeds 1.5 times its least value only by this multiple of the time of a sync, or while nearly all views are slow.

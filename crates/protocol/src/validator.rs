@@ -20,7 +20,6 @@ use crate::{
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
     freshness::Freshness,
-    handover::Handover,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
     log::Log,
@@ -35,6 +34,7 @@ use crate::{
     readiness::Readiness,
     recovery::{ClusterStatus, Surveys},
     routing::Router,
+    shutdown::Shutdown,
     sync::{Fetcher, ViewStatus},
     sync_latency::SyncLatency,
     threshold::Threshold,
@@ -67,7 +67,7 @@ pub struct Validator {
     /// That of `readiness`, with the state of the vote log.
     health: Health,
     traces: Traces,
-    handover: Option<Handover>,
+    shutdown: Option<Shutdown>,
     has_revoked_votes: bool,
     deadline_us: u64,
     /// `deadline_us`, while the driver waits for it.
@@ -128,7 +128,7 @@ impl Validator {
             deadline_us: now.monotonic_us,
             awaited_at_us: None,
             settled_at: None,
-            handover: None,
+            shutdown: None,
             has_revoked_votes: false,
             sync_started_at_us: None,
             sync_latency: SyncLatency::default(),
@@ -177,7 +177,7 @@ impl Validator {
                 );
                 self.settled_at = settled_at;
             }
-            Input::HandOver => self.handover = Some(Handover::new(&self.chain, &self.context)),
+            Input::Shutdown => self.shutdown = Some(Shutdown::new(&self.chain, &self.context)),
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -300,7 +300,7 @@ impl Validator {
     pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
         self.settled_at.take_if(|_| !self.transactions.defers_submissions());
         match self.get_state() {
-            State::Ready if self.handover.is_some() => Err(Refusal::Syncing),
+            State::Ready if self.shutdown.is_some() => Err(Refusal::Syncing),
             State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.context),
             // Proposers hold back for the merges, so this validator has nothing to catch up with.
             State::Syncing if self.get_health().is_stalled_by_backlog() => Err(Refusal::Overloaded),
@@ -323,9 +323,9 @@ impl Validator {
         self.readiness.get_ready_until_us()
     }
 
-    /// Whether the others no longer rely on this validator, after [`Input::HandOver`].
-    pub fn has_handed_over(&self) -> bool {
-        self.handover.as_ref().is_some_and(|handover| handover.is_complete || !self.is_voting())
+    /// Whether the others no longer rely on this validator, after [`Input::Shutdown`].
+    pub fn is_shutdown_complete(&self) -> bool {
+        self.shutdown.as_ref().is_some_and(|shutdown| shutdown.is_complete || !self.is_voting())
     }
 
     pub fn is_voting(&self) -> bool {
@@ -349,7 +349,7 @@ impl Validator {
             && self.agreement.get_voter().get_recovery().can_resume()
             && !chain.get_windows().is_far_behind();
         (self.is_voting() || can_resume)
-            && self.handover.is_none()
+            && self.shutdown.is_none()
             && chain.damage.is_index_complete()
             && !timeouts.is_disk_too_slow()
             && !self.sync_latency.has_repeated_slow_syncs(self.context.now.monotonic_us)
@@ -481,7 +481,7 @@ impl Validator {
                     self.proposals.publish(block, permit, &self.signer, chain, context, outbox);
                 }
                 Permit::Vote(permit)
-                    if self.handover.is_some()
+                    if self.shutdown.is_some()
                         && matches!(permit.get_statement(), Statement::Commit { .. }) => {}
                 Permit::Vote(permit) => {
                     if let Statement::Skip { view } = permit.get_statement() {
@@ -603,8 +603,8 @@ impl Validator {
     }
 
     fn advance_readiness(&mut self) {
-        if let Some(handover) = &mut self.handover {
-            handover.poll(&self.chain, &self.context, &mut self.outbox);
+        if let Some(shutdown) = &mut self.shutdown {
+            shutdown.poll(&self.chain, &self.context, &mut self.outbox);
         }
 
         if !self.surveys.is_starting() {

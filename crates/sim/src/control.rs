@@ -199,9 +199,9 @@ impl Simulation {
     }
 
     /// Sets the faults of the injector and `delay_ms`. They outlast restarts.
-    /// As SIGTERM does. The caller ends the process once it has handed over.
-    pub fn start_handover(&mut self, process: ProcessId) {
-        self.schedule(self.now_us, process, Event::Input(Input::HandOver));
+    /// As SIGTERM does. The caller ends the process once its shutdown is complete.
+    pub fn start_shutdown(&mut self, process: ProcessId) {
+        self.schedule(self.now_us, process, Event::Input(Input::Shutdown));
     }
 
     pub fn set_faults(&mut self, process: ProcessId, faults: Faults) {

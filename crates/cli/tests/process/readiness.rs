@@ -138,7 +138,7 @@ fn a_saved_payment_that_is_resent_minutes_after_its_expiry_gets_its_proof() {
 }
 
 #[test]
-fn a_validator_that_hands_over_fails_its_health_check_whenever_it_refuses_submissions() {
+fn a_validator_that_shuts_down_fails_its_health_check_whenever_it_refuses_submissions() {
     let mut cluster = TestCluster::start(4);
     let (process, api_url) = (cluster.restart_in_shell(0, "true"), cluster.get_api_url(0));
     process.send_signal(Signal::TERM);

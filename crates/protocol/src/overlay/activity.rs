@@ -73,13 +73,13 @@ pub struct Activity {
     /// The verified aggregates of each aggregator with their views of arrival, the latest first.
     received: BTreeMap<ValidatorIndex, VecDeque<(View, Certificate)>>,
     /// The validators that have announced their exit, with the view of the latest announcement.
-    handovers: BTreeMap<ValidatorIndex, View>,
+    shutdowns: BTreeMap<ValidatorIndex, View>,
 }
 
 impl Activity {
     pub fn new(verifier: Verifier) -> Self {
-        let (collections, closed_height, received, handovers) = Default::default();
-        Self { verifier, collections, closed_height, received, handovers }
+        let (collections, closed_height, received, shutdowns) = Default::default();
+        Self { verifier, collections, closed_height, received, shutdowns }
     }
 
     /// The votes of the region are due one timeout after this validator's own, which no peer can hasten.
@@ -171,12 +171,12 @@ impl Activity {
         received.push_front((chain.get_view(), votes));
     }
 
-    pub fn record_handover(&mut self, sender: ValidatorIndex, view: View) {
-        self.handovers.insert(sender, view);
+    pub fn record_shutdown(&mut self, sender: ValidatorIndex, view: View) {
+        self.shutdowns.insert(sender, view);
     }
 
     pub fn prune(&mut self, view: View) {
-        self.handovers.retain(|_, arrival_view| *arrival_view + MEMORY_VIEWS >= view);
+        self.shutdowns.retain(|_, arrival_view| *arrival_view + MEMORY_VIEWS >= view);
         self.received.retain(|_, received| {
             received.retain(|(arrival_view, _)| *arrival_view + MEMORY_VIEWS >= view);
             !received.is_empty()
@@ -218,7 +218,7 @@ impl Activity {
         });
         Bitmap::from_indices(
             topology.validator_count,
-            prompt.filter(|member| !self.handovers.contains_key(member)),
+            prompt.filter(|member| !self.shutdowns.contains_key(member)),
         )
     }
 }

@@ -36,7 +36,7 @@ pub fn find_requirement(statement: &Statement, chain: &Chain) -> Requirement {
 }
 
 /// Confirms this validator's own blocks. Unlike its commit vote, that waits for no sync, also follows a skip vote,
-/// and does not keep it active during a handover.
+/// and does not keep it active during a shutdown.
 #[derive(Default)]
 pub struct Confirmations {
     /// The highest prepared view that was examined.

@@ -154,8 +154,8 @@ impl Overlay {
         }
     }
 
-    pub fn handle_handover(&mut self, sender: ValidatorIndex, chain: &Chain) {
-        self.activity.record_handover(sender, chain.get_view());
+    pub fn handle_shutdown(&mut self, sender: ValidatorIndex, chain: &Chain) {
+        self.activity.record_shutdown(sender, chain.get_view());
     }
 
     /// Returns the metadata of a child of `parent` with `header`, and its evidence.

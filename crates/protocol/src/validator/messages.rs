@@ -49,7 +49,7 @@ impl Validator {
                     | Message::CatchUpLimit { .. }
                     | Message::DiskRate { .. }
                     | Message::SpaceClaim
-                    | Message::Handover
+                    | Message::Shutdown
                     | Message::Nonce { hop: Hop::Direct, .. },
                 ) => false,
                 Some(_) => true,
@@ -150,7 +150,7 @@ impl Validator {
             Message::Votes(votes) => overlay.handle_votes(sender, votes, chain, context),
             Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
-            Message::Handover => overlay.handle_handover(sender, chain),
+            Message::Shutdown => overlay.handle_shutdown(sender, chain),
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],
                 Message::ProbeReply {

@@ -29,8 +29,8 @@ fn start_sharded_cluster(
     Ok(simulation)
 }
 
-fn has_handed_over(simulation: &Simulation, process: ProcessId) -> bool {
-    simulation.get_validator(process).is_some_and(|validator| validator.has_handed_over())
+fn is_shutdown_complete(simulation: &Simulation, process: ProcessId) -> bool {
+    simulation.get_validator(process).is_some_and(|validator| validator.is_shutdown_complete())
 }
 
 #[test]
@@ -51,19 +51,19 @@ fn f_withholders_leave_normal_rounds_after_10_s() {
 }
 
 #[test]
-fn validators_that_hand_over_before_they_stop_cost_no_slot() {
+fn validators_that_shut_down_gracefully_cost_no_slot() {
     run_trials(4, |trial| {
         let mut simulation = start_sharded_cluster(trial, VALIDATOR_COUNT, &[])?;
         let (mut stopping, start_us) = (trial.select(0..VALIDATOR_COUNT, 8), simulation.get_time_us());
         let observers = list_others(&simulation, &stopping);
-        stopping.iter().for_each(|&process| simulation.start_handover(process));
+        stopping.iter().for_each(|&process| simulation.start_shutdown(process));
         for _ in 0..160 {
             simulation.run_for(50 * MILLISECOND)?;
             let stopped: Vec<_> =
-                stopping.extract_if(.., |process| has_handed_over(&simulation, *process)).collect();
+                stopping.extract_if(.., |process| is_shutdown_complete(&simulation, *process)).collect();
             stopped.into_iter().for_each(|process| simulation.crash(process));
         }
-        assert!(stopping.is_empty(), "{stopping:?} have not handed over after 8 s");
+        assert!(stopping.is_empty(), "{stopping:?} have not completed their shutdown after 8 s");
         let rounds = measure_past_rounds(&mut simulation, &observers, Level::Full, start_us)?;
         trial.record_figure("slowest round (ms)", rounds.max_latency_ms, 450);
         trial.record_figure("missed slots", rounds.missed_slot_count as u64, 0);
@@ -72,11 +72,12 @@ fn validators_that_hand_over_before_they_stop_cost_no_slot() {
 }
 
 #[test]
-fn handover_ends_early_if_the_chain_stalls() -> TestResult {
+fn shutdown_ends_early_if_the_chain_stalls() -> TestResult {
     let mut simulation = start_cluster(Config::new(4))?;
-    (0..4).for_each(|process| simulation.start_handover(process));
-    let is_complete = |simulation: &Simulation| (0..4).all(|process| has_handed_over(simulation, process));
-    simulation.wait_until("all have handed over", 2 * SECOND, is_complete).map(drop)
+    (0..4).for_each(|process| simulation.start_shutdown(process));
+    let is_complete =
+        |simulation: &Simulation| (0..4).all(|process| is_shutdown_complete(simulation, process));
+    simulation.wait_until("all shutdowns are complete", 2 * SECOND, is_complete).map(drop)
 }
 
 #[test]

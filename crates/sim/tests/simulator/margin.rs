@@ -85,9 +85,9 @@ fn validator_with_a_damaged_recent_block_is_down() -> TestResult {
 }
 
 #[test]
-fn validator_that_hands_over_is_down() -> TestResult {
+fn validator_that_shuts_down_is_down() -> TestResult {
     let mut simulation = start_cluster(Config::new(7))?;
-    simulation.start_handover(2);
+    simulation.start_shutdown(2);
     assert_down(&mut simulation, &[2])
 }
 

@@ -140,10 +140,10 @@ fn block_that_is_proposed_over_one_way_links_does_not_become_final() {
 }
 
 /// Messages pass only from the next proposer to t-1 validators, and from all of those to the others. In the second
-/// run the proposer is handing over, and in the third the receivers request surveys.
+/// run the proposer is shutting down, and in the third the receivers request surveys.
 #[test]
 fn one_way_links_finalize_no_block_of_the_outage_whoever_proposes() -> TestResult {
-    for (block_interval_ms, hands_over) in [(500, false), (500, true), (2000, false)] {
+    for (block_interval_ms, shuts_down) in [(500, false), (500, true), (2000, false)] {
         for turn in 0..7 {
             let delays_ms = vec![vec![10; 7]; 7];
             let mut simulation = start_cluster(Config {
@@ -155,8 +155,8 @@ fn one_way_links_finalize_no_block_of_the_outage_whoever_proposes() -> TestResul
             simulation.run_for((turn * block_interval_ms + 300) * MILLISECOND)?;
             let sender = to_processes(get_diagnostics(&simulation, 0).roles.proposers)[0];
             let others = list_others(&simulation, &[sender]);
-            if hands_over {
-                simulation.start_handover(sender);
+            if shuts_down {
+                simulation.start_shutdown(sender);
             }
             drop_traffic(&mut simulation, &others, &[sender], &Traffic::ALL);
             drop_traffic(&mut simulation, &others[4..], &others[..4], &Traffic::ALL);

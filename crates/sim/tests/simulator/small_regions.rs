@@ -52,29 +52,29 @@ fn global_merge_needs_no_hedge_with_one_validator_in_each_region() {
 
 /// The exit is due 10 s after SIGTERM, and the HTTP server and the last sync take up to 2 s of that.
 #[test]
-fn handover_of_the_only_validator_of_a_region_leaves_time_for_the_exit() -> TestResult {
+fn shutdown_of_the_only_validator_of_a_region_leaves_time_for_the_exit() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0, 0, 1, 2], ..Config::new(4) })?;
-    simulation.start_handover(2);
+    simulation.start_shutdown(2);
     simulation.run_for(8 * SECOND + 50 * MILLISECOND)?;
-    assert!(simulation.get_validator(2).unwrap().has_handed_over());
+    assert!(simulation.get_validator(2).unwrap().is_shutdown_complete());
     Ok(())
 }
 
 /// No other aggregator of its region can report that the commit votes of one of `candidates` have stopped.
-fn check_handover(candidates: Range<usize>) {
+fn check_shutdown(candidates: Range<usize>) {
     run_trials(8, |trial| {
         let config = Config { seed: trial.rng.random(), regions: vec![0, 0, 1, 2], ..Config::new(4) };
         let (mut simulation, stopping) = (start_cluster(config)?, trial.rng.random_range(candidates.clone()));
         simulation.run_for(trial.rng.random_range(0..2 * SECOND))?;
         let (start_us, observers) = (simulation.get_time_us(), list_others(&simulation, &[stopping]));
-        simulation.start_handover(stopping);
-        let handover_us = simulation.wait_until("it has handed over", 10 * SECOND, |simulation| {
-            simulation.get_validator(stopping).unwrap().has_handed_over()
+        simulation.start_shutdown(stopping);
+        let shutdown_us = simulation.wait_until("its shutdown is complete", 10 * SECOND, |simulation| {
+            simulation.get_validator(stopping).unwrap().is_shutdown_complete()
         })?;
         simulation.crash(stopping);
         simulation.run_for(4 * SECOND)?;
         let rounds = measure_past_rounds(&mut simulation, &observers, Level::Full, start_us)?;
-        trial.record_figure("handover (ms)", handover_us / MILLISECOND, 7000);
+        trial.record_figure("shutdown (ms)", shutdown_us / MILLISECOND, 7000);
         trial.record_figure("missed slots", rounds.missed_slot_count as u64, 0);
         simulation.finish()
     });
@@ -82,10 +82,10 @@ fn check_handover(candidates: Range<usize>) {
 
 #[test]
 fn only_validator_of_a_region_loses_its_roles_before_it_exits() {
-    check_handover(2..4);
+    check_shutdown(2..4);
 }
 
 #[test]
 fn one_of_two_validators_of_a_region_loses_its_roles_before_it_exits() {
-    check_handover(0..2);
+    check_shutdown(0..2);
 }

@@ -162,7 +162,7 @@ fn build_samples() -> Vec<Message> {
         Message::CatchUpLimit { body_bytes: 33 },
         Message::DiskRate { bytes_per_ms: 34 },
         Message::SpaceClaim,
-        Message::Handover,
+        Message::Shutdown,
         Message::ProposalConfirmation(block.header.clone()),
         Message::NoncePath(path.clone()),
     ];

@@ -11,13 +11,13 @@ use crate::{
     message::Message,
     overlay::{INFORMED_PROPOSER_COUNT, context::Context, outbox::Outbox},
     schedule::CONNECT_AHEAD_VIEWS,
-    timeouts::HANDOVER_US,
+    timeouts::SHUTDOWN_US,
 };
 
 /// Late votes and shares follow the roles of this many earlier views.
 const LATE_VIEW_COUNT: u64 = 1;
 
-pub struct Handover {
+pub struct Shutdown {
     end_us: u64,
     /// The preliminary height, and when it counts as stalled.
     progress: (Height, u64),
@@ -33,17 +33,17 @@ fn measure_progress(chain: &Chain, context: &Context) -> (Height, u64) {
     )
 }
 
-impl Handover {
+impl Shutdown {
     pub fn new(chain: &Chain, context: &Context) -> Self {
         Self {
-            end_us: context.get_deadline_us(HANDOVER_US),
+            end_us: context.get_deadline_us(SHUTDOWN_US),
             progress: measure_progress(chain, context),
             announced_view: View::ZERO,
             is_complete: false,
         }
     }
 
-    /// A chain that stalls drops nobody from its reports, so that ends the handover too.
+    /// A chain that stalls drops nobody from its reports, so that ends the shutdown too.
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         if chain.get_preliminary_height() > self.progress.0 {
             self.progress = measure_progress(chain, context);
@@ -53,7 +53,7 @@ impl Handover {
             && context.get_current_roles().get_aggregator_rank(index).is_some()
         {
             let offsets = 0..INFORMED_PROPOSER_COUNT as u64;
-            outbox.send(offsets.map(|offset| chain.get_proposer(view + offset)), Message::Handover);
+            outbox.send(offsets.map(|offset| chain.get_proposer(view + offset)), Message::Shutdown);
         }
         let is_needed =
             view.saturating_sub(LATE_VIEW_COUNT).iter_through(view + CONNECT_AHEAD_VIEWS).any(|other| {
