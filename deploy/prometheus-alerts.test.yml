@@ -217,6 +217,7 @@ tests:
 
   - interval: 15s
     input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: 1x119}
       - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: _x100 1x19}
     alert_rule_test: [{alertname: TiercertInvalidShareSender, eval_time: 14m}]
     promql_expr_test:
@@ -233,6 +234,40 @@ tests:
     alert_rule_test:
       - {alertname: TiercertInvalidShareSender, eval_time: 26m}
       - {alertname: TiercertInvalidInputSender, eval_time: 26m}
+
+  # Nor does an outage of Prometheus.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: 1x20 _x8 1x20}
+      - {series: 'process_start_time_seconds{job="tiercert", instance="a"}', values: 1x20 _x8 1x20}
+      - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: 1x20 _x8 1x20}
+      - {series: 'tiercert_invalid_inputs_total{job="tiercert", instance="a", validator="3"}', values: 1x20 _x8 1x20}
+    alert_rule_test:
+      - {alertname: TiercertInvalidShareSender, eval_time: 37m}
+      - {alertname: TiercertInvalidInputSender, eval_time: 37m}
+
+  # Nor does the first scrape of an old process.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: _x30 1x20}
+      - {series: 'process_start_time_seconds{job="tiercert", instance="a"}', values: _x30 1x20}
+      - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: _x30 1x20}
+      - {series: 'tiercert_invalid_inputs_total{job="tiercert", instance="a", validator="3"}', values: _x30 1x20}
+    alert_rule_test:
+      - {alertname: TiercertInvalidShareSender, eval_time: 37m}
+      - {alertname: TiercertInvalidInputSender, eval_time: 37m}
+
+  # The first scrape of a new process has only new series.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tiercert", instance="a"}', values: _x30 1x20}
+      - {series: 'process_start_time_seconds{job="tiercert", instance="a"}', values: _x30 1790x20}
+      - {series: 'tiercert_invalid_shares_total{job="tiercert", instance="a", validator="3"}', values: _x30 1x20}
+      - {series: 'tiercert_invalid_inputs_total{job="tiercert", instance="a", validator="3"}', values: _x30 1x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname=~"TiercertInvalid(Share|Input)Sender", alertstate="firing"})
+        eval_time: 37m
+        exp_samples: [{value: 2}]
 
   # After a restart of the instance, the series is new although it returns with its old value.
   - interval: 15s

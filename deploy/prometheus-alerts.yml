@@ -220,13 +220,17 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the threshold shares are invalid"
           description: "Some validators are faulty. Each invalid share adds to the combiners' CPU time."
 
-      # A series appears with its first invalid input, which `increase` alone would miss. It is not new after a gap in the metrics.
+      # A series appears with its first invalid input, which `increase` alone would miss. It is new only if
+      # a complete scrape 10 minutes ago lacked it, or if the process is younger. A gap in the metrics shows neither.
       - alert: TiercertInvalidShareSender
         expr: >-
           sum by (job, validator) (
             increase(tiercert_invalid_shares_total[10m]) > 0
             or (tiercert_invalid_shares_total unless tiercert_invalid_shares_total offset 10m
-              unless on (job, instance) (up offset 10m == 0 or tiercert_protocol_responsive offset 10m == 0))
+              and on (job, instance) (
+                (up offset 10m == 1 unless tiercert_protocol_responsive offset 10m == 0)
+                or process_start_time_seconds > time() - 600
+              ))
           )
         labels: {severity: warning}
         annotations:
@@ -238,7 +242,10 @@ groups:
           sum by (job, validator) (
             increase(tiercert_invalid_inputs_total[10m]) > 0
             or (tiercert_invalid_inputs_total unless tiercert_invalid_inputs_total offset 10m
-              unless on (job, instance) (up offset 10m == 0 or tiercert_protocol_responsive offset 10m == 0))
+              and on (job, instance) (
+                (up offset 10m == 1 unless tiercert_protocol_responsive offset 10m == 0)
+                or process_start_time_seconds > time() - 600
+              ))
           )
         labels: {severity: warning}
         annotations:
