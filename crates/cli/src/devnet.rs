@@ -90,7 +90,7 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         let spec = ClusterSpec { share_width, ..ClusterSpec::new_local(scenario.assign_regions(), &ports) };
         directory.create_chain(&scenario.configure_cluster(spec))?
     };
-    let mut cluster = Cluster::start(&std::env::current_exe()?, layout)?;
+    let mut cluster = Cluster::start(tiercert_devnet::RUNNING_EXECUTABLE.as_ref(), layout)?;
     let result = supervise_cluster(&mut cluster, arguments.json, &is_interrupted);
     info!("stopping the validators");
     let killed_indices = cluster.shut_down();

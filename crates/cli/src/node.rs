@@ -16,6 +16,7 @@ pub struct NodeArguments {
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     // A closed terminal and log rotation send SIGHUP. There is nothing to reload, so nobody reads the flag.
     signal_hook::flag::register(SIGHUP, Arc::default()).context("cannot handle SIGHUP")?;
+    tiercert_devnet::name_process();
     tiercert_devnet::raise_descriptor_limit();
     crate::output::run_with_log_queue(|| tiercert_node::run(&arguments.config))
 }

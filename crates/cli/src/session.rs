@@ -34,7 +34,7 @@ impl SessionArguments {
         let distribution = (self.hosts.as_ref().zip(self.host))
             .map(|(path, host)| Distribution::read(path, host, self.base_port, start_time_ms));
         Ok(SessionOptions {
-            executable: std::env::current_exe()?,
+            executable: tiercert_devnet::RUNNING_EXECUTABLE.into(),
             commit: option_env!("TIERCERT_COMMIT").map(String::from),
             distribution: distribution.transpose()?,
             base_port: self.base_port,

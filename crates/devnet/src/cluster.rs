@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, OpenOptions},
     iter,
-    os::unix::process::ExitStatusExt,
+    os::unix::process::{CommandExt, ExitStatusExt},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::atomic::{AtomicBool, Ordering},
@@ -101,6 +101,7 @@ impl Cluster {
         };
         let log = OpenOptions::new().create(true).append(true).open(&validator.log);
         let mut command = Command::new(&self.executable);
+        command.arg0("tiercert");
         command.args(["node", "--config"]).arg(&validator.config).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log.map_err(Error::describe_io("open", &validator.log))?);
         Ok(command)

@@ -23,6 +23,6 @@ pub use error::{Error, Exit, Result};
 pub use ports::PortRange;
 pub use prepare::{Layout, LocalValidator, prepare};
 pub use probe::{fetch_diagnostics, fetch_status, is_ready, put_faults, reset_maxima};
-pub use process::{is_hangup_ignored, spawn_child};
+pub use process::{RUNNING_EXECUTABLE, is_hangup_ignored, name_process, spawn_child};
 pub use resources::{check_resources, raise_descriptor_limit, read_cpu_quota_cores};
 pub use spec::{ClusterSpec, Link, NetworkSpec, ValidatorSpec};

@@ -15,6 +15,10 @@ use rustix::{
 
 type Request = (Command, mpsc::SyncSender<io::Result<Child>>);
 
+/// The file from which this process runs, even after a build or an upgrade has replaced it. Its path would then start
+/// another version.
+pub const RUNNING_EXECUTABLE: &str = "/proc/self/exe";
+
 /// A spawn waits for its child to be scheduled, which can take long.
 const SPAWNER_COUNT: usize = 32;
 
@@ -35,6 +39,13 @@ static SPAWNERS: LazyLock<mpsc::SyncSender<Request>> = LazyLock::new(|| {
     }
     sender
 });
+
+/// Sets the name that `ps` and `top` show, which is `exe` after a start from [`RUNNING_EXECUTABLE`]. Call it on the main
+/// thread.
+pub fn name_process() {
+    // SAFETY: the name is a static C string.
+    unsafe { libc::prctl(libc::PR_SET_NAME, c"tiercert".as_ptr()) };
+}
 
 /// Whether this process ignores SIGHUP, as it does under `nohup`.
 pub fn is_hangup_ignored() -> bool {

@@ -26,7 +26,7 @@ use crate::{
 };
 
 pub struct SessionOptions {
-    /// The `tiercert` binary, which runs the validators.
+    /// The `tiercert` binary, which runs the validators. The path must name the same file during the whole session.
     pub executable: PathBuf,
     /// The commit from which `executable` was built, if that is known.
     pub commit: Option<String>,

@@ -1,13 +1,13 @@
 //! `bench sweep` and `bench report`.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tiercert_bench::history::{Event, History};
 use tiercert_devnet::Manifest;
 
-use crate::support::{ClusterSlot, Workspace, send_signal, wait_for};
+use crate::support::{ClusterSlot, EXECUTABLE, Workspace, send_signal, wait_for};
 
 const SCENARIO: &str = r#"
     validators = 4
@@ -136,4 +136,20 @@ fn run_whose_validator_crashed_at_the_start_is_not_retried() {
     send_signal(pid, Signal::KILL);
     sweep.assert_exit(1, "the cluster did not start");
     workspace.spawn(&command).assert_exit(1, "a promise is broken in a failed run: availability");
+}
+
+#[test]
+fn sweep_keeps_its_executable_when_the_file_is_replaced() {
+    let (workspace, _slot) = (create_workspace(), ClusterSlot::acquire());
+    // A hard link needs the executable's file system.
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let executable = directory.path().join("tiercert");
+    fs::hard_link(EXECUTABLE, &executable).unwrap();
+    let mut command = Command::new(&executable);
+    command.args(SWEEP.split(' '));
+    let mut sweep = workspace.spawn_command(command);
+    wait_for("the first run", || sweep.read_stderr().contains("run 1 of 2").then_some(()));
+    fs::remove_file(&executable).unwrap();
+    fs::write(&executable, "another build").unwrap();
+    sweep.assert_exit(0, "run 2 of 2");
 }
