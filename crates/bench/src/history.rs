@@ -22,7 +22,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use flate2::{Compression, Crc, read::MultiGzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
-use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, Subscribers, UnexpectedExit};
+use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, UnexpectedExit};
 use tiercert_types::{
     Finality, Genesis, Hash, Level, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
@@ -70,6 +70,17 @@ pub struct Header {
     pub startup: Option<Startup>,
 }
 
+/// The sums over the subscribers of one host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubscriberRecord {
+    pub count: u64,
+    /// This and `reconnections` cover the measured window.
+    pub events: u64,
+    pub reconnections: u64,
+    /// The number of rounds by their latency, rounded up to milliseconds. `None` in a history of version 0.4.0 or earlier.
+    pub round_counts: Option<BTreeMap<i64, u64>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
@@ -114,7 +125,7 @@ pub enum Event {
     ValidatorUsage(Box<ValidatorUsage>),
     HostUsage(HostUsage),
     NetworkUsage(Box<NetworkUsage>),
-    Subscribers(Subscribers),
+    Subscribers(Box<SubscriberRecord>),
     Clock {
         offset_us: i64,
         round_trip_us: i64,

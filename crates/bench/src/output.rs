@@ -75,6 +75,8 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
             transactions.p99_without_timeouts_ms,
         ));
     }
+    let subscribers = &summary.subscribers;
+    lines.extend(subscribers.rounds.map(|rounds| format_percentiles("subscriber", &rounds.latency_ms, None)));
     let late_ms = summary.round_rows.iter().filter_map(|round| round.late_full_ms).reduce(f64::max);
     lines.push(format!(
         "rounds: {} scheduled, {} completed, {} timed out, {} missed slots{}",
@@ -85,14 +87,15 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         late_ms.map(|ms| format!(", full up to {:.1} s late", ms / 1e3)).unwrap_or_default()
     ));
     lines.push(format!(
-        "transactions: {} scheduled, {} completed, {} refused, {} timed out; {} subscribers got {} events",
-        transactions.scheduled,
-        transactions.completed,
-        transactions.refused,
-        transactions.timed_out,
-        summary.subscribers.count,
-        summary.subscribers.events
+        "transactions: {} scheduled, {} completed, {} refused, {} timed out",
+        transactions.scheduled, transactions.completed, transactions.refused, transactions.timed_out
     ));
+    lines.extend(subscribers.rounds.map(|rounds| {
+        format!(
+            "{} subscribers: {} rounds scheduled, {} timed out, {} reconnections",
+            subscribers.count, rounds.scheduled, rounds.timed_out, subscribers.reconnections
+        )
+    }));
     if !transactions.refusal_reasons.is_empty() {
         let counts = transactions.refusal_reasons.iter().map(|(reason, count)| format!("{count} {reason}"));
         let p99 = format_value(transactions.refusal_ms.p99, "unrecorded");

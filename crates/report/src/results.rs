@@ -291,12 +291,23 @@ pub struct EmulatorSummary {
     pub is_bottleneck: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Subscribers {
     pub count: u64,
     /// Finality events received, over all subscribers.
     pub events: u64,
     pub reconnections: u64,
+    /// `None` without subscribers, and for a run of version 0.4.0 or earlier.
+    pub rounds: Option<SubscriberRounds>,
+}
+
+/// Every round counts once for each subscriber.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SubscriberRounds {
+    pub scheduled: u64,
+    pub timed_out: u64,
+    /// From the slot until the subscriber has the first full block with at least that slot.
+    pub latency_ms: Percentiles,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

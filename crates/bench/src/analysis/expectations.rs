@@ -56,10 +56,21 @@ pub(super) fn evaluate_expectations(
     let has_statistics = summary.resources.per_validator.validator_count > 0;
     let missed_fraction = rounds.missed_slots as f64 / rounds.scheduled as f64;
     let busiest_cpu_ms = summary.resources.max_cpu_ms_per_validator_block_without_combine;
+    let subscriber_rounds = summary.subscribers.rounds;
     let measurements = [
         ("max_round_ms", expect.max_round_ms, summary.latency_ms.full.max),
         ("max_full_p99_ms", expect.max_full_p99_ms, summary.latency_ms.full.p99),
         ("max_timeouts", expect.max_timeouts, Some(summary.rounds.timed_out as f64)),
+        (
+            "max_subscriber_p99_ms",
+            expect.max_subscriber_p99_ms,
+            subscriber_rounds.and_then(|own| own.latency_ms.p99),
+        ),
+        (
+            "max_subscriber_timeouts",
+            expect.max_subscriber_timeouts,
+            subscriber_rounds.map(|own| own.timed_out as f64),
+        ),
         ("no_missed_slot_after_s", expect.no_missed_slot_after_s, Some(last_miss_s)),
         ("max_recovery_s", expect.max_recovery_s, find_slowest(recoveries)),
         ("max_catch_up_s", expect.max_catch_up_s, find_slowest(catch_ups.clone().map(|(_, time_s)| time_s))),

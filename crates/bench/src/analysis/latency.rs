@@ -69,8 +69,7 @@ impl<'a> Streams<'a> {
     pub fn list_rounds(&self) -> Vec<Round> {
         let (scenario, first_slot) = (&self.recording.plan.scenario, self.recording.get_header().first_slot);
         let is_in_time = |latency_ms: &f64| *latency_ms <= scenario.deadline_ms as f64;
-        let has_fast_clocks =
-            self.recording.get_faults().iter().any(|(_, fault)| fault.spec.offset_ms > Some(0));
+        let has_fast_clocks = has_fast_clocks(self.recording);
         let describe_round = |slot| {
             let slot_time_us = self.recording.get_slot_time_us(slot);
             let is_earlier = |other_us| other_us < slot_time_us;
@@ -134,6 +133,10 @@ impl<'a> Streams<'a> {
         }
         max_backlog
     }
+}
+
+pub(super) fn has_fast_clocks(recording: &Recording) -> bool {
+    recording.get_faults().iter().any(|(_, fault)| fault.spec.offset_ms > Some(0))
 }
 
 fn list_stage_times(trace: &BlockTrace) -> [(&'static str, Option<i64>); 8] {

@@ -7,11 +7,12 @@ mod latency;
 mod network;
 mod ranking;
 mod resources;
+mod subscribers;
 mod transactions;
 
 use std::path::Path;
 
-use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Startup, Subscribers, Summary};
+use tiercert_report::results::{Layout, PerLevel, Percentiles, RoundCounts, Startup, Summary};
 
 use self::ranking::compute_p99_without_timeouts;
 use crate::{
@@ -62,7 +63,7 @@ pub fn summarize(recording: &Recording) -> Summary {
         named_senders: transactions.summarize_named_senders(),
         disturbance: disturbance::summarize_disturbance(&recording.plan, &round_rows),
         network: Some(network::summarize_network(recording)),
-        subscribers: Subscribers::default(),
+        subscribers: subscribers::summarize_subscribers(recording),
         combine: usage.summarize_combining(streams.find_max_backlog()),
         resources: usage.summarize_resources(hosts.iter().any(|host| host.is_saturated)),
         saved_disk_count: SavedDisks::new(recording).holder_count,
@@ -82,14 +83,8 @@ pub fn summarize(recording: &Recording) -> Summary {
         round_rows,
     };
     for (_, event) in recording.iter_events() {
-        match event {
-            Event::Exit(exit) => summary.unexpected_exits.push((**exit).clone()),
-            Event::Subscribers(counts) => {
-                summary.subscribers.count += counts.count;
-                summary.subscribers.events += counts.events;
-                summary.subscribers.reconnections += counts.reconnections;
-            }
-            _ => {}
+        if let Event::Exit(exit) = event {
+            summary.unexpected_exits.push((**exit).clone());
         }
     }
     summary.expectations = expectations::evaluate_expectations(recording, &transactions, &summary);

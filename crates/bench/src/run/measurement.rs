@@ -68,6 +68,7 @@ fn run_timeline(
         // With a fixed start time, this host cannot tell whether others still need its validators.
         let is_complete = session.get_start_time_ms().is_none()
             && observers.has_seen_slot(scenario.get_last_slot_us())
+            && subscribers.is_finished()
             && timeline.is_settled();
         if load.is_resolved()
             && (is_past_deadline || (is_complete && session.coordinator.poll_barrier(0)?.is_some()))
@@ -88,7 +89,7 @@ fn run_timeline(
     timeline.collect_traces(true);
     timeline.wait_for_audits()?;
     report_progress(context, &observers);
-    context.recorder.record(Event::Subscribers(subscribers.get_counts()));
+    context.recorder.record(Event::Subscribers(Box::new(subscribers.get_record())));
     Ok(())
 }
 

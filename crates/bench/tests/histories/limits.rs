@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use tiercert_bench::{
     format_summary,
-    history::{Event, HostUsage, KernelCounters, NetworkUsage, Outcome, Refusal, ValidatorUsage},
+    history::{
+        Event, HostUsage, KernelCounters, NetworkUsage, Outcome, Refusal, SubscriberRecord, ValidatorUsage,
+    },
     scenario::Scenario,
 };
 use tiercert_crypto::MAX_SHARE_WIDTH;
@@ -320,5 +322,27 @@ fn text_names_a_catch_up_that_was_not_observed() {
         );
         let text = tiercert_bench::format_summary(&run.summarize());
         assert_eq!(text.contains("kill of 1 validators: catch-up not observed"), end_us.is_some(), "{text}");
+    }
+}
+
+#[test]
+fn late_and_unrecorded_rounds_of_subscribers_are_timeouts() {
+    for (round_counts, expected_p99_ms, expected_timeout_count) in [
+        (&[(200, 396), (900, 4)][..], Some(200.0), 0.0),
+        (&[(200, 395), (900, 1), (10_001, 3)], Some(900.0), 4.0),
+        (&[(200, 395)], None, 5.0),
+        (&[], None, 400.0),
+    ] {
+        let mut run = Run::new();
+        run.override_scenario(&["expect={ max_subscriber_p99_ms = 500, max_subscriber_timeouts = 0 }"]);
+        for &entry in round_counts {
+            let record = SubscriberRecord { round_counts: Some([entry].into()), ..Default::default() };
+            run.add_event(Event::Subscribers(Box::new(record)));
+        }
+        let (limits, is_met) = (evaluate_limits(&run), expected_timeout_count == 0.0);
+        assert_eq!(limits["max_subscriber_p99_ms"], (expected_p99_ms, is_met));
+        assert_eq!(limits["max_subscriber_timeouts"], (Some(expected_timeout_count), is_met));
+        let expected_text = format!("400 rounds scheduled, {expected_timeout_count} timed out");
+        assert!(format_summary(&run.summarize()).contains(&expected_text));
     }
 }

@@ -567,3 +567,17 @@ fn failed_repeats_count_separately_in_a_report() {
     let run_set = RunSet::read(&[bench.workspace.get_path("out")]).unwrap();
     assert_eq!(run_set.failures.len(), 2);
 }
+
+#[test]
+fn subscribers_of_a_lost_region_fail_over_to_another() {
+    let bench = Bench::new(r#"{ kind = "kill", target.region = "b", at_s = 0.5 }"#);
+    let scenario_path = bench.workspace.get_path("scenario.toml");
+    let regions = r#"[{ name = "a", weight = 3 }, { name = "b", weight = 1 }]
+        network.links = [{ between = ["a", "b"], delay_ms = 1 }]"#;
+    let scenario = fs::read_to_string(&scenario_path).unwrap().replace(r#"[{ name = "a" }]"#, regions);
+    fs::write(scenario_path, scenario).unwrap();
+    let summary = bench.run("--set load.subscribers=20 --set load.transactions_per_second=0");
+    let rounds = summary.subscribers.rounds.unwrap();
+    assert_eq!((rounds.scheduled, rounds.timed_out), (20 * 12, 0));
+    assert!(summary.subscribers.reconnections > 0 && rounds.latency_ms.max.is_some(), "{summary:?}");
+}

@@ -47,6 +47,7 @@ pub fn render_run(run: &Summary) -> String {
     };
     let sections = [
         ("Finality", "finality", render_levels(point)),
+        ("Subscribers", "subscribers", render_subscribers(run)),
         ("Faults and limits", "faults", render_faults(run)),
         ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
         ("Transaction latency", "transactions", latency::render_transactions(group)),
@@ -89,6 +90,16 @@ fn render_levels(point: &Point) -> Markup {
         (render_charts(&charts))
         (render_table(&["Level", "p50", "p99", "Slowest", "Timeouts"], rows))
     }
+}
+
+fn render_subscribers(run: &Summary) -> Markup {
+    let rows = run.subscribers.rounds.map(|rounds| {
+        let latencies = [rounds.latency_ms.p50, rounds.latency_ms.p99, rounds.latency_ms.max]
+            .map(|latency_ms| format_latency(latency_ms.unwrap_or(f64::INFINITY)));
+        let counts = [run.subscribers.count, rounds.scheduled, rounds.timed_out].map(format_count);
+        [counts, latencies].concat()
+    });
+    render_table(&["Subscribers", "Their rounds", "Timeouts", "p50", "p99", "Slowest"], rows)
 }
 
 fn render_faults(run: &Summary) -> Markup {
