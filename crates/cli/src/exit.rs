@@ -47,12 +47,20 @@ pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
 }
 
 fn is_bad_input(cause: &(dyn std::error::Error + 'static)) -> bool {
-    use tiercert_storage::Error::{ForeignFloorFile, NewerFormat, WrongChain, WrongValidator};
+    use tiercert_storage::Error::{
+        ForeignFloorFile, NewerFormat, WrongChain, WrongFloorFileOwner, WrongValidator,
+    };
     cause.is::<BadInput>()
         || cause.downcast_ref().is_some_and(tiercert_config::Error::is_bad_input)
         || cause.downcast_ref().is_some_and(tiercert_devnet::Error::is_bad_input)
         || matches!(
             cause.downcast_ref(),
-            Some(WrongChain { .. } | WrongValidator { .. } | NewerFormat { .. } | ForeignFloorFile { .. })
+            Some(
+                WrongChain { .. }
+                    | WrongValidator { .. }
+                    | NewerFormat { .. }
+                    | ForeignFloorFile { .. }
+                    | WrongFloorFileOwner { .. }
+            )
         )
 }

@@ -108,8 +108,11 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
         .and_then(|()| if share.is_initialized { Ok(()) } else { check_public_keys(&genesis) })
         .map_err(|cause| Error::reject_file(&options.genesis, cause))?;
 
-    let installed_share =
-        resolved.share_key.exists().then(|| ShareFile::read(&resolved.share_key)).transpose()?;
+    let has_share = resolved
+        .share_key
+        .try_exists()
+        .map_err(|cause| Error::Read { path: resolved.share_key.clone(), cause })?;
+    let installed_share = has_share.then(|| ShareFile::read(&resolved.share_key)).transpose()?;
     if installed_share
         .as_ref()
         .is_some_and(|other| (other.chain_id, other.index) != (share.chain_id, share.index))

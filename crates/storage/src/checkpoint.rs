@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, fs::File, sync::Arc};
 
-use tiercert_types::{DurableState, Hash, Record, View};
+use tiercert_types::{DurableState, Epoch, Hash, Record, View};
 
 use crate::{
+    FORMAT_VERSION,
     appender::Appender,
     directory::{ACTIVE_NAME, Directory, NEXT_NAME, get_sealed_name},
     error::Result,
-    file::NamedFile,
+    file::{NamedFile, find_length},
+    floor_file::LogPosition,
     format::{Entry, Extent, Identity, SegmentHeader},
     origin::Origin,
     reader::Reader,
@@ -22,7 +24,7 @@ pub struct Checkpoint {
     /// Likewise, whether the log has been found behind the floor file.
     pub is_outdated: bool,
     /// The floor and the segment number on the disk, both of which the recovery from damage can raise.
-    pub replayed_position: (View, u32),
+    pub replayed_position: LogPosition,
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
     /// The blocks that are not final, and gave a read error or lack their sealed copy. They stay referenced, since that may pass.
@@ -48,6 +50,7 @@ impl Checkpoint {
     ) -> Result<Appender> {
         let state = &self.state;
         let header = SegmentHeader {
+            version: FORMAT_VERSION,
             identity,
             number,
             salt: rand::random(),
@@ -56,6 +59,7 @@ impl Checkpoint {
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
             origin: Origin::read(&file, state, self.is_restored, self.is_outdated)?,
             previous_length,
+            epoch: Epoch::ZERO,
         };
         let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;
@@ -102,18 +106,19 @@ impl Checkpoint {
             reader.0.index.store_extents(directory, &recent)?;
         }
         directory.clear_next_segment()?;
-        let previous_metadata = match &previous {
-            Some((_, previous_file)) => previous_file.file.metadata(),
-            None => directory.path.join(get_sealed_name(number.saturating_sub(1))).metadata(),
+        let previous_length = match &previous {
+            Some((_, previous_file)) => previous_file.get_length()?,
+            None => {
+                find_length(&directory.path.join(get_sealed_name(number.saturating_sub(1))))?.unwrap_or(0)
+            }
         };
-        let previous_length = previous_metadata.map_or(0, |metadata| metadata.len());
         let next_file = NamedFile::create(directory.path.join(NEXT_NAME))?;
         let mut appender = self.write_segment(next_file, identity, number, previous_length)?;
         appender.sync()?;
         if let Some((previous_number, previous_file)) = previous {
             let sealed_name = get_sealed_name(previous_number);
             directory.sync()?;
-            if previous_file.is_detached() {
+            if previous_file.is_detached()? {
                 directory.quarantine_file(&sealed_name)?;
                 previous_file.copy_to(&NamedFile::create(directory.path.join(sealed_name))?)?;
             } else {

@@ -18,7 +18,7 @@ pub const ACTIVE_NAME: &str = "active.log";
 pub const NEXT_NAME: &str = "next.tmp";
 pub const INDEX_NAME: &str = "heights.index";
 pub const REBUILT_INDEX_NAME: &str = "heights.tmp";
-/// An empty file that exists while the index lacks entries that were unreadable when it was replaced.
+/// An empty file that exists while the index lacks entries that were unreadable or absent when it was replaced.
 pub const INCOMPLETE_INDEX_NAME: &str = "heights.incomplete";
 /// Network file systems pass the lock of a regular file to their server, but not that of a directory.
 const LOCK_NAME: &str = "lock";
@@ -92,9 +92,10 @@ impl Directory {
     pub fn sync_ancestors(&self) -> Result<()> {
         let path = self.path.canonicalize().add_context("resolve", &self.path)?;
         let device = self.handle.metadata().add_context("inspect", &path)?.dev();
-        let is_on_device =
-            |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device);
-        for ancestor in path.ancestors().skip(1).take_while(is_on_device) {
+        for ancestor in path.ancestors().skip(1) {
+            if ancestor.metadata().add_context("inspect", ancestor)?.dev() != device {
+                break;
+            }
             match File::open(ancestor) {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => return self.sync_file_system(),
                 result => result.and_then(|handle| handle.sync_all()).add_context("sync", ancestor)?,
@@ -152,7 +153,7 @@ impl Directory {
 
     /// Fails if `path` has come to name another directory than the locked one, or none.
     pub fn ensure_attached(&self) -> Result<()> {
-        if is_detached(&self.handle, &self.path) {
+        if is_detached(&self.handle, &self.path)? {
             return Err(Error::DirectoryReplaced { path: self.path.clone() });
         }
         Ok(())

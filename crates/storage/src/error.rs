@@ -6,9 +6,9 @@ use std::{
 };
 
 use rustix::io::Errno;
-use tiercert_types::{Hash, Height, ValidatorIndex};
+use tiercert_types::{Hash, Height};
 
-use crate::{FORMAT_VERSION, MAX_PAYLOAD_BYTES};
+use crate::{FORMAT_VERSION, MAX_PAYLOAD_BYTES, owner::Owner};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -24,6 +24,10 @@ pub enum Error {
     #[error("{path} is not a floor file, and would be overwritten: set `floor_file` to another path")]
     ForeignFloorFile { path: PathBuf },
     #[error(
+        "{path} is the floor file of {found}, expected {expected}: set `floor_file` to a path of its own"
+    )]
+    WrongFloorFileOwner { path: PathBuf, found: Owner, expected: Owner },
+    #[error(
         "{cause}. If the error is permanent, set `floor_file` to another path, and run `tiercert mark-restored` unless the \
          data directory is known to be current"
     )]
@@ -31,7 +35,8 @@ pub enum Error {
     #[error(
         "{cause}. The vote log was missing, damaged or copied, and without that file an earlier one could later pass for \
          current. If the data disk is not mounted, mount it. Otherwise make that file writable, as deploy/tiercert.service \
-         does, or set `floor_file` to a writable path outside the data disk"
+         does, or set `floor_file` to a writable path outside the data disk. Under systemd, `ReadWritePaths=` or \
+         `StateDirectory=` must name its directory"
     )]
     UnwritableFloorFile { cause: String },
     #[error("the data directory {path} is locked by another process")]
@@ -42,8 +47,8 @@ pub enum Error {
     AlreadyInitialized { path: PathBuf },
     #[error("{path} belongs to another chain: its chain id is {found}, expected {expected}")]
     WrongChain { path: PathBuf, found: Hash, expected: Hash },
-    #[error("{path} belongs to validator {found}, expected validator {expected}")]
-    WrongValidator { path: PathBuf, found: ValidatorIndex, expected: ValidatorIndex },
+    #[error("{path} belongs to {found}, expected {expected}")]
+    WrongValidator { path: PathBuf, found: Owner, expected: Owner },
     #[error("{path} has the newer format version {found}; this release supports version {FORMAT_VERSION}")]
     NewerFormat { path: PathBuf, found: u32 },
     #[error("the stored block at height {height} is damaged or missing")]
@@ -87,6 +92,14 @@ pub(crate) fn tolerate_corruption<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_corruption() => Ok(None),
         result => result.map(Some),
+    }
+}
+
+/// Turns every error into `None` that can be a defect of the file, which a shortage of resources cannot.
+pub(crate) fn tolerate_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_resource_shortage() => Err(error),
+        result => Ok(result.ok()),
     }
 }
 

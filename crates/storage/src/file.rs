@@ -1,7 +1,7 @@
 //! A file whose errors name its path.
 
 use std::{
-    fs::{File, OpenOptions},
+    fs::{File, Metadata, OpenOptions},
     io::ErrorKind,
     num::NonZeroU64,
     ops::Range,
@@ -18,12 +18,24 @@ use crate::error::{Error, IoContext, Result};
 
 const COPY_BYTES: usize = 1 << 20;
 
-/// Whether `path` is known to lead to no file, or to another one than `file`.
-pub fn is_detached(file: &File, path: &Path) -> bool {
-    match (file.metadata(), path.metadata()) {
-        (Ok(opened), Ok(named)) => (opened.dev(), opened.ino()) != (named.dev(), named.ino()),
-        (_, named) => named.is_err_and(|error| error.kind() == ErrorKind::NotFound),
+/// Returns `None` only if `path` leads to no file.
+fn find_metadata(path: &Path) -> Result<Option<Metadata>> {
+    match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).add_context("inspect", path),
     }
+}
+
+/// Returns `None` only if `path` leads to no file.
+pub fn find_length(path: &Path) -> Result<Option<u64>> {
+    Ok(find_metadata(path)?.map(|metadata| metadata.len()))
+}
+
+/// Whether `path` leads to no file, or to another one than `file`.
+pub fn is_detached(file: &File, path: &Path) -> Result<bool> {
+    let Some(named) = find_metadata(path)? else { return Ok(true) };
+    let opened = file.metadata().add_context("inspect", path)?;
+    Ok((opened.dev(), opened.ino()) != (named.dev(), named.ino()))
 }
 
 pub struct NamedFile {
@@ -65,7 +77,7 @@ impl NamedFile {
     }
 
     /// Whether the file was deleted or renamed, or another one has taken its path.
-    pub fn is_detached(&self) -> bool {
+    pub fn is_detached(&self) -> Result<bool> {
         is_detached(&self.file, &self.path)
     }
 

@@ -5,7 +5,7 @@
 
 use std::{fs::File, path::Path};
 
-use tiercert_types::{Hash, ValidatorIndex};
+use tiercert_types::Hash;
 
 use crate::{
     checkpoint::Checkpoint,
@@ -13,6 +13,7 @@ use crate::{
     error::{Error, IoContext, Result},
     file::NamedFile,
     format::Identity,
+    owner::Owner,
     sealed::find_segment,
 };
 
@@ -22,8 +23,9 @@ const INCOMPLETE_NAME: &str = "first.tmp";
 
 /// Writes the first log of a new validator, unless an interrupted call has. Fails if `data_directory` holds any part of
 /// another log.
-pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: ValidatorIndex) -> Result<()> {
-    let (directory, identity) = (Directory::lock(data_directory)?, Identity { chain_id, validator_index });
+pub fn initialize(data_directory: &Path, chain_id: Hash, owner: impl Into<Owner>) -> Result<()> {
+    let (directory, identity) =
+        (Directory::lock(data_directory)?, Identity { chain_id, owner: owner.into() });
     let refusal = Err(Error::AlreadyInitialized { path: directory.path.clone() });
     if has_started(&directory)? {
         return refusal;
@@ -42,15 +44,11 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, validator_index: Valida
 
 /// As [`initialize`], in a `data_directory` that must not exist. The caller syncs the file system before the validator
 /// starts.
-pub fn initialize_without_sync(
-    data_directory: &Path,
-    chain_id: Hash,
-    validator_index: ValidatorIndex,
-) -> Result<()> {
+pub fn initialize_without_sync(data_directory: &Path, chain_id: Hash, owner: impl Into<Owner>) -> Result<()> {
     std::fs::create_dir(data_directory).add_context("create the directory", data_directory)?;
     NamedFile::create(data_directory.join(INDEX_NAME))?;
     let file = NamedFile::create(data_directory.join(FIRST_NAME))?;
-    Checkpoint::default().write_segment(file, Identity { chain_id, validator_index }, 1, 0).map(drop)
+    Checkpoint::default().write_segment(file, Identity { chain_id, owner: owner.into() }, 1, 0).map(drop)
 }
 
 /// Makes the first log the active segment, or sets it aside if the validator has started before.

@@ -1,4 +1,4 @@
-//! The latest floor of a validator and its segment number at that time, kept outside its data directory.
+//! The latest epoch and floor of a validator and its segment number at that time, kept outside its data directory.
 //!
 //! A validator that runs on another directory, such as the empty mount point of its disk, leaves no trace in the first
 //! one. But before it votes, a lost or copied log records a higher floor, and any other begins a segment. So a log whose
@@ -12,24 +12,75 @@
 
 use std::path::PathBuf;
 
-use tiercert_types::{Hash, ValidatorIndex, View};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::{Epoch, View};
 
 use crate::{
     directory::sync_parent,
     error::{Error, Result},
-    format::Identity,
+    file::find_length,
+    format::{Identity, SegmentHeader},
+    owner::Owner,
     value_file::{read_value_file, write_value_file},
 };
 
-/// A checksum, the chain id, the validator index, a [`LogPosition`] and one byte of flags.
+const CONTENT_BYTES: usize = 48;
+/// It is the same in every release, so that no write changes the length, which a power cut could separate from the bytes.
 const FILE_BYTES: u64 = 53;
 /// A lost or copied log may have become current without having stored its position.
 const REPLACING_FLAG: u8 = 1;
 /// The operator has marked a log as restored, and none has become current since.
 const RESTORED_FLAG: u8 = 2;
+/// The content has the layout of [`Content`], and not that of release 0.4.0.
+const EPOCH_LAYOUT_FLAG: u8 = 4;
 
-/// The floor of a log, and the number of its active segment. Numbers are comparable only at the same floor.
-pub type LogPosition = (View, u32);
+/// Positions are ordered by their fields in turn: each field is comparable only if the previous ones are equal.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    epoch: Epoch,
+    floor: View,
+    segment_number: u32,
+}
+
+impl LogPosition {
+    pub fn new(active: &SegmentHeader, floor: View) -> Self {
+        Self { epoch: active.epoch, floor, segment_number: active.number }
+    }
+}
+
+/// The file after its checksum: [`Content`], padded with zeros, and the flags.
+type StoredContent = ([u8; CONTENT_BYTES], u8);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Content {
+    chain_id_prefix: [u8; 8],
+    owner: Owner,
+    position: LogPosition,
+}
+
+impl Content {
+    fn new(Identity { chain_id, owner }: Identity, position: LogPosition) -> Self {
+        Self {
+            chain_id_prefix: *chain_id.0.first_chunk().expect("a hash exceeds its prefix"),
+            owner,
+            position,
+        }
+    }
+
+    fn decode((bytes, flags): &StoredContent) -> Option<Self> {
+        if flags & EPOCH_LAYOUT_FLAG != 0 {
+            return Self::deserialize(&mut &bytes[..]).ok();
+        }
+        let (identity, floor, segment_number) = borsh::from_slice(bytes).ok()?;
+        Some(Self::new(identity, LogPosition { epoch: Epoch::ZERO, floor, segment_number }))
+    }
+
+    fn encode(&self, flags: u8) -> StoredContent {
+        let mut bytes = [0; CONTENT_BYTES];
+        self.serialize(&mut &mut bytes[..]).expect("the content fits with every owner");
+        (bytes, flags | EPOCH_LAYOUT_FLAG)
+    }
+}
 
 pub struct FloorFile {
     path: PathBuf,
@@ -43,15 +94,28 @@ pub struct FloorFile {
 }
 
 impl FloorFile {
-    /// Ignores the file of another chain or validator, and refuses a larger one, which a write would destroy.
+    /// Refuses the file of another validator, and a larger file, since a write would destroy either. It replaces that of
+    /// another chain, which keys that move to a new chain leave behind.
     pub fn read(path: PathBuf, identity: Identity) -> Result<Self> {
-        if path.metadata().is_ok_and(|metadata| metadata.len() > FILE_BYTES) {
+        let to_unreadable_error = |cause: Error| Error::UnreadableFloorFile { cause: cause.to_string() };
+        if find_length(&path).map_err(to_unreadable_error)? > Some(FILE_BYTES) {
             return Err(Error::ForeignFloorFile { path });
         }
-        let (_, position, flags) = read_value_file::<((Hash, ValidatorIndex), LogPosition, u8)>(path.clone())
-            .map_err(|cause| Error::UnreadableFloorFile { cause: cause.to_string() })?
-            .filter(|(owner, ..)| *owner == (identity.chain_id, identity.validator_index))
-            .unwrap_or_default();
+        let stored = read_value_file::<StoredContent>(path.clone()).map_err(to_unreadable_error)?;
+        let (position, flags) = match stored.and_then(|stored| Some((Content::decode(&stored)?, stored.1))) {
+            None => Default::default(),
+            Some((content, _)) if !identity.chain_id.0.starts_with(&content.chain_id_prefix) => {
+                tracing::warn!(
+                    "{} is the floor file of another chain: it will be overwritten",
+                    path.display()
+                );
+                Default::default()
+            }
+            Some((Content { owner: found, .. }, _)) if found != identity.owner => {
+                return Err(Error::WrongFloorFileOwner { path, found, expected: identity.owner });
+            }
+            Some((content, flags)) => (content.position, flags),
+        };
         Ok(Self { path, identity, position, flags, is_parent_synced: false, failed_position: None })
     }
 
@@ -100,8 +164,7 @@ impl FloorFile {
     }
 
     fn write_content(&mut self, position: LogPosition, flags: u8) -> Result<()> {
-        let owner = (self.identity.chain_id, self.identity.validator_index);
-        write_value_file(self.path.clone(), &(owner, position, flags))?.sync()?;
+        write_value_file(self.path.clone(), &Content::new(self.identity, position).encode(flags))?.sync()?;
         if !self.is_parent_synced {
             sync_parent(&self.path)?;
         }

@@ -1,17 +1,20 @@
-//! Version 1 of the on-disk format. All values are borsh-encoded.
+//! The on-disk format. All values are borsh-encoded. Version 2 only extends version 1, so one decoder reads both.
 //!
 //! A segment is two copies of its [`SegmentHeader`], then frames. A frame is a [`FrameHeader`] of
 //! [`FRAME_HEADER_BYTES`] and a payload, padded to a multiple of that size, so that no frame header spans
 //! two sectors. Everything that safety depends on is in frame headers, never in payloads.
 
+use std::path::Path;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Aggregate, FullCertificate, Hash, Header, Height, ValidatorIndex, View, Vote};
+use tiercert_types::{Aggregate, Epoch, FullCertificate, Hash, Header, Height, View, Vote};
 
 use crate::{
     FORMAT_VERSION, MAX_PAYLOAD_BYTES,
     error::{Error, Result},
     file::NamedFile,
     origin::Origin,
+    owner::Owner,
 };
 
 pub const FRAME_HEADER_BYTES: usize = 64;
@@ -52,15 +55,29 @@ pub fn is_unwritten(bytes: &[u8]) -> bool {
     bytes.ends_with(&[0; END_MARKER.len()])
 }
 
-/// The owner of a data directory.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
     pub chain_id: Hash,
-    pub validator_index: ValidatorIndex,
+    pub owner: Owner,
+}
+
+impl Identity {
+    /// Fails unless this node may use the file at `path`, which has the identity `found`.
+    pub fn check_file(self, path: &Path, found: Self) -> Result<()> {
+        let path = path.to_owned();
+        if found.chain_id != self.chain_id {
+            return Err(Error::WrongChain { path, found: found.chain_id, expected: self.chain_id });
+        }
+        if found.owner != self.owner && found.owner != Owner::Follower {
+            return Err(Error::WrongValidator { path, found: found.owner, expected: self.owner });
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct SegmentHeader {
+    pub version: u32,
     pub identity: Identity,
     pub number: u32,
     /// A random seed of the frame checksums, so that a transaction cannot imitate a frame header.
@@ -73,12 +90,14 @@ pub struct SegmentHeader {
     pub origin: Origin,
     /// The length of the previous segment's file when it was sealed, or 0 if unknown, as before release 0.4.0.
     pub previous_length: u64,
+    /// The epoch of every vote, proof and floor in the segment.
+    pub epoch: Epoch,
 }
 
 impl SegmentHeader {
     /// Returns both copies. Every format version must begin each with the magic and the version.
     pub fn encode(&self) -> Vec<u8> {
-        encode_header::<SEGMENT_HEADER_BYTES>(&(MAGIC, FORMAT_VERSION, self), 0).repeat(2)
+        encode_header::<SEGMENT_HEADER_BYTES>(&(MAGIC, self), 0).repeat(2)
     }
 
     /// Replaces the header of an existing segment.
@@ -92,21 +111,14 @@ impl SegmentHeader {
         let bytes = file.read_at(0, FIRST_FRAME_OFFSET as usize)?;
         let copies: [_; 2] = bytes.split_at(SEGMENT_HEADER_BYTES).into();
         let path = file.path.clone();
-        let decoded = copies.iter().find_map(|copy| decode_header::<([u8; 8], u32, Self)>(copy, 0));
-        let Some((MAGIC, FORMAT_VERSION, header)) = decoded else {
+        let decoded = copies.iter().find_map(|copy| decode_header::<([u8; 8], Self)>(copy, 0));
+        let Some((MAGIC, header @ Self { version: 1..=FORMAT_VERSION, .. })) = decoded else {
             return match <([u8; 8], u32)>::deserialize(&mut &bytes[..]) {
                 Ok((MAGIC, found)) if found > FORMAT_VERSION => Err(Error::NewerFormat { path, found }),
                 _ => Ok(None),
             };
         };
-        let found = header.identity;
-        if found.chain_id != expected.chain_id {
-            return Err(Error::WrongChain { path, found: found.chain_id, expected: expected.chain_id });
-        }
-        if found.validator_index != expected.validator_index {
-            let (found, expected) = (found.validator_index, expected.validator_index);
-            return Err(Error::WrongValidator { path, found, expected });
-        }
+        expected.check_file(&path, header.identity)?;
         Ok(Some(header).filter(|header| header.tip_height <= MAX_HEIGHT))
     }
 }

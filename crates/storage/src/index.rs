@@ -36,6 +36,8 @@ const CHECKED_BYTES: u64 = 512 << 10;
 pub struct HeightIndex {
     file: Mutex<Arc<NamedFile>>,
     has_read_error: AtomicBool,
+    /// Whether the rebuild at the start left heights without an entry, which the next start must look for.
+    has_unindexed_heights: bool,
     /// At most one for each page of a replaced file. Its lock is held during every write and sync of `file`.
     dropped_pages: Mutex<VecDeque<DroppedPage>>,
 }
@@ -214,7 +216,8 @@ fn rebuild_index(
         match index_sealed_segments(directory, identity, file, &kept_heights, &mut unindexed)? {
             // The error may be transient, and must not lower the tip.
             Some(error) if tip.is_indexed && unindexed.contains(&indexed_height.0) => Err(error),
-            Some(_) if !unindexed.is_empty() => {
+            // A read error may end, and an absent segment may be put back.
+            _ if !unindexed.is_empty() => {
                 is_incomplete = true;
                 create_incomplete_marker(directory)
             }
@@ -273,7 +276,15 @@ impl HeightIndex {
             _ => rebuild_index(directory, identity, indexed_height, tip, usable.map(|(file, _)| file))?,
         };
         let (has_read_error, dropped_pages) = Default::default();
-        Ok((Self { file: Mutex::new(Arc::new(file)), has_read_error, dropped_pages }, unindexed))
+        Ok((
+            Self {
+                file: Mutex::new(Arc::new(file)),
+                has_read_error,
+                has_unindexed_heights: !unindexed.is_empty(),
+                dropped_pages,
+            },
+            unindexed,
+        ))
     }
 
     pub fn read_extent(&self, height: Height) -> Result<Extent> {
@@ -378,7 +389,7 @@ impl HeightIndex {
                 return Ok(());
             }
             dropped_pages.pop_front();
-            if dropped_pages.is_empty() {
+            if dropped_pages.is_empty() && !self.has_unindexed_heights {
                 self.sync()?;
                 return remove_incomplete_marker(directory);
             }

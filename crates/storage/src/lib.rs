@@ -17,6 +17,7 @@ mod floor_file;
 mod format;
 mod index;
 mod origin;
+mod owner;
 mod reader;
 mod recovery;
 mod scan;
@@ -27,11 +28,12 @@ mod writer;
 
 pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
+pub use owner::Owner;
 pub use reader::Reader;
 pub use recovery::{open, open_with_limits};
 pub use scrub::{ProgressFile, SCRUB_INTERVAL, Scrubber};
 pub use writer::{Limits, Writer};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 /// The size limit of one record.
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;

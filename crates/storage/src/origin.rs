@@ -3,7 +3,10 @@
 use std::{ffi::c_long, fs::File, io, os::unix::fs::MetadataExt, time::SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
+use rustix::{
+    io::Errno,
+    ioctl::{Opcode, Updater, ioctl, opcode},
+};
 use tiercert_types::DurableState;
 
 use crate::{
@@ -84,7 +87,9 @@ impl FileIdentity {
         let birth_time =
             metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         let (inode, birth_time_ns) = (metadata.ino(), birth_time.map(|time| time.as_nanos()));
-        Ok(Self { inode, birth_time_ns, generation: read_generation(&file.file) })
+        let generation =
+            read_generation(&file.file).add_context("read the generation number of", &file.path)?;
+        Ok(Self { inode, birth_time_ns, generation })
     }
 
     fn differs_from(self, other: Self) -> bool {
@@ -115,7 +120,8 @@ impl BtrfsIdentity {
     }
 
     fn read(file: &NamedFile) -> Result<Option<Self>> {
-        let subvolume_uuid = read_subvolume_uuid(&file.file).add_context("inspect", &file.path)?;
+        let subvolume_uuid =
+            read_subvolume_uuid(&file.file).add_context("read the Btrfs subvolume of", &file.path)?;
         Ok(Self::new(FileIdentity::read(file)?, subvolume_uuid))
     }
 }
@@ -134,17 +140,28 @@ fn read_subvolume_uuid(file: &File) -> io::Result<Option<[u8; 16]>> {
     let mut info: SubvolumeInfo = [0; size_of::<SubvolumeInfo>()];
     // SAFETY: the opcode declares the size of `info`, for which any bytes are valid.
     let result = unsafe { ioctl(file, Updater::<BTRFS_IOC_GET_SUBVOL_INFO, _>::new(&mut info)) };
-    Ok(info[UUID_OFFSET..].first_chunk().copied().filter(|_| result.is_ok()))
+    match result {
+        Ok(()) => Ok(info[UUID_OFFSET..].first_chunk().copied()),
+        // Linux has this request since 4.18.
+        Err(Errno::NOTTY) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Returns the inode's generation number, if the file system reports one.
 #[allow(unsafe_code)]
-fn read_generation(file: &File) -> Option<u32> {
+fn read_generation(file: &File) -> io::Result<Option<u32>> {
     const FS_IOC_GETVERSION: Opcode = opcode::read::<c_long>(b'v', 1);
     let mut generation: [u32; 2] = [0; 2];
     // SAFETY: the opcode declares a `long`, which fits `generation`. File systems write an `int` at its start.
-    unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, _>::new(&mut generation)) }.ok()?;
-    Some(generation[0])
+    match unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, _>::new(&mut generation)) } {
+        Ok(()) => Ok(Some(generation[0])),
+        // With these errors, a file system or a security policy refuses the request for good.
+        Err(Errno::NOTTY | Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL | Errno::PERM | Errno::ACCESS) => {
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 #[cfg(test)]

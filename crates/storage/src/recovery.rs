@@ -3,7 +3,7 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, ValidatorIndex};
+use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record};
 
 use crate::{
     appender::Appender,
@@ -12,9 +12,11 @@ use crate::{
     error::{Error, Result, tolerate_corruption},
     file::NamedFile,
     first_log::activate_first_log,
+    floor_file::LogPosition,
     format::{Entry, Extent, Identity, SegmentHeader},
     index::{HeightIndex, TipPosition},
     origin::Origin,
+    owner::Owner,
     reader::{Reader, Shared},
     scan::{Scan, scan_segment},
     scrub::record_suspects,
@@ -32,19 +34,20 @@ use crate::{
 pub fn open(
     data_directory: &Path,
     chain_id: Hash,
-    validator_index: ValidatorIndex,
+    owner: impl Into<Owner>,
 ) -> Result<(Writer, Reader, DurableState)> {
-    open_with_limits(data_directory, chain_id, validator_index, Limits::default())
+    open_with_limits(data_directory, chain_id, owner, Limits::default())
 }
 
 /// As [`open`], with other `limits` than the default ones.
 pub fn open_with_limits(
     data_directory: &Path,
     chain_id: Hash,
-    validator_index: ValidatorIndex,
+    owner: impl Into<Owner>,
     limits: Limits,
 ) -> Result<(Writer, Reader, DurableState)> {
-    let (directory, identity) = (Directory::lock(data_directory)?, Identity { chain_id, validator_index });
+    let (directory, identity) =
+        (Directory::lock(data_directory)?, Identity { chain_id, owner: owner.into() });
     let (appender, checkpoint, reader) =
         recover_log(&directory, identity).map_err(Error::explain_read_error)?;
     let mut state = checkpoint.state.clone();
@@ -66,7 +69,7 @@ fn recover_log(directory: &Directory, identity: Identity) -> Result<(Appender, C
     directory.sync_ancestors()?;
     activate_first_log(directory, identity)?;
     match find_active_segment(directory, identity)? {
-        Some((file, header)) => recover_active(directory, file, header, max_tip_height),
+        Some((file, header)) => recover_active(directory, identity, file, header, max_tip_height),
         None => recover_sealed(directory, identity),
     }
 }
@@ -108,6 +111,7 @@ fn find_active_segment(directory: &Directory, identity: Identity) -> Result<Opti
 
 fn recover_active(
     directory: &Directory,
+    identity: Identity,
     file: NamedFile,
     mut header: SegmentHeader,
     max_tip_height: Height,
@@ -122,7 +126,7 @@ fn recover_active(
         is_indexed: tip_height == header.tip_height,
         lowered_height: (tip_height < max_tip_height).then_some(tip_height),
     };
-    let reader = create_reader(directory, header.identity, header.tip_height, tip)?;
+    let reader = create_reader(directory, identity, header.tip_height, tip)?;
     let path = file.path.clone();
     let file = Arc::new(file);
     reader.0.catalog.lock().active = Some((header.number, file.clone()));
@@ -138,17 +142,21 @@ fn recover_active(
             Origin::read(&file, &checkpoint.state, checkpoint.is_restored, checkpoint.is_outdated)?;
         header.write_durably(&open_segment()?)?;
     }
-    if is_intact && !scan.has_lost_frames {
+    let (is_intact, has_same_owner) =
+        (is_intact && !scan.has_lost_frames, header.identity.owner == identity.owner);
+    if is_intact && has_same_owner {
         // The previous process may have ended between a rename and its sync.
         directory.sync()?;
         return Ok((Appender::resume(open_segment()?, header, &scan)?, checkpoint, reader));
     }
-    tracing::warn!(votes_may_be_lost = scan.has_lost_frames, "{} is damaged", path.display());
-    checkpoint.state.is_lost |= scan.has_lost_frames;
+    if !is_intact {
+        tracing::warn!(votes_may_be_lost = scan.has_lost_frames, "{} is damaged", path.display());
+    }
+    // The log of a follower does not show whether the keys of its new owner have voted.
+    checkpoint.state.is_lost |= scan.has_lost_frames || !has_same_owner;
     // The damaged segment is not cut: its damage must stay visible until the next one records it.
     open_segment()?.sync()?;
-    let appender =
-        checkpoint.start_segment(directory, &reader, header.identity, header.number.saturating_add(1))?;
+    let appender = checkpoint.start_segment(directory, &reader, identity, header.number.saturating_add(1))?;
     Ok((appender, checkpoint, reader))
 }
 
@@ -156,7 +164,9 @@ fn recover_active(
 fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
     let newest = find_newest_segment(directory, identity, 0)?;
     let mut number = newest.as_ref().map_or(1, |(_, header)| header.number.saturating_add(1));
-    tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
+    if identity.owner != Owner::Follower {
+        tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
+    }
     let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
     let tip = TipPosition { is_indexed: true, lowered_height: None };
     let reader = create_reader(directory, identity, indexed_height, tip)?;
@@ -217,7 +227,7 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
         is_intact &= replay_entry(&mut checkpoint, reader, entry, extent)?;
     }
 
-    checkpoint.replayed_position = (checkpoint.state.floor, header.number);
+    checkpoint.replayed_position = LogPosition::new(header, checkpoint.state.floor);
     let state = &mut checkpoint.state;
     let readable_height = state.get_tip_height();
     if readable_height < tip_height {

@@ -10,8 +10,8 @@ use tiercert_types::Height;
 use crate::{
     active_check::ActiveCheck,
     directory::{get_sealed_name, list_sealed_segments, sync_parent},
-    error::{IoContext, Result, tolerate_corruption},
-    file::NamedFile,
+    error::{IoContext, Result, tolerate_corruption, tolerate_damage},
+    file::{NamedFile, find_length},
     format::{Extent, SegmentHeader},
     reader::{MIN_SCRUB_BYTES, Reader, Shared},
     sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_successor_headers},
@@ -69,8 +69,8 @@ fn compute_step_bytes(history_bytes: u64) -> u64 {
     history_bytes.div_ceil(PASS_STEPS).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES)
 }
 
-fn read_progress(directory: &Path) -> Option<Progress> {
-    read_value_file(directory.join(PROGRESS_NAME)).ok()?
+fn read_progress(directory: &Path) -> Result<Option<Progress>> {
+    Ok(tolerate_corruption(read_value_file(directory.join(PROGRESS_NAME)))?.flatten())
 }
 
 /// A power cut can destroy a file that is written in place, which only one without damage or suspects may be.
@@ -124,7 +124,7 @@ pub fn record_suspects(directory: &Path, heights: RangeSet<u64>) -> Result<()> {
     if heights.is_empty() {
         return Ok(());
     }
-    let mut progress = read_progress(directory).unwrap_or_default();
+    let mut progress = read_progress(directory)?.unwrap_or_default();
     progress.suspects.extend(heights);
     write_progress(directory, &progress)
 }
@@ -134,15 +134,18 @@ fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
 }
 
 /// Counts `heights` as damaged, from the first one on that is still unreadable.
-fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) {
+fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) -> Result<()> {
     heights.remove(reader.get_tip_height().0 + 1..u64::MAX);
-    let is_unreadable = |&height: &u64| reader.read_final_encoded(Height(height)).is_err();
-    if let Some(first) = heights.iter().cloned().flatten().find(is_unreadable) {
-        heights.remove(0..first);
-        let mut catalog = reader.0.catalog.lock();
-        catalog.unreported.extend(heights.iter().cloned());
-        catalog.damaged.extend(heights);
+    for height in heights.clone().into_iter().flatten() {
+        if tolerate_damage(reader.read_final_encoded(Height(height)))?.is_none() {
+            heights.remove(0..height);
+            let mut catalog = reader.0.catalog.lock();
+            catalog.unreported.extend(heights.iter().cloned());
+            catalog.damaged.extend(heights);
+            break;
+        }
     }
+    Ok(())
 }
 
 /// Finds the sealed segments that end before an index entry does, or before the length that their successor records.
@@ -156,8 +159,9 @@ struct TruncationCheck<'a> {
 impl TruncationCheck<'_> {
     fn is_shorter_than(&mut self, number: u32, min_length: u64) -> bool {
         if self.segment.0 != number {
-            let metadata = self.directory.join(get_sealed_name(number)).metadata();
-            self.segment = (number, metadata.ok().map(|metadata| metadata.len()));
+            // After an error the segment counts as empty, so that reads of its blocks decide.
+            self.segment =
+                (number, find_length(&self.directory.join(get_sealed_name(number))).unwrap_or(Some(0)));
         }
         let is_truncated = self.segment.1.is_some_and(|length| length < min_length);
         self.truncated_numbers.extend(is_truncated.then_some(number));
@@ -198,17 +202,17 @@ impl Scrubber {
     /// Resumes the scrub. It first finds all heights of missing segments, and reads those that were damaged before the
     /// restart, so that the damage is known before any store vote.
     pub fn start(reader: Reader) -> Result<Self> {
-        let progress = read_progress(&reader.0.directory);
+        let progress = read_progress(&reader.0.directory)?;
         let is_index_suspect = progress.as_ref().is_none_or(|progress| !progress.suspects.is_empty());
         let stored_progress = progress.unwrap_or_default();
-        restore_damage(&reader, collect_ranges(&stored_progress.damaged));
+        restore_damage(&reader, collect_ranges(&stored_progress.damaged))?;
         let (active, _) =
             reader.0.catalog.lock().synced.expect("the writer publishes its segment at the start");
         let missing = find_missing_segments(&reader.0.directory, &active)?;
         let directory = &reader.0.directory;
         let mut truncation =
             TruncationCheck { directory, segment: (0, None), truncated_numbers: BTreeSet::new() };
-        for header in list_successor_headers(directory, &active) {
+        for header in list_successor_headers(directory, &active)? {
             truncation.check_predecessor(&header, &reader);
         }
         let has_truncation = !truncation.truncated_numbers.is_empty();
@@ -218,7 +222,7 @@ impl Scrubber {
             restore_damage(
                 &reader,
                 find_absent_heights(&reader, (&missing, &mut truncation), active.number)?,
-            );
+            )?;
         }
         let successors = truncation.truncated_numbers.into_iter().map(|number| number.saturating_add(1));
         for number in missing.numbers.iter().map(|gap| gap.end).chain(successors) {

@@ -7,7 +7,7 @@ use tiercert_types::Height;
 
 use crate::{
     directory::{ACTIVE_NAME, Directory, get_sealed_name, list_sealed_segments},
-    error::{Result, tolerate_corruption},
+    error::{Result, tolerate_corruption, tolerate_damage},
     file::NamedFile,
     format::{Entry, Identity, SegmentHeader},
     scan::scan_segment,
@@ -28,6 +28,11 @@ pub fn find_segment(directory: &Path, name: &str, identity: Identity) -> Result<
 pub fn find_sealed_segment(directory: &Path, number: u32, identity: Identity) -> Result<Option<Segment>> {
     let segment = find_segment(directory, &get_sealed_name(number), identity)?;
     Ok(segment.filter(|(_, header)| header.number == number))
+}
+
+/// As [`find_sealed_segment`], and also returns `None` if the file is unreadable or not for `identity`.
+pub fn find_usable_segment(directory: &Path, number: u32, identity: Identity) -> Result<Option<Segment>> {
+    Ok(tolerate_damage(find_sealed_segment(directory, number, identity))?.flatten())
 }
 
 /// Returns the sealed segment with the highest number, if that is at least `min_number`.
@@ -76,29 +81,37 @@ pub struct MissingSegments {
 
 /// Returns the missing segments before that of `active`. Among the newest, one without a usable header counts as missing.
 pub fn find_missing_segments(directory: &Path, active: &SegmentHeader) -> Result<MissingSegments> {
-    let get_tip_height = |number: u32| match number {
-        0 => Some(0),
-        _ if number == active.number => Some(active.tip_height.0),
-        _ => Some(find_sealed_segment(directory, number, active.identity).ok()??.1.tip_height.0),
+    let find_tip_height = |number: u32| match number {
+        0 => Ok(Some(0)),
+        _ if number == active.number => Ok(Some(active.tip_height.0)),
+        _ => find_usable_segment(directory, number, active.identity)
+            .map(|segment| Some(segment?.1.tip_height.0)),
     };
-    let mut numbers = [vec![0], list_sealed_segments(directory)?].concat();
-    numbers.retain(|&number| {
-        number < active.number
-            && ((active.number - number) as usize > CHECKED_SEGMENT_COUNT || get_tip_height(number).is_some())
-    });
-    numbers.push(active.number);
-    let gaps = numbers.windows(2).filter(|pair| pair[0] + 1 < pair[1]);
-    let numbers = gaps.clone().map(|pair| pair[0] + 1..pair[1]).collect();
-    let ranges = gaps.filter_map(|pair| Some(get_tip_height(pair[0])? + 1..get_tip_height(pair[1])? + 1));
-    Ok(MissingSegments { numbers, heights: ranges.filter(|range| !range.is_empty()).collect() })
+    let sealed_numbers =
+        list_sealed_segments(directory)?.into_iter().filter(|&number| number < active.number);
+    let (mut missing, mut previous_number) = (MissingSegments::default(), 0);
+    for number in sealed_numbers.chain([active.number]) {
+        if (active.number - number) as usize <= CHECKED_SEGMENT_COUNT && find_tip_height(number)?.is_none() {
+            continue;
+        }
+        if previous_number + 1 < number {
+            missing.numbers.push(previous_number + 1..number);
+            let tip_heights = find_tip_height(previous_number)?.zip(find_tip_height(number)?);
+            let heights = tip_heights.map(|(previous, next)| previous + 1..next + 1);
+            missing.heights.extend(heights.filter(|range| !range.is_empty()));
+        }
+        previous_number = number;
+    }
+    Ok(missing)
 }
 
 /// Returns the header that follows each of the newest sealed segments, and so describes its end.
-pub fn list_successor_headers(directory: &Path, active: &SegmentHeader) -> Vec<SegmentHeader> {
-    let numbers = (2..active.number).rev().take(CHECKED_SEGMENT_COUNT);
-    let headers =
-        numbers.filter_map(|number| Some(find_sealed_segment(directory, number, active.identity).ok()??.1));
-    headers.chain([*active]).collect()
+pub fn list_successor_headers(directory: &Path, active: &SegmentHeader) -> Result<Vec<SegmentHeader>> {
+    let mut headers = vec![*active];
+    for number in (2..active.number).rev().take(CHECKED_SEGMENT_COUNT) {
+        headers.extend(find_usable_segment(directory, number, active.identity)?.map(|(_, header)| header));
+    }
+    Ok(headers)
 }
 
 /// Returns a range with the height of each block that was stored, and not yet final, when segment `number` began.

@@ -5,13 +5,15 @@ use std::path::PathBuf;
 use tiercert_types::{FinalBlock, Height, Record};
 
 use crate::{
+    FORMAT_VERSION,
     appender::Appender,
     checkpoint::Checkpoint,
     directory::Directory,
     error::{Error, Result, tolerate_corruption},
-    floor_file::FloorFile,
+    floor_file::{FloorFile, LogPosition},
     format::{Entry, FinalPayload, SegmentHeader},
     origin::Origin,
+    owner::Owner,
     reader::Reader,
 };
 
@@ -53,7 +55,10 @@ impl Writer {
         mut limits: Limits,
     ) -> Self {
         // Validators store the same blocks. Different limits keep them from changing segment at one height.
-        let reduction = appender.header.identity.validator_index.0 % 64;
+        let reduction = match appender.header.identity.owner {
+            Owner::GenesisValidator(index) => index.0 % 64,
+            Owner::Joiner(_) | Owner::Follower => appender.header.salt % 64,
+        };
         limits.max_segment_bytes = limits.max_segment_bytes.min(256 << 20);
         limits.max_segment_bytes -= limits.max_segment_bytes / 256 * reduction;
         limits.max_segment_frames -= limits.max_segment_frames / 256 * reduction as usize;
@@ -117,14 +122,14 @@ impl Writer {
         self.run_or_poison(|writer| {
             writer.appender.sync()?;
             let damaged_segment = writer.reader.0.catalog.lock().damaged_segment.take();
-            if damaged_segment == Some(writer.appender.header.number) || writer.appender.file.is_detached() {
+            if damaged_segment == Some(writer.appender.header.number) || writer.appender.file.is_detached()? {
                 writer.replace_damaged_segment()?;
             }
             // A lost or copied log permits no vote that could conflict, so it outdates no other log.
             let state = &writer.checkpoint.state;
             if let Some(floor_file) = writer.floor_file.as_mut().filter(|_| !state.is_lost && !state.is_copy)
             {
-                floor_file.store_position((state.floor, writer.appender.header.number))?;
+                floor_file.store_position(LogPosition::new(&writer.appender.header, state.floor))?;
             }
             Ok(())
         })
@@ -204,7 +209,10 @@ impl Writer {
     }
 
     fn append_record(&mut self, record: &Record) -> Result<()> {
-        if self.is_segment_requested && matches!(record, Record::Vote(_) | Record::Floor(_)) {
+        // An earlier release can open the directory until the first record, and refuses it from then on.
+        if self.appender.header.version < FORMAT_VERSION
+            || (self.is_segment_requested && matches!(record, Record::Vote(_) | Record::Floor(_)))
+        {
             self.change_segment()?;
         }
         if matches!(record, Record::Floor(_)) {

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use tiercert_storage::{Error, initialize, open};
-use tiercert_types::{DurableState, Record, ValidatorIndex, View};
+use tiercert_types::{ByteArray, DurableState, Record, ValidatorIndex, View};
 
 use crate::{
     fixtures::{CHAIN_ID, VALIDATOR_INDEX},
@@ -211,13 +211,13 @@ fn replacement_of_a_log_completes_no_sync_until_the_floor_file_shows_it() {
 }
 
 #[test]
-fn invalid_or_foreign_floor_file_outdates_no_log() {
+fn invalid_floor_file_or_that_of_another_chain_outdates_no_log() {
     let parent = tempfile::tempdir().unwrap();
     let path = parent.path().join("floor");
     run_with_floor_file(parent.path(), "disk", &[Record::Floor(View(3))]);
     let mut damaged = fs::read(&path).unwrap();
     *damaged.last_mut().unwrap() ^= 1;
-    let (mut writer, ..) = open(&parent.path().join("other"), CHAIN_ID, ValidatorIndex(0)).unwrap();
+    let (mut writer, ..) = open(&parent.path().join("other"), ByteArray([8; 32]), VALIDATOR_INDEX).unwrap();
     writer.attach_floor_file(path.clone()).unwrap();
     writer.append(&[Record::Floor(View(9))]).and_then(|()| writer.sync()).unwrap();
     for bytes in [fs::read(&path).unwrap(), damaged, Vec::new()] {
@@ -342,4 +342,28 @@ fn damaged_tip_does_not_hide_that_a_log_is_outdated() {
     bytes[offset] ^= 1;
     fs::write(image.join(ACTIVE), bytes).unwrap();
     assert_eq!([(); 2].map(|()| run_with_floor_file(parent.path(), "image", &[])), [true; 2]);
+}
+
+/// The operator marks and starts the copy in the mount point, and only then mounts the disk, which is rolled back.
+#[test]
+fn start_on_a_marked_copy_does_not_hide_the_rollback_of_the_disk() {
+    let (log, parent) = (TestLog::create_with_heights(usize::MAX, 2), tempfile::tempdir().unwrap());
+    let start_validator = |path: &Path| {
+        let (mut writer, ..) = open(path, CHAIN_ID, VALIDATOR_INDEX).unwrap();
+        assert!(!writer.attach_floor_file(parent.path().join("floor")).unwrap());
+        writer.check_floor_file().and_then(|()| writer.sync()).unwrap();
+        writer
+    };
+    let (snapshot, mount_point) = (log.take_snapshot(), parent.path().join("mount-point"));
+    copy_files(log.directory.path(), &mount_point);
+    let mut writer = start_validator(log.directory.path());
+    writer.append(&CHAIN.build_batches(4)[0]).and_then(|()| writer.sync()).unwrap();
+    drop(writer);
+    log.restore_snapshot(&snapshot);
+    start_validator(&mount_point).set_restored(true).unwrap();
+    drop(start_validator(&mount_point));
+    assert!(
+        start_validator(log.directory.path()).is_restored(),
+        "a log without its last vote passes for current"
+    );
 }

@@ -254,9 +254,7 @@ fn blocks_of_segments_that_were_absent_at_an_index_rebuild_return_with_them() {
     }
 }
 
-/// A known issue: `journal/bug-index-rebuild-hides-old-segment.md`.
 #[test]
-#[should_panic(expected = "heights are damaged after their segment returned")]
 fn blocks_of_an_old_segment_that_was_absent_at_an_index_rebuild_return_with_it() {
     let log = create_log_with_sealed_tip();
     let name = get_sealed_name(1);
@@ -265,9 +263,6 @@ fn blocks_of_an_old_segment_that_was_absent_at_an_index_rebuild_return_with_it()
     log.remove_file(INDEX);
     assert_eq!(find_damaged_heights(&log.open().1), [1, 2].map(Height));
     log.write_file(&name, &segment);
-    let damaged_heights = find_damaged_heights(&log.open().1);
-    // The workaround is another rebuild.
-    log.remove_file(INDEX);
     log.assert_intact();
-    assert_eq!(damaged_heights, [], "heights are damaged after their segment returned");
+    assert!(!log.get_path("heights.incomplete").exists());
 }

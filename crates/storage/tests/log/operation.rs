@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, thread};
 
-use tiercert_storage::{Error, Limits, initialize, open, open_with_limits};
+use tiercert_storage::{Error, Limits, Owner, initialize, open, open_with_limits};
 use tiercert_types::{
     ByteArray, DurableState, Height, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Record, ValidatorIndex, View,
 };
@@ -145,7 +145,11 @@ fn another_chain_or_validator_is_refused_and_changes_nothing() {
         assert!(matches!(open(path, ByteArray([8; 32]), VALIDATOR_INDEX), Err(Error::WrongChain { .. })));
         assert!(matches!(
             open(path, CHAIN_ID, ValidatorIndex(4)),
-            Err(Error::WrongValidator { found: ValidatorIndex(3), expected: ValidatorIndex(4), .. })
+            Err(Error::WrongValidator {
+                found: Owner::GenesisValidator(ValidatorIndex(3)),
+                expected: Owner::GenesisValidator(ValidatorIndex(4)),
+                ..
+            })
         ));
         assert!(matches!(initialize(path, CHAIN_ID, VALIDATOR_INDEX), Err(Error::AlreadyInitialized { .. })));
         assert!(log.take_snapshot() == snapshot);
@@ -155,8 +159,8 @@ fn another_chain_or_validator_is_refused_and_changes_nothing() {
 #[test]
 fn newer_format_is_refused() {
     let log = TestLog::create(usize::MAX);
-    log.write_file(ACTIVE, b"tiercert\x02\0\0\0 followed by an unknown layout");
-    assert!(matches!(log.try_open(), Err(Error::NewerFormat { found: 2, .. })));
+    log.write_file(ACTIVE, b"tiercert\x03\0\0\0 followed by an unknown layout");
+    assert!(matches!(log.try_open(), Err(Error::NewerFormat { found: 3, .. })));
 }
 
 /// The fixture is the directory of `expected` as format version 1 wrote it. It must never be regenerated.
