@@ -34,6 +34,7 @@ pub(crate) struct BlockLayout {
     /// The JSON before the first transaction.
     prefix: Vec<u8>,
     body_length: usize,
+    entries_length: usize,
     /// Never empty.
     parts: Vec<Part>,
 }
@@ -47,12 +48,13 @@ impl BlockLayout {
         append_json(&mut prefix, &document);
         prefix.truncate(prefix.len() - JSON_SUFFIX.len());
         let (height, body_length) = (block.header.get_height(), block.body.len());
-        let mut layout = Self { height, prefix, body_length, parts: Vec::new() };
+        let entries_length = block.get_entries_length();
+        let mut layout = Self { height, prefix, body_length, entries_length, parts: Vec::new() };
         // An upper bound, so that the buffer is never reallocated.
-        let mut json = Vec::with_capacity(1024 + 2 * body_length + 32 * block.transaction_ids.len());
+        let mut json = Vec::with_capacity(1024 + 2 * entries_length + 32 * block.transaction_ids.len());
         let mut sizes = Block::decode_transactions(&block.body).map(|entry| entry.get_encoded_size());
         let mut end = 0;
-        while layout.parts.is_empty() || end < body_length {
+        while layout.parts.is_empty() || end < entries_length {
             let start = end;
             while end - start < PART_BYTES
                 && let Some(size) = sizes.next()
@@ -82,7 +84,7 @@ impl BlockLayout {
             }
             append_json(json, &transaction);
         }
-        if part.body_range.end == self.body_length {
+        if part.body_range.end == self.entries_length {
             json.extend_from_slice(JSON_SUFFIX);
         }
     }

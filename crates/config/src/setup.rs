@@ -175,7 +175,8 @@ fn load_secrets(
 ) -> Result<ValidatorSetup> {
     let Keys { vote_secret, transport_secret } = Keys::read(&config.vote_key, &config.transport_key)?;
     let scheme = BlsScheme::new(
-        genesis.clone(),
+        genesis.chain_id,
+        Arc::new((&*genesis).into()),
         ValidatorIndex(config.index),
         vote_secret,
         share_secret,

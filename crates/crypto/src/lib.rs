@@ -10,6 +10,7 @@ mod bls_scheme;
 mod calibration;
 mod curve;
 mod dealer;
+mod epoch_keys;
 mod equation;
 mod erasure;
 mod error;

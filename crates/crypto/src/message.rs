@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use blstrs::{G1Affine, G1Projective};
 use parking_lot::Mutex;
-use tiercert_types::{Hash, Statement};
+use tiercert_types::{Epoch, Hash, Statement};
 
 const CACHE_CAPACITY: usize = 32;
 
@@ -30,12 +30,13 @@ pub fn hash_message(domain: Domain, message: &[u8]) -> G1Affine {
 /// A validator signs, aggregates and verifies each statement, and hashes it once.
 pub struct StatementHasher {
     chain_id: Hash,
+    epoch: Epoch,
     recent: Mutex<VecDeque<((Domain, Statement), G1Affine)>>,
 }
 
 impl StatementHasher {
-    pub fn new(chain_id: Hash) -> Self {
-        Self { chain_id, recent: Mutex::default() }
+    pub fn new(chain_id: Hash, epoch: Epoch) -> Self {
+        Self { chain_id, epoch, recent: Mutex::default() }
     }
 
     pub fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
@@ -43,7 +44,7 @@ impl StatementHasher {
         if let Some((_, point)) = self.recent.lock().iter().find(|(cached_key, _)| *cached_key == key) {
             return *point;
         }
-        let point = hash_message(domain, &statement.encode(&self.chain_id));
+        let point = hash_message(domain, &statement.encode(&self.chain_id, self.epoch));
         let mut recent = self.recent.lock();
         recent.truncate(CACHE_CAPACITY - 1);
         recent.push_front((key, point));

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use blstrs::{G1Affine, Scalar};
 use tiercert_types::{
-    Aggregate, Bitmap, BitmapIndex, Block, FinalBlock, Finality, FullCertificate, Genesis, GenesisValidator,
-    Hash, Header, Height, Parameters, SavedCertificate, Signature, Statement, Transaction, ValidatorIndex,
-    get_threshold,
+    Aggregate, Bitmap, BitmapIndex, Block, Epoch, EpochInfo, FinalBlock, Finality, FullCertificate, Genesis,
+    GenesisValidator, Hash, Header, Height, Parameters, SavedCertificate, Signature, Statement, Transaction,
+    ValidatorIndex, get_threshold,
 };
 
 use crate::{
@@ -75,7 +75,8 @@ impl TestChain {
         let vote_secret = self.vote_secrets[index].clone();
         let share_secret = self.share_secrets[index].clone();
         let transport_secret = &self.transport_secrets[index];
-        BlsScheme::new(self.genesis.clone(), index, vote_secret, share_secret, transport_secret)
+        let info = Arc::new(EpochInfo::from(&*self.genesis));
+        BlsScheme::new(self.genesis.chain_id, info, index, vote_secret, share_secret, transport_secret)
             .expect("the secrets match the genesis")
     }
 
@@ -85,7 +86,7 @@ impl TestChain {
     }
 
     fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
-        hash_message(domain, &statement.encode(&self.genesis.chain_id))
+        hash_message(domain, &statement.encode(&self.genesis.chain_id, Epoch::ZERO))
     }
 
     pub fn sign_aggregate(
@@ -137,7 +138,7 @@ impl TestChain {
     pub fn certify_saved(&self, height: Height) -> SavedCertificate {
         let signers = ValidatorIndex::iter_all(self.genesis.get_fault_bound() + 1);
         let Aggregate { signers, signature } = self.sign_aggregate(&Statement::Store { height }, signers);
-        SavedCertificate { height: height.0, signers, signature }
+        SavedCertificate { epoch: Epoch::ZERO, height: height.0, signers, signature }
     }
 
     /// Returns the finality object of `block` at level saved.

@@ -3,20 +3,17 @@
 use std::slice;
 
 use blstrs::{G1Affine, G2Affine};
-use group::CurveAffine;
 use tiercert_types::{
-    Aggregate, Bitmap, EPOCH, Finality, Genesis, Hash, Level, PublicKey, Signature, Statement,
-    TransactionProof, get_fault_bound, get_threshold, merkle,
+    Aggregate, Bitmap, Epoch, Finality, Genesis, Hash, Level, PublicKey, Statement, TransactionProof,
+    get_fault_bound, get_threshold, merkle,
 };
 
 use crate::{
     Claim, Error, VerifyError,
     curve::{decode_key, decode_signature},
+    epoch_keys::EpochKeys,
     equation::{Equation, verify_equations},
     message::{Domain, StatementHasher},
-    possession::check_distinct,
-    serial::decode_each_point,
-    vote_keys::VoteKeys,
 };
 
 /// Checks the header against `block_hash`, and returns the commit statement.
@@ -24,7 +21,7 @@ fn check_header(finality: &Finality) -> Result<Statement, VerifyError> {
     if finality.header.compute_hash() != finality.block_hash {
         return Err(VerifyError::BlockHashMismatch);
     }
-    if finality.header.get_epoch() != EPOCH {
+    if finality.header.get_epoch() != Epoch::ZERO {
         return Err(VerifyError::UnsupportedEpoch(finality.header.epoch));
     }
     Ok(Statement::Commit { height: finality.header.get_height(), block_hash: finality.block_hash })
@@ -45,14 +42,14 @@ fn check_audit_path(proof: &TransactionProof) -> Result<(), VerifyError> {
 
 /// Verifies the threshold signature alone, with no knowledge of the validators.
 pub struct GroupVerifier {
-    pub(crate) hasher: StatementHasher,
-    pub(crate) group_key: G2Affine,
+    hasher: StatementHasher,
+    group_key: G2Affine,
 }
 
 impl GroupVerifier {
     pub fn new(group_key: PublicKey, chain_id: Hash) -> Result<Self, Error> {
         let group_key = decode_key(&group_key).ok_or(Error::InvalidGroupKey)?;
-        Ok(Self { hasher: StatementHasher::new(chain_id), group_key })
+        Ok(Self { hasher: StatementHasher::new(chain_id, Epoch::ZERO), group_key })
     }
 
     fn build_equation(&self, statement: &Statement, signature: G1Affine) -> Equation {
@@ -88,8 +85,7 @@ impl GroupVerifier {
 /// The genesis is the root of trust: [`crate::verify_possession`] checks its vote keys once, when it is made.
 /// They are decoded on first use, so keep a verifier for repeated calls.
 pub struct Verifier {
-    pub(crate) group: GroupVerifier,
-    pub(crate) vote_keys: VoteKeys,
+    keys: EpochKeys,
 }
 
 impl Verifier {
@@ -107,55 +103,21 @@ impl Verifier {
             return reject(format!("threshold is {threshold}, but {count} validators require {expected}"));
         }
         for (index, validator) in validators.iter().enumerate() {
-            const FORM_BITS: u8 = 0xc0;
-            const COMPRESSED_FINITE_FORM: u8 = 0x80;
             if validator.index as usize != index {
                 return reject(format!("validators[{index}] has index {}", validator.index));
             }
-            if validator.vote_key.0[0] & FORM_BITS != COMPRESSED_FINITE_FORM {
-                return Err(Error::InvalidVoteKey(index));
-            }
         }
-        check_distinct(validators.iter().map(|validator| &validator.vote_key))?;
-        Ok(Self {
-            group: GroupVerifier::new(genesis.group_key, genesis.chain_id)?,
-            vote_keys: VoteKeys::new(validators.iter().map(|validator| validator.vote_key)),
-        })
+        let vote_keys = validators.iter().map(|validator| validator.vote_key).collect();
+        Ok(Self { keys: EpochKeys::new(genesis.chain_id, Epoch::ZERO, &genesis.group_key, vote_keys)? })
     }
 
-    pub(crate) fn build_equation(&self, claim: &Claim<'_>, signature: G1Affine) -> Option<Equation> {
-        Some(match claim {
-            Claim::Group(statement, _) => self.group.build_equation(statement, signature),
-            Claim::Aggregate(statement, aggregate) => Equation {
-                signature,
-                key: Some(G2Affine::from(self.vote_keys.add_keys(&aggregate.signers)?))
-                    .filter(|key| (!key.is_identity()).into())?,
-                message: self.group.hasher.hash_statement(Domain::Vote, statement),
-            },
-        })
-    }
-
-    /// Returns `None` if a claim is malformed. `decode` rejects the identity and points outside the subgroup.
-    pub(crate) fn build_equations(
-        &self,
-        claims: &[Claim<'_>],
-        decode: impl FnOnce(&[Signature]) -> Vec<Option<G1Affine>>,
-    ) -> Option<Vec<Equation>> {
-        let signatures = decode(&claims.iter().map(Claim::get_signature).collect::<Vec<_>>());
-        claims
-            .iter()
-            .zip(signatures)
-            .map(|(claim, signature)| self.build_equation(claim, signature?))
-            .collect()
-    }
-
-    /// Whether all `claims` hold, by one Miller loop and one final exponentiation.
+    /// Whether all `claims` hold in epoch 0.
     pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
-        self.build_equations(claims, decode_each_point).is_some_and(|equations| verify_equations(&equations))
+        self.keys.verify_claims(claims)
     }
 
     fn check_quorum(&self, level: Level, signers: &Bitmap) -> Result<(), VerifyError> {
-        let (validator_count, count) = (self.vote_keys.get_count(), signers.count());
+        let (validator_count, count) = (self.keys.vote_keys.get_count(), signers.count());
         if !signers.is_valid_for(validator_count) {
             return Err(VerifyError::InvalidBitmap { level, validator_count });
         }

@@ -25,7 +25,7 @@ fn encodings_match_the_vectors() {
     assert_eq!((&block.header, block.hash), (&proof.finality.header, proof.finality.block_hash));
     assert_eq!(merkle::Tree::new(&block.transaction_ids).get_path(proof.index as usize), proof.path);
     let statement = Statement::Commit { height: block.header.get_height(), block_hash: block.hash };
-    let message = statement.encode(&read_vector("/genesis/chain_id"));
+    let message = statement.encode(&read_vector("/genesis/chain_id"), block.header.get_epoch());
     assert_eq!(const_hex::encode(message), read_vector::<String>("/commit_message"));
     assert_eq!(serde_json::to_value(&proof).unwrap(), read_vector::<Value>("/valid/transaction"));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tiercert_consensus::SlotSchedule;
 use tiercert_crypto::Scheme;
-use tiercert_types::{EPOCH, Epoch, Genesis, Hash, Parameters, ValidatorIndex};
+use tiercert_types::{Epoch, Genesis, Hash, Parameters, ValidatorIndex};
 
 /// What stays the same in every epoch.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +50,7 @@ impl From<&Genesis> for ValidatorSet {
             host: validator.get_initial_host().into(),
         });
         Self {
-            epoch: EPOCH,
+            epoch: Epoch::ZERO,
             members: members.collect(),
             threshold: genesis.threshold,
             share_width: genesis.share_width,

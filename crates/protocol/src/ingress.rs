@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
-use tiercert_types::{Aggregate, Bitmap, Block, Certificate, Hash, MAX_PAYLOAD_BYTES, ValidatorIndex};
+use tiercert_types::{Aggregate, Bitmap, Block, Certificate, MAX_PAYLOAD_BYTES, ValidatorIndex};
 
 use crate::{
     budget::{Account, Budget, LARGE_MESSAGE_BYTES, get_message_cost_us},
@@ -385,7 +385,7 @@ impl Ingress<'_> {
         } = proposal;
         require(self.verifier.verify_digest(proposer, &digest, &signature), Invalid)?;
         let is_valid = self.config.schedule.decode_metadata(&metadata).is_some();
-        require(is_valid && Hash::compute(&[&metadata]) == header.metadata_hash, Invalid)?;
+        require(is_valid && header.open_metadata(&metadata).is_ok(), Invalid)?;
         let proofs = self.verify_certificates(proofs)?;
         Ok(Proposal { header, metadata, layout, transits, absent, region_limit, evidence, signature, proofs })
     }

@@ -225,6 +225,7 @@ impl Writer {
             Record::Floor(view) => drop(appender.push(Entry::Floor(*view), &())?),
             Record::StateLost => drop(appender.push(Entry::StateLost, &())?),
             Record::Proof(proof) => drop(appender.push(Entry::Proof, proof)?),
+            Record::EpochStart(_) => unreachable!("format 1 holds only epoch 0"),
             Record::Saved(saved) => drop(appender.push(Entry::Saved, saved)?),
             Record::Block(block) if block_extents.contains_key(&block.hash) => {}
             Record::Block(block) => {

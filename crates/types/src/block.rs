@@ -7,8 +7,8 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View, merkle::UpperTree,
-    transaction::encode_id_message,
+    Commitments, Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View,
+    merkle::UpperTree, transaction::encode_id_message,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -42,6 +42,14 @@ impl Header {
         ValidatorIndex(self.proposer)
     }
 
+    /// Checks `metadata` against `metadata_hash`.
+    pub fn open_metadata(&self, metadata: &[u8]) -> Result<Commitments, BlockError> {
+        match Commitments::decode_metadata(metadata, self.get_epoch()) {
+            Some((commitments, hash)) if hash == self.metadata_hash => Ok(commitments),
+            _ => Err(BlockError::MetadataMismatch),
+        }
+    }
+
     /// Returns the block hash.
     pub fn compute_hash(&self) -> Hash {
         Hash::compute(&[
@@ -67,6 +75,8 @@ pub enum BlockError {
     BodyMismatch,
     #[error("the block metadata does not match metadata_hash")]
     MetadataMismatch,
+    #[error("the system data of the block does not match its metadata")]
+    SystemDataMismatch,
 }
 
 /// A block whose metadata and body match its header. Every constructor, decoding included, ensures that.
@@ -76,20 +86,30 @@ pub struct Block {
     pub hash: Hash,
     /// Protocol data that `metadata_hash` commits to.
     pub metadata: Bytes,
-    /// The encoded transactions.
+    pub commitments: Commitments,
+    /// The encoded transactions, and then any system data after its marker.
     pub body: Bytes,
     pub transaction_ids: Vec<Hash>,
     /// A walk over `body` would miss the processor's cache for each of these.
     expiries_ms: Vec<u64>,
     upper_tree: UpperTree,
+    entries_length: usize,
 }
 
-fn encode_body(transactions: &[&Transaction]) -> Bytes {
-    let mut body = Vec::with_capacity(transactions.iter().map(|entry| entry.get_encoded_size()).sum());
+/// Precedes the system data of a body. No transaction can have this header, so the entries end before it.
+const SYSTEM_DATA_MARKER: [u8; 12] = [0xff; 12];
+
+fn encode_body(transactions: &[&Transaction], system_data: &[u8]) -> Bytes {
+    let entries_length: usize = transactions.iter().map(|entry| entry.get_encoded_size()).sum();
+    let mut body = Vec::with_capacity(entries_length + SYSTEM_DATA_MARKER.len() + system_data.len());
     for transaction in transactions {
         body.put_u64(transaction.expires_at_ms);
         body.put_u32(transaction.payload.len() as u32);
         body.put_slice(&transaction.payload);
+    }
+    if !system_data.is_empty() {
+        body.put_slice(&SYSTEM_DATA_MARKER);
+        body.put_slice(system_data);
     }
     body.into()
 }
@@ -128,13 +148,15 @@ impl Entries {
     }
 
     fn build_block(mut self, header: Header, metadata: Bytes, body: Bytes) -> Result<Block, BlockError> {
-        if Hash::compute(&[&metadata]) != header.metadata_hash {
-            return Err(BlockError::MetadataMismatch);
-        }
+        let commitments = header.open_metadata(&metadata)?;
         self.scan_body(&body);
         let Self { length, ids: transaction_ids, expiries_ms } = self;
-        if length < body.len() {
-            return Err(BlockError::MalformedBody(transaction_ids.len()));
+        let system_hash = match body[length..].strip_prefix(&SYSTEM_DATA_MARKER) {
+            None if length < body.len() => return Err(BlockError::MalformedBody(transaction_ids.len())),
+            system_data => system_data.map(|bytes| Hash::compute(&[bytes])),
+        };
+        if system_hash != commitments.system_hash {
+            return Err(BlockError::SystemDataMismatch);
         }
         let upper_tree = UpperTree::new(&transaction_ids);
         if transaction_ids.len() != header.transaction_count as usize
@@ -143,7 +165,17 @@ impl Entries {
             return Err(BlockError::BodyMismatch);
         }
         let hash = header.compute_hash();
-        Ok(Block { hash, header, metadata, body, transaction_ids, expiries_ms, upper_tree })
+        Ok(Block {
+            hash,
+            header,
+            metadata,
+            commitments,
+            body,
+            transaction_ids,
+            expiries_ms,
+            upper_tree,
+            entries_length: length,
+        })
     }
 }
 
@@ -177,37 +209,64 @@ impl PartialBody {
 
 impl Block {
     /// Builds a block, setting `transaction_count`, `transactions_root` and `metadata_hash` in `header`.
+    ///
+    /// Panics if no block of the header's epoch can have `metadata`.
     pub fn seal<'a>(
         header: Header,
         metadata: Bytes,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Self {
-        let (body, mut entries) = (encode_body(&Vec::from_iter(transactions)), Entries::default());
+        let (body, mut entries) = (encode_body(&Vec::from_iter(transactions), &[]), Entries::default());
         entries.scan_body(&body);
         Self::seal_body(header, metadata, body, entries)
     }
 
-    /// As [`Block::seal`], for a caller that has computed the id of each transaction.
+    /// As [`Block::seal`], for a caller that has computed the id of each transaction. `metadata` must commit to
+    /// `system_data`.
     pub fn seal_with_ids<'a>(
         header: Header,
         metadata: Bytes,
         transactions: impl IntoIterator<Item = (Hash, &'a Transaction)>,
+        system_data: &[u8],
     ) -> Self {
         let (ids, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
         debug_assert!(transactions.iter().map(|entry| entry.compute_id()).eq(ids.iter().copied()));
         let expiries_ms = transactions.iter().map(|entry| entry.expires_at_ms).collect();
-        let body = encode_body(&transactions);
-        let entries = Entries { length: body.len(), ids, expiries_ms };
+        let body = encode_body(&transactions, system_data);
+        let length = transactions.iter().map(|entry| entry.get_encoded_size()).sum();
+        let entries = Entries { length, ids, expiries_ms };
         Self::seal_body(header, metadata, body, entries)
     }
 
     fn seal_body(mut header: Header, metadata: Bytes, body: Bytes, entries: Entries) -> Self {
-        let Entries { ids: transaction_ids, expiries_ms, .. } = entries;
+        let Entries { length: entries_length, ids: transaction_ids, expiries_ms } = entries;
         header.transaction_count = transaction_ids.len() as u32;
         let upper_tree = UpperTree::new(&transaction_ids);
         header.transactions_root = upper_tree.get_root();
-        header.metadata_hash = Hash::compute(&[&metadata]);
-        Self { hash: header.compute_hash(), header, metadata, body, transaction_ids, expiries_ms, upper_tree }
+        let commitments;
+        (commitments, header.metadata_hash) = Commitments::decode_metadata(&metadata, header.get_epoch())
+            .expect("metadata after epoch 0 comes from Commitments::encode_metadata");
+        Self {
+            hash: header.compute_hash(),
+            header,
+            metadata,
+            commitments,
+            body,
+            transaction_ids,
+            expiries_ms,
+            upper_tree,
+            entries_length,
+        }
+    }
+
+    /// The number of bytes at the start of `body` that hold the transactions.
+    pub fn get_entries_length(&self) -> usize {
+        self.entries_length
+    }
+
+    /// The messages of a change of the validator set, which are no transactions.
+    pub fn get_system_data(&self) -> Bytes {
+        self.body.slice(self.body.len().min(self.entries_length + SYSTEM_DATA_MARKER.len())..)
     }
 
     /// Checks `metadata` and `body` against `header`.
@@ -305,6 +364,48 @@ mod tests {
             assert_eq!(build_block(block.body.len() - 1), Err(BlockError::MalformedBody(601)));
             assert_eq!(build_block(block.body.len() - 17), Err(BlockError::BodyMismatch));
         }
+    }
+
+    fn seal_last_block(system_data: &[u8]) -> Block {
+        let transaction = Transaction { payload: vec![7; 20].into(), expires_at_ms: 9 };
+        let kind = crate::BlockKind::Last { next_epoch_hash: Hash::compute(&[b"next"]) };
+        let metadata = Commitments::new(kind, system_data).encode_metadata(&());
+        Block::seal_with_ids(
+            Header::default(),
+            metadata,
+            [(transaction.compute_id(), &transaction)],
+            system_data,
+        )
+    }
+
+    #[test]
+    fn header_commits_to_system_data_which_is_no_transaction() {
+        let (block, plain) = (seal_last_block(&[0; 24]), seal_last_block(&[]));
+        assert_eq!((&block.get_system_data()[..], plain.get_system_data().len()), (&[0; 24][..], 0));
+        assert_eq!(block.get_transactions(), plain.get_transactions());
+        let decode =
+            |block: &Block, body| Block::from_parts(block.header.clone(), block.metadata.clone(), body);
+        assert_eq!(decode(&block, block.body.clone()).as_ref(), Ok(&block));
+        let marker_end = plain.body.len() + SYSTEM_DATA_MARKER.len();
+        for (owner, length) in [(&block, plain.body.len()), (&block, marker_end + 1), (&plain, marker_end)] {
+            assert_eq!(decode(owner, block.body.slice(..length)), Err(BlockError::SystemDataMismatch));
+        }
+    }
+
+    #[test]
+    fn preimage_of_the_metadata_hash_does_not_pass_as_earlier_metadata() {
+        let block = seal_last_block(&[]);
+        let hashes = [Hash::compute(&[&block.metadata]).0, Hash::compute(&[b"next"]).0];
+        let preimage = [b"tiercert/v1/metadata", hashes.as_flattened()].concat();
+        assert_eq!(Hash::compute(&[&preimage]), block.header.metadata_hash);
+        assert_eq!(block.header.open_metadata(&preimage), Err(BlockError::MetadataMismatch));
+    }
+
+    #[test]
+    fn earlier_metadata_exists_only_in_epoch_0() {
+        let header = Header { metadata_hash: Hash::compute(&[&[4]]), ..Header::default() };
+        assert_eq!(header.open_metadata(&[4]), Ok(Commitments::default()));
+        assert_eq!(Header { epoch: 1, ..header }.open_metadata(&[4]), Err(BlockError::MetadataMismatch));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bitmap, Block, EPOCH, Hash, Header, Height, Signature, View};
+use crate::{Bitmap, Block, Epoch, Hash, Header, Height, Signature, View};
 
 /// The subject of a vote. Each kind has its own domain tag, so no signature serves as another kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -17,15 +17,15 @@ pub enum Statement {
 }
 
 impl Statement {
-    /// Returns the bytes that are signed.
-    pub fn encode(&self, chain_id: &Hash) -> Vec<u8> {
+    /// Returns the bytes that the validators of `epoch` sign.
+    pub fn encode(&self, chain_id: &Hash, epoch: Epoch) -> Vec<u8> {
         let (tag, number, block_hash): (&[u8], u64, &[u8]) = match self {
             Self::Prepare { view, block_hash } => (b"tiercert/v1/prepare", view.0, &block_hash.0),
             Self::Skip { view } => (b"tiercert/v1/skip", view.0, &[]),
             Self::Commit { height, block_hash } => (b"tiercert/v1/commit", height.0, &block_hash.0),
             Self::Store { height } => (b"tiercert/v1/store", height.0, &[]),
         };
-        [tag, &chain_id.0, &EPOCH.0.to_be_bytes(), &number.to_be_bytes(), block_hash].concat()
+        [tag, &chain_id.0, &epoch.0.to_be_bytes(), &number.to_be_bytes(), block_hash].concat()
     }
 
     /// The view of a prepare or skip statement.
@@ -61,10 +61,11 @@ pub struct FullCertificate {
     pub signature: Signature,
 }
 
-/// At least f+1 store votes. It covers every block up to `height`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+/// At least f+1 store votes of the validators of `epoch`. It covers every block up to `height`, of any epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SavedCertificate {
+    #[borsh(skip)]
+    pub epoch: Epoch,
     pub height: u64,
     pub signers: Bitmap,
     pub signature: Signature,
@@ -124,14 +125,62 @@ impl FromStr for Level {
 /// The finality object of the HTTP API, not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(from = "FinalityJson", into = "FinalityJson")]
 pub struct Finality {
     pub header: Header,
     pub block_hash: Hash,
     pub preliminary: Aggregate,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub full: Option<FullCertificate>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<SavedJson>))]
     pub saved: Option<SavedCertificate>,
+}
+
+/// At least f+1 store votes. It covers every block up to `height`.
+#[derive(Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(as = SavedCertificate))]
+struct SavedJson {
+    /// The epoch of the signers, if it differs from the header's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    epoch: Option<u64>,
+    height: u64,
+    signers: Bitmap,
+    signature: Signature,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Finality")]
+struct FinalityJson {
+    header: Header,
+    block_hash: Hash,
+    preliminary: Aggregate,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    full: Option<FullCertificate>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    saved: Option<SavedJson>,
+}
+
+impl From<FinalityJson> for Finality {
+    fn from(FinalityJson { header, block_hash, preliminary, full, saved }: FinalityJson) -> Self {
+        let saved = saved.map(|SavedJson { epoch, height, signers, signature }| SavedCertificate {
+            epoch: Epoch(epoch.unwrap_or(header.epoch)),
+            height,
+            signers,
+            signature,
+        });
+        Self { header, block_hash, preliminary, full, saved }
+    }
+}
+
+impl From<Finality> for FinalityJson {
+    fn from(Finality { header, block_hash, preliminary, full, saved }: Finality) -> Self {
+        let saved = saved.map(|SavedCertificate { epoch, height, signers, signature }| SavedJson {
+            epoch: Some(epoch.0).filter(|&epoch| epoch != header.epoch),
+            height,
+            signers,
+            signature,
+        });
+        Self { header, block_hash, preliminary, full, saved }
+    }
 }
 
 /// A transaction's RFC 6962 audit path in a final block, not yet verified.

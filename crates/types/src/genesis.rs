@@ -1,5 +1,6 @@
 //! The genesis: the root of trust of a chain.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, PublicKey, Signature, Slot, TransportKey, development::CombineMode};
@@ -77,7 +78,7 @@ impl GenesisValidator {
 }
 
 /// Protocol settings on which all validators agree. None of them affects safety.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
 pub struct Parameters {

@@ -106,15 +106,12 @@ define_identifier! {
 }
 
 define_identifier! {
-    /// The index of a validator in the genesis.
+    /// The index of a validator in the set of one epoch.
     ValidatorIndex(u32)
 }
 
 /// A scheduled block time: slot `s` is at `genesis_time_ms + s * block_interval_ms`.
 pub type Slot = u64;
-
-/// The epoch of every block, as long as the validator set is fixed by the genesis.
-pub const EPOCH: Epoch = Epoch(0);
 
 impl ValidatorIndex {
     pub const fn as_usize(self) -> usize {

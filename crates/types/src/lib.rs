@@ -8,7 +8,9 @@ mod bitmap;
 mod block;
 mod byte_array;
 mod certificate;
+mod commitments;
 pub mod development;
+mod epoch;
 mod genesis;
 mod identifiers;
 mod limits;
@@ -27,8 +29,13 @@ pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
     TransactionProof,
 };
+pub use commitments::{BlockKind, Commitments, Execution, compute_metadata_hash};
+pub use epoch::{
+    EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,
+    PeerId, encode_forced_handover,
+};
 pub use genesis::{Genesis, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound, get_threshold};
-pub use identifiers::{EPOCH, Epoch, Height, Slot, ValidatorIndex, View};
+pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use status::{Health, NotReadyReason, Refusal, State, Status, VoteLogState};

@@ -7,7 +7,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Block, Certificate, FinalBlock, Hash, Height, SavedCertificate, Statement, View};
+use crate::{
+    Block, Certificate, Epoch, EpochStart, FinalBlock, Hash, Height, SavedCertificate, Statement, View,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoteKind {
@@ -37,6 +39,9 @@ pub enum Record {
     /// The block after the tip, or the replacement of a damaged block at or below the tip.
     Final(FinalBlock),
     Saved(SavedCertificate),
+    /// The entry into the epoch that follows the tip. Votes, proofs, pending blocks and the floor belong to one epoch, and
+    /// end here. `is_lost` and `is_copy` stay.
+    EpochStart(Arc<EpochStart>),
 }
 
 /// Everything that a restart needs from the log. It holds nothing at or below the view of `tip`.
@@ -46,6 +51,9 @@ pub struct DurableState {
     pub is_lost: bool,
     /// Whether the log was copied or marked as restored, with no floor recorded since. It may or may not lack votes.
     pub is_copy: bool,
+    /// The epoch of the floor, the blocks, the votes and the proofs.
+    #[borsh(skip)]
+    pub epoch: Epoch,
     pub floor: View,
     pub tip: Option<FinalBlock>,
     pub saved: Option<SavedCertificate>,
@@ -80,6 +88,10 @@ impl DurableState {
                 self.tip = Some(tip.clone());
             }
             Record::Final(_) => {}
+            Record::EpochStart(start) => {
+                (self.epoch, self.floor) = (start.info.epoch, View::ZERO);
+                (self.blocks, self.votes, self.proofs) = Default::default();
+            }
         }
     }
 }

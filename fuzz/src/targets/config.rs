@@ -76,7 +76,8 @@ impl ConfigTarget {
         let TestChain { vote_secrets, share_secrets, transport_secrets, .. } = &self.chain;
         let (vote_secret, share_secret) = (vote_secrets[0].clone(), share_secrets[0].clone());
         let _ = BlsScheme::new(
-            Arc::new(genesis),
+            genesis.chain_id,
+            Arc::new((&genesis).into()),
             ValidatorIndex(0),
             vote_secret,
             share_secret,

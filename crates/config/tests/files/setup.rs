@@ -107,7 +107,12 @@ fn a_copied_first_log_that_has_caught_up_still_needs_never_started() {
     let (ceremony, config_path) = initialize_one();
     let [path, copy_path] = ["1/data/first.log", "copy"].map(|name| ceremony.get_path(name));
     fs::copy(&path, &copy_path).and_then(|_| fs::rename(copy_path, path)).unwrap();
-    let saved = SavedCertificate { height: 9, signers: Bitmap::full(4), signature: ByteArray([1; 48]) };
+    let saved = SavedCertificate {
+        epoch: Default::default(),
+        height: 9,
+        signers: Bitmap::full(4),
+        signature: ByteArray([1; 48]),
+    };
     open_log(&config_path).0.append(&[Record::Saved(saved)]).unwrap();
     assert_refused(mark_log_current(&config_path, false, false), "--never-started");
 }

@@ -127,7 +127,7 @@ impl Node {
 
     pub fn validate(&self, block: &Arc<Block>) -> Result<ValidBlock, ProposalError> {
         let validation = Validation {
-            epoch: EPOCH,
+            epoch: Epoch::ZERO,
             slots: SLOTS,
             schedule: &build_schedule(),
             tree: &self.tree,

@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use blstrs::{G1Affine, G2Affine, Scalar};
 use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use tiercert_types::{
-    Aggregate, Bitmap, ByteArray, Genesis, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
+    Aggregate, Bitmap, ByteArray, EpochInfo, Hash, Signature, Statement, TransportSignature, ValidatorIndex,
     development::CombineMode,
 };
 
@@ -36,16 +36,18 @@ use self::{
 };
 use crate::{
     Aggregation, CheckMethod, CheckedShare, Claim, Error, Hint, MAX_SHARE_WIDTH, Scheme, Share, ShareSecret,
-    TransportSecret, Verifier, VoteSecret,
+    TransportSecret, VoteSecret,
     curve::{BulkPoint, Scalars, decode_uncompressed, decompress_point, encode_signature},
+    epoch_keys::EpochKeys,
     lagrange::Interpolator,
     message::{Domain, hash_message},
     serial::{decode_each_point, multiply_each_point},
 };
 
 pub struct BlsScheme {
-    genesis: Arc<Genesis>,
-    verifier: Verifier,
+    chain_id: Hash,
+    info: Arc<EpochInfo>,
+    keys: EpochKeys,
     equation_checker: EquationChecker,
     checker: ShareChecker,
     interpolator: OnceLock<Interpolator>,
@@ -59,50 +61,51 @@ fn encode_checked(points: &[G1Affine]) -> CheckedShare {
 }
 
 /// Checks the fields that a validator needs and a client does not.
-fn check_validator_fields(genesis: &Genesis) -> Result<(), String> {
-    let width = genesis.share_width;
+fn check_validator_fields(info: &EpochInfo) -> Result<(), String> {
+    let width = info.share_width;
     if !(1..=MAX_SHARE_WIDTH).contains(&width) {
         return Err(format!("share_width is {width}, but must be 1 to {MAX_SHARE_WIDTH}"));
     }
-    genesis.validators.iter().enumerate().try_for_each(|(index, validator)| {
-        match validator.share_keys.len() {
-            _ if validator.transport_key.is_none() => Err(format!("validator {index} has no transport_key")),
-            count if count != width => {
-                Err(format!("validator {index} has {count} share_keys, expected {width}"))
-            }
-            _ => Ok(()),
+    info.members.iter().enumerate().try_for_each(|(index, member)| match member.share_keys.len() {
+        _ if member.transport_key == ByteArray::default() => {
+            Err(format!("validator {index} has no transport_key"))
         }
+        count if count != width => Err(format!("validator {index} has {count} share_keys, expected {width}")),
+        _ => Ok(()),
     })
 }
 
 impl BlsScheme {
-    /// Fails if the genesis is malformed, or if a secret does not match the entry at `index`.
+    /// Every signature is bound to `chain_id` and the epoch of `info`. Fails if `info` is malformed, or if a secret does
+    /// not match the member at `index`.
     pub fn new(
-        genesis: Arc<Genesis>,
+        chain_id: Hash,
+        info: Arc<EpochInfo>,
         index: ValidatorIndex,
         vote_secret: VoteSecret,
         share_secret: ShareSecret,
         transport_secret: &TransportSecret,
     ) -> Result<Self, Error> {
-        let verifier = Verifier::new(&genesis)?;
-        check_validator_fields(&genesis).map_err(Error::InvalidGenesis)?;
-        let (index, validator_count) = (index.as_usize(), genesis.validators.len());
-        let entry =
-            genesis.validators.get(index).ok_or(Error::UnknownValidator { index, validator_count })?;
+        let vote_keys = info.members.iter().map(|member| member.vote_key).collect();
+        let keys = EpochKeys::new(chain_id, info.epoch, &info.group_key, vote_keys)?;
+        check_validator_fields(&info).map_err(Error::InvalidGenesis)?;
+        let (index, validator_count) = (index.as_usize(), info.members.len());
+        let member = info.members.get(index).ok_or(Error::UnknownValidator { index, validator_count })?;
         for (field, is_matching) in [
-            ("vote_key", entry.vote_key == vote_secret.get_public_key()),
-            ("transport_key", entry.transport_key == Some(transport_secret.get_public_key())),
-            ("share_keys", entry.share_keys == share_secret.get_public_keys()),
+            ("vote_key", member.vote_key == vote_secret.get_public_key()),
+            ("transport_key", member.transport_key == transport_secret.get_public_key()),
+            ("share_keys", member.share_keys == share_secret.get_public_keys()),
         ] {
             if !is_matching {
                 return Err(Error::SecretMismatch { field, index });
             }
         }
         Ok(Self {
-            equation_checker: EquationChecker::new(verifier.group.group_key),
-            checker: ShareChecker::new(genesis.clone()),
-            genesis,
-            verifier,
+            equation_checker: EquationChecker::new(keys.group_key),
+            checker: ShareChecker::new(info.clone()),
+            chain_id,
+            info,
+            keys,
             interpolator: OnceLock::new(),
             vote_secret,
             share_secret,
@@ -131,24 +134,25 @@ impl BlsScheme {
         method: SearchMethod,
     ) -> Aggregation {
         aggregate_parts(
-            &self.get_verifier().vote_keys,
+            &self.get_keys().vote_keys,
             self.hash_statement(Domain::Vote, statement),
             parts,
             method,
         )
     }
 
-    fn get_verifier(&self) -> &Verifier {
-        self.verifier.vote_keys.decode_with(decode_trusted_keys);
-        &self.verifier
+    fn get_keys(&self) -> &EpochKeys {
+        self.keys.vote_keys.decode_with(decode_trusted_keys);
+        &self.keys
     }
 
     fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
-        self.verifier.group.hasher.hash_statement(domain, statement)
+        self.keys.hasher.hash_statement(domain, statement)
     }
 
-    fn encode_proposal(&self, digest: &Hash) -> Vec<u8> {
-        [&b"tiercert/v1/proposal"[..], &self.genesis.chain_id.0, &digest.0].concat()
+    /// Binds `digest` to the epoch. Views of closing blocks recur in the next epoch, and indices change their owners.
+    fn encode_digest(&self, digest: &Hash) -> Vec<u8> {
+        [&b"tiercert/v1/digest"[..], &self.chain_id.0, &self.info.epoch.0.to_be_bytes(), &digest.0].concat()
     }
 
     /// Decodes the points of all shares of the right width with one call of `decode_points`.
@@ -158,7 +162,7 @@ impl BlsScheme {
         get_points: impl Fn(&S) -> &[P],
         decode_points: impl FnOnce(&[P]) -> Vec<Option<G1Affine>>,
     ) -> Vec<Option<DecodedShare>> {
-        let width = self.genesis.share_width;
+        let width = self.info.share_width;
         let is_well_formed = |(validator, share): &&(ValidatorIndex, S)| {
             get_points(share).len() == width && self.checker.get_share_keys(*validator).is_some()
         };
@@ -193,14 +197,14 @@ impl BlsScheme {
 
     /// Returns `None` unless `members` are distinct and among the exactly t `contributors`.
     fn compute_coefficients(&self, contributors: &Bitmap, members: &[ValidatorIndex]) -> Option<Vec<Scalar>> {
-        let validator_count = self.genesis.validators.len();
+        let validator_count = self.info.members.len();
         let is_well_formed = contributors.is_valid_for(validator_count)
-            && contributors.count() == self.genesis.threshold
+            && contributors.count() == self.info.get_threshold()
             && members.iter().all(|&member| contributors.contains(member))
             && Bitmap::from_indices(validator_count, members.iter().copied()).count() == members.len();
         is_well_formed.then(|| {
             self.interpolator
-                .get_or_init(|| Interpolator::new(validator_count, self.genesis.share_width))
+                .get_or_init(|| Interpolator::new(validator_count, self.info.share_width))
                 .compute_coefficients(contributors, members.iter().copied())
         })
     }
@@ -224,21 +228,19 @@ impl Scheme for BlsScheme {
     }
 
     fn sign_digest(&self, digest: &Hash) -> TransportSignature {
-        let signature = self.transport_key_pair.sign(&self.encode_proposal(digest));
+        let signature = self.transport_key_pair.sign(&self.encode_digest(digest));
         ByteArray(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
     }
 
     fn verify_digest(&self, signer: ValidatorIndex, digest: &Hash, signature: &TransportSignature) -> bool {
-        let key = self.genesis.validators.get(signer.as_usize()).and_then(|entry| entry.transport_key);
+        let key = self.info.members.get(signer.as_usize()).map(|member| member.transport_key);
         key.is_some_and(|key| {
-            UnparsedPublicKey::new(&ED25519, key.0)
-                .verify(&self.encode_proposal(digest), &signature.0)
-                .is_ok()
+            UnparsedPublicKey::new(&ED25519, key.0).verify(&self.encode_digest(digest), &signature.0).is_ok()
         })
     }
 
     fn verify(&self, claims: &[Claim<'_>]) -> bool {
-        let equations = self.get_verifier().build_equations(claims, decode_signatures);
+        let equations = self.get_keys().build_equations(claims, decode_signatures);
         equations.is_some_and(|equations| self.equation_checker.verify_equations(&equations))
     }
 
@@ -246,7 +248,7 @@ impl Scheme for BlsScheme {
         let decoded =
             hint.and_then(|hint| Some((hint::decode_signature(&claim.get_signature(), hint)?, hint)));
         let Some((signature, hint)) = decoded else { return self.verify(&[claim]) };
-        self.get_verifier().build_equation(&claim, signature).is_some_and(|equation| {
+        self.get_keys().build_equation(&claim, signature).is_some_and(|equation| {
             let value = self.equation_checker.run_miller_loop(&equation, Some(&hint::decode_root(hint)));
             // The root leaves the result of the final exponentiation unchanged.
             hint::is_trivial(&value) || Residual::from_miller_value(value).is_one()
@@ -255,7 +257,7 @@ impl Scheme for BlsScheme {
 
     fn compute_hint(&self, claim: Claim<'_>) -> Option<Hint> {
         let signature = decompress_point(&claim.get_signature())?;
-        let equation = self.get_verifier().build_equation(&claim, signature)?;
+        let equation = self.get_keys().build_equation(&claim, signature)?;
         Some(hint::compute_hint(&signature, &self.equation_checker.run_miller_loop(&equation, None)))
     }
 
@@ -264,12 +266,12 @@ impl Scheme for BlsScheme {
     }
 
     fn sign_answer(&self, digest: &Hash) -> Signature {
-        self.vote_secret.0.sign_point(&hash_message(Domain::Answer, &digest.0))
+        self.vote_secret.0.sign_point(&hash_message(Domain::Answer, &self.encode_digest(digest)))
     }
 
     fn aggregate_answers(&self, digest: &Hash, parts: &[&Aggregate]) -> Aggregation {
-        let message = hash_message(Domain::Answer, &digest.0);
-        aggregate_parts(&self.get_verifier().vote_keys, message, parts, SearchMethod::Exponent)
+        let message = hash_message(Domain::Answer, &self.encode_digest(digest));
+        aggregate_parts(&self.get_keys().vote_keys, message, parts, SearchMethod::Exponent)
     }
 
     fn add_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
@@ -319,14 +321,14 @@ impl Scheme for BlsScheme {
         contributors: &Bitmap,
         shares: &[(ValidatorIndex, CheckedShare)],
     ) -> Option<Signature> {
-        if shares.iter().any(|(_, share)| share.0.len() != self.genesis.share_width) {
+        if shares.iter().any(|(_, share)| share.0.len() != self.info.share_width) {
             return None;
         }
         let members: Vec<_> = shares.iter().map(|(validator, _)| *validator).collect();
         let coefficients = self.compute_coefficients(contributors, &members)?;
         let points: Vec<_> =
             shares.iter().flat_map(|(_, share)| &share.0).map(decode_uncompressed).collect::<Option<_>>()?;
-        Some(encode_signature(match self.genesis.parameters.combine_mode {
+        Some(encode_signature(match self.info.parameters.combine_mode {
             // These modes take no discount from batching, so a share costs what `calibrate` measures.
             CombineMode::Individual | CombineMode::Serial => multiply_each_point(&points, &coefficients),
             CombineMode::Batch | CombineMode::NaiveRetry => {

@@ -1,4 +1,4 @@
-//! Checks threshold shares against the share keys of the genesis.
+//! Checks threshold shares against the share keys of an epoch.
 //!
 //! Each point of each validator has its own secret 128-bit coefficient, so errors cancel neither within a share
 //! nor across shares. A sender learns only whether its share passed, so the coefficients are kept for the life
@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use blstrs::{G1Affine, G2Affine, G2Projective};
 use parking_lot::Mutex;
-use tiercert_types::{Bitmap, Genesis, ValidatorIndex};
+use tiercert_types::{Bitmap, EpochInfo, ValidatorIndex};
 
 use super::{
     bulk::{decode_trusted_keys, multiply_rows},
@@ -25,7 +25,7 @@ const AVERAGING_WINDOW: f64 = 64.0;
 const MIN_FRACTION_FOR_DIVISION: f64 = 0.2;
 const MIN_FRACTION_FOR_ONE_BY_ONE: f64 = 0.4;
 
-/// A share of a validator in the genesis, whose `share_width` points have passed the subgroup check.
+/// A share of a validator of the epoch, whose `share_width` points have passed the subgroup check.
 pub struct DecodedShare {
     pub validator: ValidatorIndex,
     pub points: Vec<G1Affine>,
@@ -43,21 +43,21 @@ struct ValidatorKeys {
 }
 
 pub struct ShareChecker {
-    genesis: Arc<Genesis>,
+    info: Arc<EpochInfo>,
     keys: Vec<ValidatorKeys>,
     /// A moving average. It selects the search method, and so affects only the cost.
     invalid_fraction: Mutex<f64>,
 }
 
 impl ShareChecker {
-    pub fn new(genesis: Arc<Genesis>) -> Self {
-        let keys = genesis.validators.iter().map(|_| ValidatorKeys::default()).collect();
-        Self { genesis, keys, invalid_fraction: Mutex::new(0.0) }
+    pub fn new(info: Arc<EpochInfo>) -> Self {
+        let keys = info.members.iter().map(|_| ValidatorKeys::default()).collect();
+        Self { info, keys, invalid_fraction: Mutex::new(0.0) }
     }
 
     /// Returns `None` if `validator` is out of range or one of its keys does not decode.
     pub fn get_share_keys(&self, validator: ValidatorIndex) -> Option<&[G2Affine]> {
-        let encoded = &self.genesis.validators.get(validator.as_usize())?.share_keys;
+        let encoded = &self.info.members.get(validator.as_usize())?.share_keys;
         self.keys[validator].decoded.get_or_init(|| decode_trusted_keys(encoded)).as_deref()
     }
 
@@ -99,7 +99,7 @@ impl ShareChecker {
         } else {
             // A share of one point that is checked alone needs no coefficient.
             let is_unfolded =
-                self.genesis.share_width == 1 && (method == SearchMethod::OneByOne || shares.len() == 1);
+                self.info.share_width == 1 && (method == SearchMethod::OneByOne || shares.len() == 1);
             let batch = if is_unfolded {
                 self.copy_shares(message, shares)
             } else {
@@ -145,7 +145,7 @@ impl ShareChecker {
         let coefficients = Scalars::from_coefficients(keys.iter().flat_map(|key| &key.coefficients).copied());
         Batch {
             message: *message,
-            signatures: multiply_rows(&points, &coefficients, self.genesis.share_width),
+            signatures: multiply_rows(&points, &coefficients, self.info.share_width),
             keys: keys.iter().map(|folded| folded.key).collect(),
             has_secret_coefficients: true,
         }

@@ -74,7 +74,8 @@ fn a_scheme_refuses_secrets_that_do_not_match_the_genesis() {
     let mut chain = TestChain::new(4, 2);
     let get_error = |chain: &TestChain, index, [vote, transport, share]: [usize; 3]| {
         let (vote, share) = (chain.vote_secrets[vote].clone(), chain.share_secrets[share].clone());
-        BlsScheme::new(chain.genesis.clone(), index, vote, share, &chain.transport_secrets[transport])
+        let info = Arc::new((&*chain.genesis).into());
+        BlsScheme::new(chain.genesis.chain_id, info, index, vote, share, &chain.transport_secrets[transport])
             .err()
             .unwrap()
     };

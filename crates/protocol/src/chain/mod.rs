@@ -516,7 +516,7 @@ impl Chain {
         {
             let (signers, signature) =
                 (certificate.aggregate.signers.clone(), certificate.aggregate.signature);
-            let saved = SavedCertificate { height: height.0, signers, signature };
+            let saved = SavedCertificate { epoch: self.config.epoch, height: height.0, signers, signature };
             if self.unsynced_saved.is_empty() {
                 let slot_ms = self.config.slots.get_time_ms(self.tree.get_root().header.slot + 1);
                 let deadline_us = timers.now.monotonic_us + max_wait_us;

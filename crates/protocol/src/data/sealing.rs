@@ -39,6 +39,6 @@ pub fn seal_block(
     let depth = chain.get_pending_depth(&header);
     let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
         .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
-    let block = Block::seal_with_ids(header, metadata.encode().into(), selected.unwrap_or_default());
+    let block = Block::seal_with_ids(header, metadata.encode().into(), selected.unwrap_or_default(), &[]);
     (block, evidence, transactions.find_region_limit(context))
 }

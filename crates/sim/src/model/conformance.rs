@@ -15,7 +15,7 @@ use tiercert_consensus::{
     self as consensus, BlockId, BlockTree, Event, RecoveryEvent, SlotSchedule, Verified, Verify, Voter,
 };
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, DurableState, EPOCH, Header, Height, Statement, TransactionIndex,
+    Aggregate, Bitmap, Block, Certificate, DurableState, Epoch, Header, Height, Statement, TransactionIndex,
     View,
 };
 
@@ -164,7 +164,7 @@ impl Process {
             Vote::Prepare(block) => {
                 let order = tiercert_types::ValidatorIndex::iter_all(4).collect();
                 let validation = consensus::Validation {
-                    epoch: EPOCH,
+                    epoch: Epoch::ZERO,
                     slots: SlotSchedule { origin_ms: 0, interval_ms: 1 },
                     schedule: &consensus::Schedule::new(order, THRESHOLD, 1),
                     tree: &self.tree,

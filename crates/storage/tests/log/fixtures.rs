@@ -46,7 +46,7 @@ impl Chain {
 
     pub fn build_saved(&self, height: u64) -> Record {
         let Aggregate { signers, signature } = self.build_aggregate(height + 4);
-        Record::Saved(SavedCertificate { height, signers, signature })
+        Record::Saved(SavedCertificate { epoch: Default::default(), height, signers, signature })
     }
 
     /// Returns the batches that a validator appends for one block: prepare, commit, final and saved.
