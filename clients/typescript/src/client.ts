@@ -62,6 +62,7 @@ export class Client {
   /**
    * Proves the outcome of a transaction of any age, by the blocks that have reached `level`. Prefer the payload to
    * the id: an id cannot be checked against an expiry, and a wrong expiry selects the wrong blocks.
+   * With a genesis that cannot be checked, the result is the proof or an `UncheckedGenesisError`.
    */
   async getOutcome(
     transaction: Transaction | { id: string; expires_at_ms: number },
@@ -96,11 +97,13 @@ export class Client {
     );
   }
 
-  /** Returns the unverified status of the first endpoint that answers. */
+  /** Returns the unverified status of the first endpoint of this chain that answers. */
   getStatus(): Promise<Served<Status>> {
-    return this.#reader.endpoints.requestAny((endpoint, signal) =>
-      endpoint.fetchJson<Status>("/v1/status", { signal }),
-    );
+    return this.#reader.endpoints.requestAny(async (endpoint, signal) => {
+      const status = await endpoint.fetchJson<Status>("/v1/status", { signal });
+      if (status?.chain_id != null) this.#reader.checkSameChain(status.chain_id);
+      return status;
+    });
   }
 
   /** Returns the transactions of a block that the caller has obtained from this client or verified itself. */

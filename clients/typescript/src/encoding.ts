@@ -36,7 +36,7 @@ export function encodeInteger(name: string, value: number, byteCount: 4 | 8): Ui
   return numberToBytesBE(value, byteCount);
 }
 
-function encodeTagged(tag: string, ...parts: Uint8Array[]): Uint8Array {
+export function encodeTagged(tag: string, ...parts: Uint8Array[]): Uint8Array {
   return concatBytes(utf8ToBytes(`tiercert/v1/${tag}`), ...parts);
 }
 

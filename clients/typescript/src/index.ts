@@ -3,7 +3,9 @@ export { computeBlockHash, computeTransactionId, VerificationError } from "./enc
 export type { Served } from "./endpoints.js";
 export { encodeFinalityArguments, encodeGroupKey, encodeTransactionArguments } from "./evm.js";
 export type { FollowOptions } from "./follow.js";
+export { checkChainId, type GenesisCoverage } from "./genesis.js";
 export { ApiError } from "./http.js";
+export { UncheckedGenesisError } from "./outcome.js";
 export { NeverIncludedError } from "./submit.js";
 export type * from "./types.js";
 export { GroupVerifier, Verifier } from "./verifier.js";

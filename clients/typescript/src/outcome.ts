@@ -23,6 +23,18 @@ const MAX_CONCURRENT_REQUESTS = 10;
 /** The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON. */
 const BATCH_BYTES = 2 << 20;
 
+/** The search found nothing, but an unchecked schedule may have selected the wrong blocks. */
+export class UncheckedGenesisError extends Error {
+  override name = "UncheckedGenesisError";
+  constructor() {
+    super(
+      "the transaction was not found, but its absence is unproved: the genesis lacks share_width, or has neither the " +
+        "share_keys nor the digest of each validator, so its schedule cannot be checked against chain_id. Use the " +
+        "validators' genesis, or the output of `tiercert compact-genesis`",
+    );
+  }
+}
+
 /** Whether a validator or its proxy is busy, `fetch` has lost a connection, or a load balancer may have chosen a validator that lags. */
 function isTransient(error: unknown): boolean {
   return (
@@ -43,6 +55,8 @@ function checkCandidate(candidate: UnverifiedBlock | undefined, blockHash: strin
 export class OutcomeSearch {
   /** The endpoint that served the last single block. */
   #servingUrl: string | undefined;
+  /** The chain id does not cover the vote keys of a compact genesis, so an absence must rest on its group key. */
+  readonly #searchLevel: Level;
 
   constructor(
     private readonly reader: Reader,
@@ -50,7 +64,10 @@ export class OutcomeSearch {
     private readonly expiresAtMs: number,
     private readonly level: Level,
     private readonly signal: AbortSignal | undefined,
-  ) {}
+  ) {
+    const isCompact = reader.verifier.genesisCoverage === "compact";
+    this.#searchLevel = isCompact && level === "preliminary" ? "full" : level;
+  }
 
   async getOutcome(): Promise<Served<Outcome>> {
     const { reader, id, level, signal } = this;
@@ -101,7 +118,7 @@ export class OutcomeSearch {
 
   #getFinality(height: number): Promise<Served<Finality>> {
     return this.#requestWithRetries((endpoint, signal) =>
-      this.reader.fetchFinality(endpoint, height, this.level, signal),
+      this.reader.fetchFinality(endpoint, height, this.#searchLevel, signal),
     );
   }
 
@@ -128,6 +145,7 @@ export class OutcomeSearch {
       }
       if (this.reader.getSlotTimeMs(header) < this.expiresAtMs - MAX_BLOCK_EXPIRY_MS) break;
     }
+    if (this.reader.verifier.genesisCoverage === "unchecked") throw new UncheckedGenesisError();
     return { value: { outcome: isExpired ? "never_included" : "pending", height: newest.height }, endpoint };
   }
 
@@ -176,12 +194,14 @@ export class OutcomeSearch {
   /** A validator without a quorum refuses `latest`, but still serves the height that its status names. */
   async #fetchTip(endpoint: Endpoint, signal: AbortSignal): Promise<Finality> {
     try {
-      return await this.reader.fetchFinality(endpoint, "latest", this.level, signal);
+      return await this.reader.fetchFinality(endpoint, "latest", this.#searchLevel, signal);
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
-      const height = (await endpoint.fetchJson<Status>("/v1/status", { signal }))[`${this.level}_height`];
+      const height = (await endpoint.fetchJson<Status>("/v1/status", { signal }))[
+        `${this.#searchLevel}_height`
+      ];
       if (!(Number.isSafeInteger(height) && height >= 1)) throw error;
-      return this.reader.fetchFinality(endpoint, height, this.level, signal);
+      return this.reader.fetchFinality(endpoint, height, this.#searchLevel, signal);
     }
   }
 

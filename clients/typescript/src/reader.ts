@@ -7,11 +7,18 @@ import {
   checkProofId,
   computeBlockHash,
   normalizeFinality,
+  normalizeHash,
   normalizeHeader,
   normalizeProof,
 } from "./encoding.js";
 import { Endpoints, type FailoverListener } from "./endpoints.js";
-import { type Endpoint, type FetchOptions, MAX_RESPONSE_BYTES, raiseConnectTimeout } from "./http.js";
+import {
+  ApiError,
+  type Endpoint,
+  type FetchOptions,
+  MAX_RESPONSE_BYTES,
+  raiseConnectTimeout,
+} from "./http.js";
 import { computeTiming, type TimeoutOptions, type Timing } from "./timing.js";
 import type { Finality, Genesis, Header, Level, Transaction, TransactionProof } from "./types.js";
 import { Verifier } from "./verifier.js";
@@ -66,17 +73,16 @@ export function checkBlock({ header, transactions }: UnverifiedBlock): Block {
 }
 
 export class Reader {
+  /** A copy, so that the caller cannot change the schedule after its check. */
+  readonly genesis: Genesis;
   readonly verifier: Verifier;
   readonly timing: Timing;
   readonly endpoints: Endpoints;
   /** Without it, each proof of one block would block the thread for a pairing check, while other requests time out. */
   readonly #verifiedFinalities = new Map<string, Finality>();
 
-  constructor(
-    readonly genesis: Genesis,
-    urls: string[],
-    options: TimeoutOptions & { onFailover?: FailoverListener },
-  ) {
+  constructor(genesis: Genesis, urls: string[], options: TimeoutOptions & { onFailover?: FailoverListener }) {
+    this.genesis = { ...genesis };
     this.timing = computeTiming(genesis, options);
     this.endpoints = new Endpoints(urls, this.timing, options.onFailover);
     this.verifier = new Verifier(genesis);
@@ -85,6 +91,14 @@ export class Reader {
 
   getSlotTimeMs({ slot }: Header): number {
     return this.genesis.genesis_time_ms + slot * this.genesis.block_interval_ms;
+  }
+
+  /** Throws `wrong_chain` unless `chainId`, which an endpoint has sent, is that of the genesis. */
+  checkSameChain(chainId: string): void {
+    const [actual, expected] = [chainId, this.genesis.chain_id].map((id) => normalizeHash("chain_id", id));
+    if (actual !== expected) {
+      throw new ApiError("wrong_chain", `the endpoint serves chain ${actual}, but chain_id is ${expected}`);
+    }
   }
 
   async checkFinality(finality: Finality, level: Level): Promise<Finality> {

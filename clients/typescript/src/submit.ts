@@ -2,8 +2,8 @@
 
 import { computeTransactionId, decodeHex, normalizeHash } from "./encoding.js";
 import type { Served } from "./endpoints.js";
-import { ApiError, type Endpoint, getErrorCode } from "./http.js";
-import { OutcomeSearch } from "./outcome.js";
+import { type Endpoint, getErrorCode } from "./http.js";
+import { OutcomeSearch, UncheckedGenesisError } from "./outcome.js";
 import type { Reader } from "./reader.js";
 import type { Finality, Level, Outcome, Transaction, TransactionProof } from "./types.js";
 
@@ -28,12 +28,13 @@ function isPermanent(errors: unknown[]): boolean {
  * id is then read from its first block, and the transaction is sent again only if that matches.
  */
 async function postTransaction(
-  { genesis, timing }: Reader,
+  reader: Reader,
   endpoint: Endpoint,
   { payload, expires_at_ms }: Transaction,
   level: Level,
   signal: AbortSignal,
 ): Promise<TransactionProof> {
+  const { genesis, timing } = reader;
   const chainId = normalizeHash("chain_id", genesis.chain_id);
   const body = JSON.stringify({ payload, expires_at_ms, chain_id: chainId });
   const path = `/v1/transactions?wait=${level}&timeout_ms=${Math.ceil(Math.min(timing.waitTimeoutMs, 2 ** 31))}`;
@@ -44,10 +45,7 @@ async function postTransaction(
     if (getErrorCode(error) !== "invalid_request" || !String(error).includes("chain_id")) throw error;
   }
   const first = await endpoint.fetchJson<Finality>("/v1/finality/1?level=preliminary", { signal });
-  const actual = normalizeHash("parent_hash", first?.header?.parent_hash);
-  if (actual !== chainId) {
-    throw new ApiError("wrong_chain", `the endpoint serves chain ${actual}, but chain_id is ${chainId}`);
-  }
+  reader.checkSameChain(first?.header?.parent_hash);
   return endpoint.fetchJson(path, options);
 }
 
@@ -63,7 +61,10 @@ export async function submitTransaction(
     throw new RangeError(
       `too_large: the payload has ${byteCount} bytes, and the limit is ${MAX_PAYLOAD_BYTES}`,
     );
-  const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome>> => {
+  const submit = async (
+    endpoint: Endpoint,
+    signal: AbortSignal,
+  ): Promise<Served<Outcome> | UncheckedGenesisError> => {
     try {
       const answer = await postTransaction(reader, endpoint, transaction, level, signal);
       const proof = await reader.checkProof(answer, id, level);
@@ -72,12 +73,16 @@ export async function submitTransaction(
       // Validators forget an id soon after its expiry, but the blocks remain, and they are served without a quorum.
       if (getErrorCode(error) !== "expired" && transaction.expires_at_ms >= Date.now()) throw error;
       const search = new OutcomeSearch(reader, id, transaction.expires_at_ms, level, signal);
-      const outcome = await search.getOutcomeIfExpired().catch(() => undefined);
+      const outcome = await search
+        .getOutcomeIfExpired()
+        .catch((cause) => (cause instanceof UncheckedGenesisError ? cause : undefined));
       if (!outcome) throw error;
       return outcome;
     }
   };
-  const { value, endpoint } = (await reader.endpoints.retryAny(submit, timeoutMs, { isPermanent })).value;
+  const result = (await reader.endpoints.retryAny(submit, timeoutMs, { isPermanent })).value;
+  if (result instanceof UncheckedGenesisError) throw result;
+  const { value, endpoint } = result;
   if (value.outcome !== "included") throw new NeverIncludedError(value.height);
   return { value: { id, index: value.index, path: value.path, finality: value.finality }, endpoint };
 }

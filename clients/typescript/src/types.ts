@@ -8,9 +8,23 @@ export interface Genesis {
   genesis_time_ms: number;
   block_interval_ms: number;
   threshold: number;
+  share_width?: number;
   group_key: string;
+  development?: boolean;
   parameters?: { max_block_bytes?: number; max_delay_ms?: number };
-  validators: { index: number; vote_key: string }[];
+  application?: { genesis_hash: string; max_block_gas?: number; skip_heights?: number[] };
+  retain_blocks?: number;
+  validators: GenesisValidator[];
+}
+
+/** The check against `chain_id` needs either `digest`, or `region`, `transport_key` and `share_keys`. */
+export interface GenesisValidator {
+  index: number;
+  vote_key: string;
+  region?: string;
+  transport_key?: string;
+  share_keys?: string[];
+  digest?: string;
 }
 
 export interface Header {

@@ -14,6 +14,7 @@ import {
   normalizeHash,
   VerificationError,
 } from "./encoding.js";
+import { checkChainId, type GenesisCoverage } from "./genesis.js";
 import {
   decodeKey,
   decodeSignature,
@@ -99,6 +100,8 @@ export class GroupVerifier {
 
 /** Verifies every part that is present. Vote keys are decoded on first use, so keep the instance. */
 export class Verifier extends GroupVerifier {
+  /** The part of the genesis that has been checked against its `chain_id`. */
+  readonly genesisCoverage: GenesisCoverage;
   readonly #encodedKeys: string[];
   /** Element i is the sum of the first i vote keys. */
   readonly #prefixSums: PublicKey[] = [G2.Point.ZERO];
@@ -106,7 +109,9 @@ export class Verifier extends GroupVerifier {
   readonly #threshold: number;
   #keyLoading: Promise<void> | undefined;
 
-  constructor({ version, group_key, chain_id, threshold, validators }: Genesis) {
+  /** Throws if `genesis` is malformed, or does not match its `chain_id`. */
+  constructor(genesis: Genesis) {
+    const { version, group_key, chain_id, threshold, validators } = genesis;
     super(group_key, chain_id);
     check(version === 1, `genesis version ${version} is not supported`);
     check(
@@ -119,6 +124,7 @@ export class Verifier extends GroupVerifier {
     this.#faultBound = Math.floor((validators.length - 1) / 3);
     this.#threshold = validators.length - this.#faultBound;
     check(threshold === this.#threshold, `threshold is ${threshold}, expected ${this.#threshold}`);
+    this.genesisCoverage = checkChainId(genesis);
   }
 
   /**

@@ -10,7 +10,7 @@ import { vectors } from "./support/fixtures.js";
 
 const transaction = { payload: "01", expires_at_ms: GENESIS_TIME_MS + 1000 };
 const chain = new MockChain([[1, [transaction]]]);
-const otherChain = new MockChain([[1, []]], { chain_id: "bb".repeat(32) });
+const otherChain = new MockChain([[1, []]], { share_width: 2 });
 const proof = { id: computeTransactionId(transaction), index: 0, path: [], finality: chain.getFinality(1) };
 
 for (const isFirstRelease of [false, true]) {
@@ -33,7 +33,9 @@ for (const isFirstRelease of [false, true]) {
     const alone = await startEndpoints(context, [wrong.handler], {}, chain.genesis);
     await assert.rejects(
       alone.client.submit(transaction),
-      isFirstRelease ? /wrong_chain.*b{64}.*a{64}/ : /wrong_chain/,
+      isFirstRelease
+        ? new RegExp(`wrong_chain.*${otherChain.genesis.chain_id}.*${chain.genesis.chain_id}`)
+        : /wrong_chain/,
     );
     assert.equal(alone.errors.length, 1, "the wrong chain is not retried");
   });

@@ -14,7 +14,7 @@ use std::{
 use axum::body::Body;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiercert_types::Height;
+use tiercert_types::{Genesis, Height};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -30,6 +30,7 @@ const CHUNK_BYTES: usize = 16 << 10;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum DocumentKey {
     Genesis,
+    CompactGenesis,
     Block(Height),
 }
 
@@ -60,12 +61,14 @@ pub(crate) struct Documents {
 }
 
 fn serialize_document(ledger: &Ledger, key: DocumentKey) -> Result<Document> {
+    let serialize_genesis = |genesis: &Genesis| {
+        let mut json = Vec::new();
+        append_json(&mut json, genesis);
+        Document { json: json.into(), layout: None }
+    };
     Ok(match key {
-        DocumentKey::Genesis => {
-            let mut json = Vec::new();
-            append_json(&mut json, &ledger.genesis);
-            Document { json: json.into(), layout: None }
-        }
+        DocumentKey::Genesis => serialize_genesis(&ledger.genesis),
+        DocumentKey::CompactGenesis => serialize_genesis(&ledger.genesis.to_compact()),
         DocumentKey::Block(height) => {
             let (layout, json) = BlockLayout::new(&*ledger.load_block(height)?);
             Document { json, layout: Some(Arc::new(layout)) }

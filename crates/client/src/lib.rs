@@ -35,7 +35,9 @@ pub use cache::{CachingVerifier, ProofError};
 #[cfg(feature = "http")]
 pub use http::*;
 pub use tiercert_crypto::{GroupVerifier, Verifier, VerifyError};
-pub use tiercert_types::{Finality, Genesis, Hash, Header, Level, Transaction, TransactionProof};
+pub use tiercert_types::{
+    Finality, Genesis, GenesisCoverage, Hash, Header, Level, Transaction, TransactionProof,
+};
 
 /// The position of a block in the chain. The first block has height 1.
 pub type Height = u64;

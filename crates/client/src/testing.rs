@@ -24,7 +24,9 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
-use tiercert_types::{FinalBlock, Finality, Hash, Level, Slot, Transaction, TransactionProof, merkle};
+use tiercert_types::{
+    FinalBlock, Finality, Genesis, Hash, Level, Slot, Transaction, TransactionProof, merkle,
+};
 use tokio::{sync::oneshot, time::sleep};
 
 use crate::Height;
@@ -40,11 +42,26 @@ pub struct MockChain {
 
 impl MockChain {
     /// Certifies one block for each `(slot, transactions)`, from height 1.
-    pub fn new(
+    pub fn new(keys: TestChain, contents: impl IntoIterator<Item = (Slot, Vec<Transaction>)>) -> Arc<Self> {
+        Self::with_genesis(keys, |genesis| genesis.genesis_time_ms = GENESIS_TIME_MS, contents)
+    }
+
+    /// Returns a chain with the same slots and transactions, and the genesis that `edit` makes of this one.
+    pub fn edit_genesis(&self, edit: impl FnOnce(&mut Genesis)) -> Arc<Self> {
+        let blocks = self.blocks.iter().map(|(FinalBlock { block, .. }, _)| block);
+        Self::with_genesis(
+            self.keys.clone(),
+            edit,
+            blocks.map(|block| (block.header.slot, block.get_transactions())),
+        )
+    }
+
+    fn with_genesis(
         mut keys: TestChain,
+        edit: impl FnOnce(&mut Genesis),
         contents: impl IntoIterator<Item = (Slot, Vec<Transaction>)>,
     ) -> Arc<Self> {
-        Arc::make_mut(&mut keys.genesis).genesis_time_ms = GENESIS_TIME_MS;
+        keys.edit_genesis(edit);
         let mut blocks: Vec<(FinalBlock, Finality)> = Vec::new();
         for (slot, transactions) in contents {
             let block = keys.build_final_block(blocks.last().map(|(block, _)| block), slot, &transactions);
@@ -238,6 +255,7 @@ async fn handle_request(
             let block = &chain.blocks[height as usize - 1].0.block;
             json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
         }),
+        (_, ["genesis"]) => Some(json!(chain.keys.genesis)),
         (_, ["status"]) => Some(json!({
             "index": 0, "version": "mock", "state": "ready", "voting": true,
             "preliminary_height": tip_height, "full_height": tip_height, "saved_height": tip_height,

@@ -11,7 +11,7 @@ use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
     file::{PUBLIC_MODE, check_absent, create_file, create_unsynced_files, encode_json, write_with_one_sync},
-    genesis::{check_genesis, check_possession, check_public_keys, compute_chain_id},
+    genesis::{check_genesis, check_possession, check_public_keys},
     keys::{ShareFile, disable_core_dumps, encode_secret},
 };
 
@@ -45,6 +45,7 @@ pub fn create_genesis(
         transport_key: Some(entry.transport_key),
         share_keys: Vec::new(),
         initial_host: None,
+        digest: None,
     });
     let mut genesis = Genesis {
         version: Genesis::VERSION,
@@ -56,6 +57,8 @@ pub fn create_genesis(
         group_key: PublicKey::default(),
         development,
         parameters,
+        application: None,
+        retain_blocks: None,
         validators: validators.collect(),
     };
     check_genesis(&genesis)
@@ -71,7 +74,7 @@ pub fn create_genesis(
     for (validator, share_keys) in genesis.validators.iter_mut().zip(dealing.share_keys) {
         validator.share_keys = share_keys;
     }
-    genesis.chain_id = compute_chain_id(&genesis);
+    genesis.chain_id = genesis.compute_chain_id();
     Ok((genesis, dealing.share_secrets))
 }
 

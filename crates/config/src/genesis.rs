@@ -6,7 +6,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::Deserialize;
 use tiercert_crypto::{MAX_SHARE_WIDTH, find_invalid_keys, verify_possession};
 use tiercert_types::{
-    Genesis, GenesisValidator, Hash, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Parameters, get_threshold,
+    Genesis, GenesisCoverage, GenesisValidator, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Parameters, get_threshold,
 };
 
 use crate::{Error, Result, read_json};
@@ -24,9 +24,25 @@ const MAX_GENESIS_TIME_MS: u64 = 253_402_300_799_999;
 /// `Err` holds the reason for a refusal.
 pub(crate) type Check = std::result::Result<(), String>;
 
-/// Reads a genesis, and checks all that needs no curve arithmetic. The fields that only validators need may be
-/// absent.
+/// Reads a genesis in which every validator has an address, and checks the ranges and the uniqueness of its fields.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
+    let genesis = read_any_genesis(path)?;
+    if genesis.validators.iter().any(|validator| validator.digest.is_some()) {
+        let cause =
+            "this is a compact genesis, for clients: a node needs the validators' addresses and share_keys";
+        return Err(Error::reject_file(path, cause));
+    }
+    Ok(genesis)
+}
+
+/// Reads a genesis that may be compact, and checks its `chain_id` if it has all inputs of that digest.
+pub fn read_client_genesis(path: &Path) -> Result<Genesis> {
+    let genesis = read_any_genesis(path)?;
+    genesis.check_chain_id().map_err(|cause| Error::reject_file(path, cause))?;
+    Ok(genesis)
+}
+
+fn read_any_genesis(path: &Path) -> Result<Genesis> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
@@ -38,34 +54,6 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
     })?;
     check_genesis(&genesis).map_err(|cause| Error::reject_file(path, cause))?;
     Ok(genesis)
-}
-
-/// Returns the `chain_id` that `genesis` must have: a digest of its keys, regions and settings. It omits the
-/// validators' addresses and `parameters`, which cannot affect safety and may be edited.
-pub(crate) fn compute_chain_id(genesis: &Genesis) -> Hash {
-    let numbers = [
-        u64::from(genesis.version),
-        genesis.genesis_time_ms,
-        genesis.block_interval_ms,
-        genesis.threshold as u64,
-        genesis.share_width as u64,
-        u64::from(genesis.development),
-    ]
-    .map(u64::to_be_bytes);
-    let hash_validator = |validator: &GenesisValidator| {
-        let region = Hash::compute(&[validator.region.as_bytes()]);
-        let transport_key = validator.transport_key.unwrap_or_default();
-        let mut parts: Vec<&[u8]> = vec![&region.0, &validator.vote_key.0, &transport_key.0];
-        parts.extend(validator.share_keys.iter().map(|key| key.0.as_slice()));
-        Hash::compute(&parts).0
-    };
-    let validator_digests: Vec<_> = genesis.validators.iter().map(hash_validator).collect();
-    Hash::compute(&[
-        b"tiercert/v1/genesis",
-        numbers.as_flattened(),
-        &genesis.group_key.0,
-        validator_digests.as_flattened(),
-    ])
 }
 
 pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
@@ -90,10 +78,10 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
 
 /// Checks that `chain_id` covers the rest of the genesis, so that equal ids imply equal keys.
 pub(crate) fn check_chain_id(genesis: &Genesis) -> Check {
-    if compute_chain_id(genesis) == genesis.chain_id {
-        return Ok(());
+    match genesis.check_chain_id().map_err(|error| error.to_string())? {
+        GenesisCoverage::Complete => Ok(()),
+        _ => Err("a node needs the transport_key and share_keys of every validator".into()),
     }
-    Err("chain_id is not the digest of the genesis: only addresses and parameters may be edited".into())
 }
 
 /// Verifies every proof of possession. It takes about 1 ms of CPU time per validator.
@@ -188,12 +176,16 @@ fn check_validators(validators: &[GenesisValidator]) -> Check {
         if validator.index as usize != index {
             return Err(format!("validators[{index}].index is {}, but must be {index}", validator.index));
         }
-        check_location(&validator.region, &validator.address)
-            .map_err(|cause| format!("validator {index}: {cause}"))?;
+        if validator.digest.is_none() {
+            check_location(&validator.region, &validator.address)
+                .map_err(|cause| format!("validator {index}: {cause}"))?;
+        }
     }
     check_unique("vote_key", validators, |validator| Some(&validator.vote_key))?;
     check_unique("transport_key", validators, |validator| validator.transport_key.as_ref())?;
-    check_unique("address", validators, |validator| Some(validator.address.to_ascii_lowercase()))?;
+    check_unique("address", validators, |validator| {
+        validator.digest.is_none().then(|| validator.address.to_ascii_lowercase())
+    })?;
     let regions: std::collections::HashSet<_> =
         validators.iter().map(|validator| &validator.region).collect();
     check_range("the number of regions", regions.len(), 1..=MAX_REGION_COUNT)

@@ -17,7 +17,8 @@ use crate::{
     message::{Domain, hash_message},
 };
 
-/// The secrets are indexed by validator. To change a field of the genesis, use `Arc::make_mut`.
+/// The secrets are indexed by validator. To change a field that the chain id covers, use [`Self::edit_genesis`].
+#[derive(Clone)]
 pub struct TestChain {
     pub genesis: Arc<Genesis>,
     pub vote_secrets: Vec<VoteSecret>,
@@ -33,11 +34,11 @@ impl TestChain {
 
     /// Chains with different seeds have different keys and chain ids.
     pub fn from_seed(validator_count: usize, share_width: usize, seed: u64) -> Self {
-        let chain_id = Hash::compute(&[b"test chain", &seed.to_be_bytes()]);
-        let seeds = (0..validator_count).map(|index| Hash::compute(&[&chain_id.0, &index.to_be_bytes()]).0);
+        let key_seed = Self::hash_seed(seed);
+        let seeds = (0..validator_count).map(|index| Hash::compute(&[&key_seed.0, &index.to_be_bytes()]).0);
         let (vote_secrets, transport_secrets): (Vec<_>, Vec<_>) =
             seeds.map(|seed| (VoteSecret::from_seed(&seed), TransportSecret::from_seed(&seed))).unzip();
-        let dealing = deal_from_seed(validator_count, share_width, &chain_id.0);
+        let dealing = deal_from_seed(validator_count, share_width, &key_seed.0);
         let build_entry = |(index, share_keys): (usize, _)| GenesisValidator {
             index: index as u32,
             region: ["a", "b", "c"][index * 3 / validator_count].into(),
@@ -47,11 +48,12 @@ impl TestChain {
             transport_key: Some(transport_secrets[index].get_public_key()),
             share_keys,
             initial_host: None,
+            digest: None,
         };
         let threshold = get_threshold(validator_count);
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             version: Genesis::VERSION,
-            chain_id,
+            chain_id: Hash::default(),
             genesis_time_ms: 1_800_000_000_000,
             block_interval_ms: 500,
             threshold,
@@ -59,8 +61,11 @@ impl TestChain {
             group_key: dealing.group_key,
             development: true,
             parameters: Parameters::default(),
+            application: None,
+            retain_blocks: None,
             validators: dealing.share_keys.into_iter().enumerate().map(build_entry).collect(),
         };
+        genesis.chain_id = genesis.compute_chain_id();
         let quorum = Bitmap::from_indices(validator_count, ValidatorIndex::iter_all(threshold));
         let coefficients = Interpolator::new(validator_count, share_width)
             .compute_coefficients(&quorum, quorum.iter_validators());
@@ -69,6 +74,17 @@ impl TestChain {
             values.zip(coefficients).map(|(value, weight)| value.expose_scalar() * weight).sum();
         let share_secrets = dealing.share_secrets;
         Self { genesis: Arc::new(genesis), vote_secrets, transport_secrets, share_secrets, group_secret }
+    }
+
+    pub fn hash_seed(seed: u64) -> Hash {
+        Hash::compute(&[b"test chain", &seed.to_be_bytes()])
+    }
+
+    /// Applies `edit`, and computes the chain id again.
+    pub fn edit_genesis(&mut self, edit: impl FnOnce(&mut Genesis)) {
+        let genesis = Arc::make_mut(&mut self.genesis);
+        edit(genesis);
+        genesis.chain_id = genesis.compute_chain_id();
     }
 
     pub fn get_scheme(&self, index: ValidatorIndex) -> BlsScheme {

@@ -89,6 +89,7 @@ pub struct Verifier {
 }
 
 impl Verifier {
+    /// Fails if `genesis` is malformed, or does not match its `chain_id`.
     pub fn new(genesis: &Genesis) -> Result<Self, Error> {
         let Genesis { version, threshold, validators, .. } = genesis;
         let reject = |cause: String| Err(Error::InvalidGenesis(cause));
@@ -108,7 +109,9 @@ impl Verifier {
             }
         }
         let vote_keys = validators.iter().map(|validator| validator.vote_key).collect();
-        Ok(Self { keys: EpochKeys::new(genesis.chain_id, Epoch::ZERO, &genesis.group_key, vote_keys)? })
+        let keys = EpochKeys::new(genesis.chain_id, Epoch::ZERO, &genesis.group_key, vote_keys)?;
+        genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))?;
+        Ok(Self { keys })
     }
 
     /// Whether all `claims` hold in epoch 0.

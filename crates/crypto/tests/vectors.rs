@@ -129,7 +129,8 @@ fn certificates_verify_only_on_their_own_chain() {
         let verify =
             |genesis: &Genesis| Verifier::new(genesis).unwrap().verify_finality(&finality, Level::Saved);
         assert_eq!(verify(&chain.genesis), Ok(Level::Saved));
-        let other_genesis = Genesis { chain_id: Hash::default(), ..(*chain.genesis).clone() };
-        assert_eq!(verify(&other_genesis), Err(VerifyError::InvalidSignature(Level::Preliminary)));
+        let mut other_chain = chain.clone();
+        other_chain.edit_genesis(|genesis| genesis.genesis_time_ms += 1);
+        assert_eq!(verify(&other_chain.genesis), Err(VerifyError::InvalidSignature(Level::Preliminary)));
     }
 }

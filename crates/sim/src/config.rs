@@ -98,7 +98,10 @@ impl Keys {
         let mut bls_chain =
             config.uses_bls.then(|| TestChain::from_seed(validator_count, config.share_width, config.seed));
         let mut genesis = match &bls_chain {
-            Some(chain) => Genesis::clone(&chain.genesis),
+            // The chain id selects the order of proposers, so it depends on the seed alone.
+            Some(chain) => {
+                Genesis { chain_id: TestChain::hash_seed(config.seed), ..Genesis::clone(&chain.genesis) }
+            }
             None => build_keyless_genesis(config),
         };
         (genesis.genesis_time_ms, genesis.block_interval_ms) = (GENESIS_TIME_MS, config.block_interval_ms);
@@ -177,6 +180,7 @@ fn build_keyless_genesis(config: &Config) -> Genesis {
         transport_key: None,
         share_keys: Vec::new(),
         initial_host: None,
+        digest: None,
     };
     Genesis {
         version: Genesis::VERSION,
@@ -188,6 +192,8 @@ fn build_keyless_genesis(config: &Config) -> Genesis {
         group_key: Default::default(),
         development: true,
         parameters: Parameters::default(),
+        application: None,
+        retain_blocks: None,
         validators: (0..config.regions.len() as u32).map(build_entry).collect(),
     }
 }

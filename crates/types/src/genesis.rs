@@ -33,16 +33,37 @@ pub struct Genesis {
     pub development: bool,
     #[serde(default)]
     pub parameters: Parameters,
+    /// Absent on a chain that only orders transactions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub application: Option<GenesisApplication>,
+    /// The number of recent blocks that every validator keeps. If absent, validators keep all blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retain_blocks: Option<u64>,
     pub validators: Vec<GenesisValidator>,
 }
 
-/// Clients need only the first four fields. A validator needs all of them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The settings of the application that executes the final blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GenesisApplication {
+    /// The digest of the application's own genesis. The chain id covers only this field.
+    pub genesis_hash: Hash,
+    /// The most gas of one block's transactions. If absent, there is no limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_block_gas: Option<u64>,
+    /// The application heights that execute without their transactions.
+    #[serde(default)]
+    pub skip_heights: Vec<u64>,
+}
+
+/// A node needs the address and all keys. A compact genesis has only `index`, `region`, `vote_key` and `digest`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct GenesisValidator {
     pub index: u32,
     pub region: String,
     /// `host:port` of the validator's peer listener.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub address: String,
     pub vote_key: PublicKey,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -55,6 +76,9 @@ pub struct GenesisValidator {
     /// The host that `address` had before the validator moved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_host: Option<String>,
+    /// In a compact genesis, the digest of the region and the keys, which the chain id covers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<Hash>,
 }
 
 impl GenesisValidator {

@@ -8,6 +8,7 @@ mod bitmap;
 mod block;
 mod byte_array;
 mod certificate;
+mod chain_id;
 mod commitments;
 pub mod development;
 mod epoch;
@@ -29,12 +30,16 @@ pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
     TransactionProof,
 };
+pub use chain_id::{ChainIdMismatch, GenesisCoverage};
 pub use commitments::{BlockKind, Commitments, Execution, compute_metadata_hash};
 pub use epoch::{
     EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,
     PeerId, encode_forced_handover,
 };
-pub use genesis::{Genesis, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound, get_threshold};
+pub use genesis::{
+    Genesis, GenesisApplication, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound,
+    get_threshold,
+};
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};

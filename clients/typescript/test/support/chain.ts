@@ -5,6 +5,7 @@ import { json } from "node:stream/consumers";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { computeRoot, encodeCommitMessage } from "../../src/encoding.js";
+import { computeChainId } from "../../src/genesis.js";
 import {
   computeBlockHash,
   computeTransactionId,
@@ -37,14 +38,16 @@ export class MockChain {
       points.push(G2.Point.BASE.add(points[index - 1] as never));
     this.genesis = {
       version: 1,
-      chain_id: "aa".repeat(32),
+      chain_id: "",
       genesis_time_ms: GENESIS_TIME_MS,
       block_interval_ms: 500,
       threshold: validatorCount - Math.floor((validatorCount - 1) / 3),
+      share_width: 1,
       group_key: G2.Point.BASE.toHex(),
-      validators: points.map((point, index) => ({ index, vote_key: point.toHex() })),
+      validators: points.map((point, index) => ({ index, vote_key: point.toHex(), digest: "aa".repeat(32) })),
       ...overrides,
     };
+    this.genesis.chain_id = computeChainId(this.genesis);
     for (const [index, [slot, transactions]] of contents.entries()) {
       const parent = this.blocks.at(-1)?.header;
       const header = {

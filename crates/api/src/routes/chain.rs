@@ -109,3 +109,11 @@ pub(super) async fn stream_finality(
 pub(super) async fn get_genesis(State(api): Api) -> Result<Response> {
     serve_document(&api, DocumentKey::Genesis).await
 }
+
+/// Get the genesis for wallets. The chain id authenticates its schedule and group key, but not its vote keys.
+#[utoipa::path(get, path = "/v1/genesis/compact", tag = "chain",
+    responses((status = 200, description = "The genesis, with a digest in place of each validator's address and \
+        share keys", body = Genesis)))]
+pub(super) async fn get_compact_genesis(State(api): Api) -> Result<Response> {
+    serve_document(&api, DocumentKey::CompactGenesis).await
+}

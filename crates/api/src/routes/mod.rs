@@ -48,6 +48,7 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(chain::get_latest_finality))
         .routes(routes!(chain::stream_finality))
         .routes(routes!(chain::get_genesis))
+        .routes(routes!(chain::get_compact_genesis))
         .routes(routes!(operations::get_status))
         .routes(routes!(get_openapi))
         .routes(routes!(operations::check_liveness))

@@ -148,6 +148,8 @@ async fn status_and_genesis_describe_the_validator() {
         "quorum_margin": 1, "clock_error_ms": 0, "vote_log": "unconfirmed"});
     assert_eq!(validator.get("/v1/status").await.parse::<Value>(200), expected);
     assert_eq!(validator.get("/v1/genesis").await.parse::<Genesis>(200), *validator.chain.genesis);
+    let compact_genesis = validator.get("/v1/genesis/compact").await.parse::<Genesis>(200);
+    assert_eq!(compact_genesis, validator.chain.genesis.to_compact());
 }
 
 #[tokio::test]

@@ -76,7 +76,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 16);
+    assert_eq!(operation_count, 17);
 }
 
 #[tokio::test]

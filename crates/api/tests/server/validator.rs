@@ -110,7 +110,7 @@ impl Validator {
 
     /// The genesis is an hour ago, so only a block in an explicit slot makes a transaction expire.
     pub fn start_on_chain(mut chain: TestChain, limits: Limits) -> Self {
-        Arc::make_mut(&mut chain.genesis).genesis_time_ms = get_time_ms() - 3_600_000;
+        chain.edit_genesis(|genesis| genesis.genesis_time_ms = get_time_ms() - 3_600_000);
         let directory = TempDir::new().unwrap();
         tiercert_storage::initialize(directory.path(), chain.genesis.chain_id, ValidatorIndex(2)).unwrap();
         let (writer, reader, _) =

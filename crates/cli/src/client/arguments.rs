@@ -10,8 +10,8 @@ use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use clap::Args;
 use serde::Deserialize;
-use tiercert_client::{Client, Options};
-use tiercert_config::{VALIDATOR_COUNTS, read_genesis, read_json};
+use tiercert_client::{Client, Endpoints, Genesis, Options};
+use tiercert_config::{VALIDATOR_COUNTS, read_client_genesis, read_json};
 use tiercert_types::MAX_PAYLOAD_BYTES;
 
 use crate::exit::BadInput;
@@ -68,13 +68,25 @@ impl ConnectionArguments {
         Ok(urls)
     }
 
-    pub fn create_client(&self) -> anyhow::Result<Client> {
+    pub fn read_genesis(&self) -> anyhow::Result<Genesis> {
         let path =
             self.genesis.clone().or(self.get_cluster_path().map(|path| path.with_file_name("genesis.json")));
         let path =
             path.ok_or_else(|| BadInput::wrap(anyhow!("--genesis FILE is required to verify responses")))?;
-        let genesis = read_genesis(&path).map_err(BadInput::wrap)?;
-        Client::new(genesis, self.read_urls()?, Options::default()).map_err(BadInput::wrap)
+        read_client_genesis(&path).map_err(BadInput::wrap)
+    }
+
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        Client::new(self.read_genesis()?, self.read_urls()?, Options::default()).map_err(BadInput::wrap)
+    }
+
+    /// With `--genesis`, the endpoints must serve its chain.
+    pub fn create_endpoints(&self, options: Options) -> anyhow::Result<Endpoints> {
+        let endpoints = Endpoints::new(self.read_urls()?, options).map_err(BadInput::wrap)?;
+        match self.genesis {
+            Some(_) => Ok(endpoints.with_chain_id(self.read_genesis()?.chain_id)),
+            None => Ok(endpoints),
+        }
     }
 }
 

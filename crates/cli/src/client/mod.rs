@@ -1,6 +1,7 @@
-//! The client commands: `submit`, `watch`, `outcome`, `status` and `verify`.
+//! The client commands: `submit`, `watch`, `outcome`, `status`, `verify` and `compact-genesis`.
 
 mod arguments;
+mod compact_genesis;
 mod document;
 mod outcome;
 mod status;
@@ -22,6 +23,8 @@ pub enum ClientCommand {
     Status(status::Arguments),
     /// Verify a finality object or a transaction proof offline.
     Verify(verify::Arguments),
+    /// Print the small genesis for wallets, from a file or from an endpoint.
+    CompactGenesis(compact_genesis::Arguments),
 }
 
 pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
@@ -33,6 +36,7 @@ pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
             ClientCommand::Outcome(arguments) => outcome::run_command(arguments).await,
             ClientCommand::Status(arguments) => status::run_command(arguments).await,
             ClientCommand::Verify(arguments) => verify::run_command(arguments),
+            ClientCommand::CompactGenesis(arguments) => compact_genesis::run_command(arguments).await,
         }
     });
     // Dropping the runtime would wait for the lookup of a name whose server is silent.

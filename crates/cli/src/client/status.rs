@@ -6,14 +6,11 @@ use anyhow::ensure;
 use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tiercert_client::{Endpoints, Options};
+use tiercert_client::Options;
 use tiercert_types::Status;
 
 use super::arguments::ConnectionArguments;
-use crate::{
-    exit::BadInput,
-    output::{print_json, print_line},
-};
+use crate::output::{print_json, print_line};
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 /// The most down validators that a line of text names.
@@ -37,7 +34,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let options =
         Options { request_timeout: Duration::from_millis(arguments.timeout_ms), ..Options::default() };
-    let endpoints = &Endpoints::new(arguments.connection.read_urls()?, options).map_err(BadInput::wrap)?;
+    let endpoints = &arguments.connection.create_endpoints(options)?;
     if !arguments.all {
         let status = endpoints.get_status().await?;
         return print_status(endpoints.get_url(status.endpoint_index), &status.value, arguments.json);

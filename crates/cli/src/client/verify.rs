@@ -9,7 +9,7 @@ use serde_json::json;
 use tiercert_client::{
     Finality, GroupVerifier, Hash, Height, Level, TransactionProof, VerifiedBlock, Verifier, VerifyError,
 };
-use tiercert_config::read_genesis;
+use tiercert_config::read_client_genesis;
 use tiercert_types::{PublicKey, compute_transaction_id};
 
 use super::{
@@ -64,7 +64,7 @@ impl TrustRoot {
                 GroupVerifier::new(group_key, chain_id).context("invalid --group-key")?.into(),
             ));
         }
-        let genesis = read_genesis(arguments.genesis.as_ref().context("--genesis is required")?)?;
+        let genesis = read_client_genesis(arguments.genesis.as_ref().context("--genesis is required")?)?;
         Ok(Self::Genesis(Verifier::new(&genesis).context("invalid --genesis")?.into()))
     }
 

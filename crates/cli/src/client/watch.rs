@@ -10,8 +10,8 @@ use clap::{Args, value_parser};
 use futures::future::select_all;
 use serde::Serialize;
 use tiercert_client::{
-    Client, EndpointError, Error, Failure, Finality, FollowEvent, Follower, Height, Level, Served, Start,
-    Transaction, VerifiedBlock,
+    Client, EndpointError, Error, Failure, Finality, FollowEvent, Follower, GenesisCoverage, Height, Level,
+    Served, Start, Transaction, VerifiedBlock,
 };
 
 use super::arguments::ConnectionArguments;
@@ -171,14 +171,18 @@ fn print_block(
         return print_json(&Output { level, finality, transactions, endpoint });
     }
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i128;
+    let delay_ms = now_ms - i128::from(client.get_genesis().get_slot_time_ms(header.slot));
+    let delay = match client.get_genesis_coverage() {
+        GenesisCoverage::Unchecked => String::new(),
+        _ => format!("  {delay_ms} ms after its slot"),
+    };
     print_line(format!(
-        "height {}  {level:<11}  block {:.16}  transactions {}  signers {}/{}  {} ms after its slot",
+        "height {}  {level:<11}  block {:.16}  transactions {}  signers {}/{}{delay}",
         header.height,
         finality.block_hash,
         header.transaction_count,
         finality.preliminary.signers.count(),
         client.get_genesis().validators.len(),
-        now_ms - i128::from(client.get_genesis().get_slot_time_ms(header.slot)),
     ))?;
     for (id, transaction) in
         block.iter().flat_map(|block| block.transaction_ids.iter().zip(&block.transactions))

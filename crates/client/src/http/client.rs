@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tiercert_crypto::Verifier;
-use tiercert_types::{Finality, Genesis, Hash, Level, TransactionProof};
+use tiercert_types::{Finality, Genesis, GenesisCoverage, Hash, Level, TransactionProof};
 
 use super::{Endpoints, Error, Failure, Options, Served, timing::Timing};
 use crate::{CachingVerifier, Height};
@@ -12,12 +12,16 @@ use crate::{CachingVerifier, Height};
 #[derive(Clone)]
 pub struct Client {
     genesis: Arc<Genesis>,
+    pub(super) coverage: GenesisCoverage,
     verifier: Arc<CachingVerifier>,
     pub(super) endpoints: Endpoints,
 }
 
 impl Client {
     /// Creates a client that tries `urls` in order. It opens no connection yet.
+    ///
+    /// Fails if `genesis` does not match its `chain_id`. One that cannot be checked proves no absence: see
+    /// [`Error::UncheckedGenesis`].
     pub fn new(
         genesis: impl Into<Arc<Genesis>>,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
@@ -26,19 +30,27 @@ impl Client {
         let genesis = genesis.into();
         let verifier = Verifier::new(&genesis)?;
         let verifier = Arc::new(CachingVerifier::new(verifier));
-        let endpoints = Endpoints::from_pools(urls, options, Timing::new(&genesis), Arc::default())?;
-        Ok(Self { genesis, verifier, endpoints })
+        let coverage = genesis.check_chain_id().expect("Verifier::new has checked chain_id");
+        let endpoints = Endpoints::from_pools(urls, options, Timing::new(&genesis), Arc::default())?
+            .with_chain_id(genesis.chain_id);
+        Ok(Self { genesis, coverage, verifier, endpoints })
     }
 
     /// Returns a client for other `urls` that shares this one's certificate cache and connections.
     pub fn with_endpoints(&self, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
         let Endpoints { options, timing, pools, .. } = self.endpoints.clone();
-        let endpoints = Endpoints::from_pools(urls, options, timing, pools)?;
+        let endpoints =
+            Endpoints::from_pools(urls, options, timing, pools)?.with_chain_id(self.genesis.chain_id);
         Ok(Self { endpoints, ..self.clone() })
     }
 
     pub fn get_genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Returns the part of the genesis that has been checked against its `chain_id`.
+    pub fn get_genesis_coverage(&self) -> GenesisCoverage {
+        self.coverage
     }
 
     pub fn get_verifier(&self) -> &CachingVerifier {

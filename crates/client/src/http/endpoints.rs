@@ -12,15 +12,17 @@ use std::{
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tiercert_types::Status;
+use tiercert_types::{Genesis, GenesisCoverage, Hash, Status};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     EndpointError, Error, Failure, Options,
     timing::Timing,
-    transport::{Endpoint, Pools, fetch_json},
+    transport::{Endpoint, Pools, fetch_json, fetch_large_json},
 };
 
+/// The largest valid genesis has about 55 MB.
+const MAX_GENESIS_BYTES: usize = 64 << 20;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The bytes within one hedge delay that postpone the hedge.
@@ -53,6 +55,14 @@ struct DownloadLag {
     tolerated_interval_count: u32,
 }
 
+pub(super) fn check_same_chain(actual: &Hash, expected: &Hash) -> Result<(), Failure> {
+    if actual == expected {
+        return Ok(());
+    }
+    let message = format!("the endpoint serves chain {actual}, but chain_id is {expected}");
+    Err(Failure::Refused { code: "wrong_chain".into(), message })
+}
+
 /// A value, with the index of the endpoint that served it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Served<T> {
@@ -72,6 +82,7 @@ pub struct Endpoints {
     pub(super) proof_latency: Arc<Mutex<Duration>>,
     pub(super) pools: Arc<Pools>,
     download_lag: Arc<Mutex<DownloadLag>>,
+    chain_id: Option<Hash>,
 }
 
 impl Endpoints {
@@ -101,7 +112,13 @@ impl Endpoints {
             proof_latency: Arc::default(),
             pools,
             download_lag: Arc::default(),
+            chain_id: None,
         })
+    }
+
+    /// Makes the status of any other chain the failure `wrong_chain`.
+    pub fn with_chain_id(self, chain_id: Hash) -> Self {
+        Self { chain_id: Some(chain_id), ..self }
     }
 
     /// Starts the next request after `endpoint_index` if a caller that reads every block would fall behind the chain
@@ -137,7 +154,27 @@ impl Endpoints {
 
     /// Returns the unverified status of one endpoint. Panics if `endpoint_index` is out of range.
     pub async fn get_endpoint_status(&self, endpoint_index: usize) -> Result<Status, Failure> {
-        self.fetch_path(endpoint_index, "/v1/status").await
+        let status: Status = self.fetch_path(endpoint_index, "/v1/status").await?;
+        if let Some((actual, expected)) = status.chain_id.zip(self.chain_id) {
+            check_same_chain(&actual, &expected)?;
+        }
+        Ok(status)
+    }
+
+    /// Downloads the genesis, and checks its schedule and every key against `chain_id`. Its addresses and
+    /// `parameters` are the endpoint's claim.
+    pub async fn get_genesis(&self, chain_id: &Hash) -> Result<Served<Genesis>, Error> {
+        let (total_bytes, timeout) = (&AtomicUsize::new(0), self.get_request_timeout());
+        self.request_with_hedging(self.options.hedge_delay, total_bytes, None, |index| async move {
+            let request = self.list[index].get("/v1/genesis");
+            let genesis: Genesis = fetch_large_json(request, timeout, MAX_GENESIS_BYTES, total_bytes).await?;
+            check_same_chain(&genesis.chain_id, chain_id)?;
+            match genesis.check_chain_id().map_err(Failure::from_invalid)? {
+                GenesisCoverage::Complete => Ok(genesis),
+                _ => Err(Failure::from_invalid("the genesis lacks keys that chain_id covers")),
+            }
+        })
+        .await
     }
 
     /// Runs `request` on one endpoint after another until one succeeds. The next attempt starts when an

@@ -103,6 +103,13 @@ pub enum Error {
     /// Verified: no block holds the transaction, and none ever will. It is safe to submit it with a new expiry.
     #[error("never_included: no block holds the transaction, and its expiry passed before height {height}")]
     NeverIncluded { height: Height },
+    /// The search found nothing, but an unchecked schedule may have selected the wrong blocks.
+    #[error(
+        "the transaction was not found, but its absence is unproved: the genesis has neither the share_keys nor the \
+         digest of each validator, so its schedule cannot be checked against chain_id. Use the validators' genesis, \
+         or the output of `tiercert compact-genesis`"
+    )]
+    UncheckedGenesis,
     /// Either the checkpoint to resume from is wrong, or more than f validators are faulty.
     #[error("the certified block at height {height} has parent_hash {actual}, expected {expected}")]
     ParentMismatch { height: Height, expected: Hash, actual: Hash },

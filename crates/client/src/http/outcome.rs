@@ -15,7 +15,9 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde::Serialize;
-use tiercert_types::{Finality, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, Transaction, TransactionProof};
+use tiercert_types::{
+    Finality, GenesisCoverage, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, Transaction, TransactionProof,
+};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -61,6 +63,7 @@ impl Client {
     /// Returns the outcome of a transaction, by the blocks that have reached `level`.
     ///
     /// `expires_at_ms` must be the expiry that `id` was computed from. Another value selects the wrong window.
+    /// With a genesis that cannot be checked, the result is the proof or [`Error::UncheckedGenesis`].
     pub async fn get_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
         let lookup = timeout(self.get_options().hedge_delay.saturating_mul(2), self.get_proof(id, level));
         let lookup = lookup.map(|result| Some(Outcome::Included { proof: result.ok()?.ok()?.value.into() }));
@@ -81,7 +84,7 @@ impl Client {
     }
 
     async fn search_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
-        let should_retry = self.build_retry_policy();
+        let (level, should_retry) = (self.get_search_level(level), self.build_retry_policy());
         let highest = loop {
             match self.find_highest_header(expires_at_ms, level).await {
                 Err(Error::Endpoints(errors)) if should_retry(&errors) => sleep(RETRY_DELAY).await,
@@ -105,6 +108,7 @@ impl Client {
         expires_at_ms: u64,
         level: Level,
     ) -> Result<Option<Served<TransactionProof>>, Error> {
+        let level = self.get_search_level(level);
         let highest = self.find_highest_header(expires_at_ms, level).await?;
         if self.get_slot_time_ms(&highest) <= expires_at_ms {
             return Ok(None);
@@ -135,9 +139,15 @@ impl Client {
                     self.get_finality_with_retries(block.header.height, level).await?;
                 Ok(Some(Served { value: block.build_proof(index, value), endpoint_index }))
             }
+            None if self.coverage == GenesisCoverage::Unchecked => Err(Error::UncheckedGenesis),
             None if is_expired => Err(Error::NeverIncluded { height: last_header.height }),
             None => Ok(None),
         }
+    }
+
+    /// The chain id does not cover the vote keys of a compact genesis, so an absence must rest on its group key.
+    fn get_search_level(&self, level: Level) -> Level {
+        if self.coverage == GenesisCoverage::Compact { level.max(Level::Full) } else { level }
     }
 
     fn get_slot_time_ms(&self, header: &Header) -> u64 {

@@ -14,7 +14,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Client, EndpointError, Error, Failure, Served, endpoints::RetryPolicy, transport::fetch_json};
+use super::{
+    Client, EndpointError, Error, Failure, Served,
+    endpoints::{RetryPolicy, check_same_chain},
+    transport::fetch_json,
+};
 
 /// Returns a transaction that expires `lifetime` from now. Validators accept at most 120 s.
 pub fn create_transaction(payload: impl Into<Bytes>, lifetime: Duration) -> Transaction {
@@ -72,7 +76,7 @@ impl Client {
             {
                 match self.find_expired_proof(&expected, transaction.expires_at_ms, Level::Full).await {
                     Ok(Some(proof)) => Ok(Served { value: expected, endpoint_index: proof.endpoint_index }),
-                    Err(error @ Error::NeverIncluded { .. }) => Err(error),
+                    Err(error @ (Error::NeverIncluded { .. } | Error::UncheckedGenesis)) => Err(error),
                     _ => Err(Error::Endpoints(errors)),
                 }
             }
@@ -187,11 +191,7 @@ impl Client {
             result => return result,
         }
         let first: Finality = self.endpoints.fetch_path(index, "/v1/finality/1?level=preliminary").await?;
-        let actual = first.header.parent_hash;
-        if actual != chain_id {
-            let message = format!("the endpoint serves chain {actual}, but chain_id is {chain_id}");
-            return Err(Failure::Refused { code: "wrong_chain".into(), message });
-        }
+        check_same_chain(&first.header.parent_hash, &chain_id)?;
         send_submission(&parameters[1..]).await
     }
 }

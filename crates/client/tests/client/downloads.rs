@@ -81,10 +81,9 @@ async fn a_slow_link_carries_at_most_two_downloads_and_neither_times_out() {
 /// Returns the endpoint of each of four downloads, with a block interval of 1 s. `get_delay_ms` takes an endpoint's
 /// index, and whether it served the previous download.
 async fn list_download_endpoints(get_delay_ms: fn(usize, bool) -> u64) -> Vec<usize> {
-    let chain = build_empty_chain();
+    let chain = build_empty_chain().edit_genesis(|genesis| genesis.block_interval_ms = 1000);
     let endpoints = [(); 4].map(|()| MockEndpoint::start(&chain, Behavior::Honest));
-    let mut genesis = (*chain.keys.genesis).clone();
-    genesis.block_interval_ms = 1000;
+    let genesis = chain.keys.genesis.clone();
     let options = Options { probe_delay: Duration::from_secs(1), ..get_options() };
     let client = Client::new(genesis, endpoints.iter().map(|endpoint| &endpoint.url), options).unwrap();
     let (finality, mut indices) = (chain.get_finality(1, Level::Full), Vec::new());

@@ -2,7 +2,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use serde_json::json;
 use tiercert_client::{
-    Client, Error, Failure, FollowEvent, Follower, Genesis, Height, Level, Options, Start,
+    Error, Failure, FollowEvent, Follower, Height, Level, Options, Start,
     testing::{Behavior, MockChain, MockEndpoint, build_chain},
 };
 use tiercert_crypto::testing::TestChain;
@@ -99,10 +99,9 @@ async fn leaves_an_endpoint_that_forges_skips_repeats_or_downgrades() {
 #[tokio::test]
 async fn leaves_an_endpoint_that_delivers_overdue_blocks_slowly() {
     // No gap between events reaches max_stream_lag.
-    let (chain, behaviors) = (build_chain(10), [Behavior::Slow(Duration::from_secs(1)), Behavior::Honest]);
-    let (_, endpoints) = start_endpoints(&chain, behaviors, get_options());
-    let genesis = Genesis { genesis_time_ms: 0, ..(*chain.keys.genesis).clone() };
-    let client = Client::new(genesis, endpoints.iter().map(|endpoint| &endpoint.url), get_options()).unwrap();
+    let behaviors = [Behavior::Slow(Duration::from_secs(1)), Behavior::Honest];
+    let chain = build_chain(10).edit_genesis(|genesis| genesis.genesis_time_ms = 0);
+    let (client, _endpoints) = start_endpoints(&chain, behaviors, get_options());
     let mut follower = client.follow(Level::Full, Start::Height(1));
     assert_eq!(read_heights(&mut follower, 1..=10).await, (vec![Failure::Stalled], 1));
 }
@@ -155,12 +154,11 @@ async fn reports_a_certified_fork_instead_of_following_it() {
 
 #[tokio::test]
 async fn leaves_an_endpoint_that_falls_behind_within_the_grace_period_of_each_block() {
-    let (chain, behaviors) =
-        (build_chain(60), [Behavior::Slow(Duration::from_millis(200)), Behavior::Honest]);
-    let (_, endpoints) = start_endpoints(&chain, behaviors, get_options());
-    let genesis = Genesis { genesis_time_ms: 0, block_interval_ms: 100, ..(*chain.keys.genesis).clone() };
+    let behaviors = [Behavior::Slow(Duration::from_millis(200)), Behavior::Honest];
+    let chain = build_chain(60)
+        .edit_genesis(|genesis| (genesis.genesis_time_ms, genesis.block_interval_ms) = (0, 100));
     let options = Options { max_stream_lag: Duration::from_secs(1), ..get_options() };
-    let client = Client::new(genesis, endpoints.iter().map(|endpoint| &endpoint.url), options).unwrap();
+    let (client, _endpoints) = start_endpoints(&chain, behaviors, options);
     let (failures, _) = read_heights(&mut client.follow(Level::Full, Start::Height(1)), 1..=60).await;
     assert_eq!(failures.first(), Some(&Failure::Stalled));
 }

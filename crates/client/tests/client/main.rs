@@ -4,6 +4,7 @@ mod cache;
 mod contract_fixture;
 mod downloads;
 mod follow;
+mod genesis;
 mod hedging;
 mod identity;
 mod liveness;

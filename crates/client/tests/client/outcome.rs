@@ -5,7 +5,7 @@ use std::{
 
 use serde_json::json;
 use tiercert_client::{
-    Client, Error, Genesis, Header, Level, Options, Outcome, Start, Transaction, create_transaction,
+    Client, Error, Header, Level, Options, Outcome, Start, Transaction, create_transaction,
     testing::{Behavior, GENESIS_TIME_MS, MockChain},
 };
 use tiercert_crypto::testing::TestChain;
@@ -122,9 +122,8 @@ async fn a_resent_payment_gets_its_proof_despite_expired_and_a_silent_endpoint()
 async fn a_resent_payment_gets_its_proof_without_a_quorum() {
     let payment = Transaction { payload: "old".into(), expires_at_ms: 1000 };
     let chain = MockChain::new(TestChain::new(4, 1), [(1, vec![payment.clone()]), (3, vec![])]);
-    let (_, [endpoint]) = start_endpoints(&chain, [Behavior::NoQuorum], get_options());
-    let genesis = Genesis { genesis_time_ms: 0, ..(*chain.keys.genesis).clone() };
-    let client = Client::new(genesis, [&endpoint.url], get_options()).unwrap();
+    let chain = chain.edit_genesis(|genesis| genesis.genesis_time_ms = 0);
+    let (client, _endpoints) = start_endpoints(&chain, [Behavior::NoQuorum], get_options());
     let proof = client.submit_and_wait(&payment, Level::Full, LONG_TIMEOUT / 2).await.unwrap().value;
     assert_eq!(proof.id, payment.compute_id());
 }

@@ -125,7 +125,8 @@ fn required_no_sum_lists_a_validator_that_did_not_sign() {
     // The keys of validators 0 and 1 add up to the identity, which their proofs of possession do not rule out.
     let negated = -Scalar::from_bytes_be(chain.vote_secrets[0].as_bytes()).unwrap();
     chain.vote_secrets[1] = VoteSecret::from_bytes(negated.to_bytes_be()).unwrap();
-    Arc::make_mut(&mut chain.genesis).validators[1].vote_key = chain.vote_secrets[1].get_public_key();
+    let vote_key = chain.vote_secrets[1].get_public_key();
+    chain.edit_genesis(|genesis| genesis.validators[1].vote_key = vote_key);
     let (scheme, mut generator) = (chain.get_scheme(ValidatorIndex(0)), ChaCha8Rng::seed_from_u64(7));
     let other_vote = decode_point(&chain.sign_aggregate(&EARLIER_COMMIT, [NON_SIGNER]).signature);
     let errors = [create_error(1), create_small_order_point(), other_vote];

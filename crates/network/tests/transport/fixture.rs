@@ -76,6 +76,7 @@ impl Cluster {
             transport_key: Some(derive_key(index)),
             share_keys: Vec::new(),
             initial_host: None,
+            digest: None,
         });
         let genesis = Genesis {
             version: Genesis::VERSION,
@@ -87,6 +88,8 @@ impl Cluster {
             group_key: ByteArray::default(),
             development: true,
             parameters: Default::default(),
+            application: None,
+            retain_blocks: None,
             validators: validators.collect(),
         };
         Self { genesis, nodes: Vec::new(), reservations }
