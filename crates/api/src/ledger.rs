@@ -274,6 +274,7 @@ impl Ledger {
             quorum_margin: Some(health.quorum_margin.min(max_margin)),
             clock_error_ms: if chain.is_health_expired() { 0 } else { health.clock_error_ms },
             vote_log: chain.health_updated_at.map(|_| health.vote_log),
+            drain: health.drain,
         };
         (progress, status)
     }

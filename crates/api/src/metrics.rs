@@ -147,6 +147,7 @@ fn register_health(registry: &mut Registry, api: &ApiState, status: &Status) {
         registry,
         [
             ("voting", "Whether the validator votes", status.voting.into()),
+            ("draining", "Whether the validator is draining or drained", status.drain.is_some().into()),
             (
                 "down_validators",
                 "The number of validators that are down",

@@ -7,6 +7,7 @@ mod calibrate;
 mod client;
 mod credentials;
 mod devnet;
+mod drain;
 mod exit;
 mod interrupt;
 mod node;
@@ -39,6 +40,8 @@ enum Command {
     Devnet(devnet::DevnetArguments),
     /// Run one validator until SIGINT or SIGTERM.
     Node(node::NodeArguments),
+    /// Take a running validator out of voting, and succeed once the chain has shown that it may be stopped.
+    Drain(drain::DrainArguments),
     /// Generate one validator's keys and its public roster entry.
     Keygen(setup::KeygenArguments),
     /// As the trusted dealer, turn a roster into a genesis and the threshold shares.
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
     exit::report_result(match arguments.command {
         Command::Devnet(arguments) => devnet::run_devnet(arguments),
         Command::Node(arguments) => node::run_node(arguments),
+        Command::Drain(arguments) => drain::run_drain(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),

@@ -18,8 +18,8 @@ use tiercert_types::{
 use tokio::{signal::unix::Signal, sync::mpsc};
 
 use crate::{
-    clock::Clock, completion::Completion, history::History, log_writer::LogWriter, notifier::Notifier,
-    scrub::DamageMonitor, worker::Worker,
+    clock::Clock, completion::Completion, control::ControlCommand, drain::DrainRequests, history::History,
+    log_writer::LogWriter, notifier::Notifier, scrub::DamageMonitor, worker::Worker,
 };
 
 /// The most network events, and the most items of each channel, that are handled before the protocol advances.
@@ -30,6 +30,7 @@ const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 /// What the other threads send to the event loop.
 pub struct Channels {
     pub commands: mpsc::Receiver<Command>,
+    pub control_commands: mpsc::Receiver<ControlCommand>,
     pub completions: mpsc::Receiver<Completion>,
     /// SIGINT and SIGTERM. The runtime of the `watchdog` thread delivers them.
     pub stop_signals: [Signal; 2],
@@ -47,6 +48,7 @@ pub struct Driver {
     pub worker: Worker,
     pub history: History,
     pub damage: DamageMonitor,
+    pub drain_requests: DrainRequests,
 }
 
 /// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
@@ -83,6 +85,10 @@ impl Driver {
         let mut is_stopping = false;
         loop {
             self.advance();
+            if let Some(input) = self.drain_requests.poll_trial(&self.validator) {
+                self.handle_input(input);
+                continue;
+            }
             if self.validator.is_shutdown_complete() {
                 return Ok(());
             }
@@ -108,6 +114,10 @@ impl Driver {
                     self.advance();
                 }
                 poll_channel(&mut channels.completions, &mut context, |item| self.handle_completion(item));
+                poll_channel(&mut channels.control_commands, &mut context, |command| {
+                    let input = self.drain_requests.accept_command(command);
+                    self.handle_input(input);
+                });
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
                     .context("the HTTP server stopped")?;
             }

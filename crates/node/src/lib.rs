@@ -8,13 +8,15 @@
 //! | `scrub` | looks for damage |
 //! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
-//! | `http` | the client API |
+//! | `http` | the client API and the operator's [`control`] socket |
 //! | `allocator` | returns freed memory to the kernel |
 
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod clock;
 mod completion;
+pub mod control;
+mod drain;
 mod driver;
 mod history;
 mod log_writer;
@@ -42,6 +44,8 @@ use tokio::{
 
 use crate::{
     clock::Clock,
+    control::ControlServer,
+    drain::DrainRequests,
     driver::{Channels, Driver},
     log_writer::LogWriter,
     notifier::Notifier,
@@ -113,6 +117,8 @@ pub fn run(config_path: &Path) -> Result<()> {
         tiercert_api::serve(api_listener, ledger.clone(), command_sender, config.api.limits, api_stopped);
     let api_runtime =
         Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
+    let (control_sender, control_commands) = mpsc::channel(1);
+    api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));
     let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
 
     let clock = Clock::new();
@@ -136,13 +142,14 @@ pub fn run(config_path: &Path) -> Result<()> {
             .development
             .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
         log,
+        drain_requests: DrainRequests::default(),
         worker: worker::Worker::start(scheme, completion_sender.clone())?,
         damage: DamageMonitor::new(reader.clone(), progress_file),
         history: history::History::start(reader, completion_sender)?,
     };
     driver.set_faults(config.development.faults);
 
-    let result = driver.run(Channels { commands, completions, stop_signals }, notifier);
+    let result = driver.run(Channels { commands, control_commands, completions, stop_signals }, notifier);
     drop((api_stop, watchdog));
     // After a storage error, the directory may be another one.
     if result.is_ok() {

@@ -56,6 +56,10 @@ pub enum Input {
     ResetMaxima,
     /// The process will exit once [`Validator::is_shutdown_complete`](crate::Validator::is_shutdown_complete).
     Shutdown,
+    /// Starts the trial whose end [`Validator::get_drain_result`](crate::Validator::get_drain_result) shows.
+    Drain,
+    /// Has a validator that is draining or drained vote again.
+    UndoDrain,
 }
 
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, Verified};
 use tiercert_types::{
-    Certificate, ClientId, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
+    Certificate, ClientId, DrainError, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
     ValidatorIndex,
     development::{Diagnostics, Statistics},
 };
@@ -19,6 +19,7 @@ use crate::{
     chain::{Chain, Damage},
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
+    drain::{Drain, ServiceStatus},
     freshness::Freshness,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
@@ -68,6 +69,7 @@ pub struct Validator {
     health: Health,
     traces: Traces,
     shutdown: Option<Shutdown>,
+    drain: Drain,
     has_revoked_votes: bool,
     deadline_us: u64,
     /// `deadline_us`, while the driver waits for it.
@@ -129,6 +131,7 @@ impl Validator {
             awaited_at_us: None,
             settled_at: None,
             shutdown: None,
+            drain: Drain::default(),
             has_revoked_votes: false,
             sync_started_at_us: None,
             sync_latency: SyncLatency::default(),
@@ -178,6 +181,8 @@ impl Validator {
                 self.settled_at = settled_at;
             }
             Input::Shutdown => self.shutdown = Some(Shutdown::new(&self.chain, &self.context)),
+            Input::Drain => self.drain.start(&self.chain),
+            Input::UndoDrain => self.drain.resume_voting(DrainError::Cancelled, &mut self.outbox),
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -328,6 +333,11 @@ impl Validator {
         self.shutdown.as_ref().is_some_and(|shutdown| shutdown.is_complete || !self.is_voting())
     }
 
+    /// The result of the last [`Input::Drain`], or `None` while its trial runs.
+    pub fn get_drain_result(&self) -> Option<Result<(), DrainError>> {
+        self.drain.get_result()
+    }
+
     pub fn is_voting(&self) -> bool {
         self.agreement.is_voting(&self.chain)
     }
@@ -350,6 +360,7 @@ impl Validator {
             && !chain.get_windows().is_far_behind();
         (self.is_voting() || can_resume)
             && self.shutdown.is_none()
+            && self.drain.get_state().is_none()
             && chain.damage.is_index_complete()
             && !timeouts.is_disk_too_slow()
             && !self.sync_latency.has_repeated_slow_syncs(self.context.now.monotonic_us)
@@ -472,8 +483,9 @@ impl Validator {
         if let Some(block) = self.agreement.get_valid_block(chain) {
             traces.record_block(&block.header, |trace| &mut trace.received_us, context.now);
         }
-        while let Some(permit) = self.agreement.take_permit() {
+        while let Some(permit) = self.drain.take_permit().or_else(|| self.agreement.take_permit()) {
             outbox.timers.start(0);
+            let Some(permit) = self.drain.filter_permit(permit) else { continue };
             match permit {
                 Permit::Proposal(permit) => {
                     let nonce_root = self.freshness.seal_root(context, outbox);
@@ -503,6 +515,7 @@ impl Validator {
         {
             overlay.revoke_votes(chain);
             self.threshold.revoke_shares(chain);
+            self.drain.revoke_permits();
         }
     }
 
@@ -621,6 +634,12 @@ impl Validator {
             &mut self.outbox.timers,
         );
         let vote_log = self.agreement.update_vote_log_state(&self.chain, &self.log);
+        let service = ServiceStatus {
+            ready_until_us: self.readiness.get_ready_until_us(),
+            has_pending_transactions: self.transactions.has_local_entries(),
+        };
+        self.drain.poll(service, &self.chain, &self.context, &mut self.outbox);
         self.health = Health { vote_log, ..self.readiness.get_health().clone() };
+        self.drain.update_health(&mut self.health);
     }
 }

@@ -198,12 +198,21 @@ impl Simulation {
         events.into_iter().flatten().for_each(|event| self.dispatch(process, event));
     }
 
-    /// Sets the faults of the injector and `delay_ms`. They outlast restarts.
     /// As SIGTERM does. The caller ends the process once its shutdown is complete.
     pub fn start_shutdown(&mut self, process: ProcessId) {
         self.schedule(self.now_us, process, Event::Input(Input::Shutdown));
     }
 
+    /// As `tiercert drain` does. The validator's `get_drain_result` shows the end.
+    pub fn start_drain(&mut self, process: ProcessId) {
+        self.schedule(self.now_us, process, Event::Input(Input::Drain));
+    }
+
+    pub fn undo_drain(&mut self, process: ProcessId) {
+        self.schedule(self.now_us, process, Event::Input(Input::UndoDrain));
+    }
+
+    /// Sets the faults of the injector and `delay_ms`. They outlast restarts.
     pub fn set_faults(&mut self, process: ProcessId, faults: Faults) {
         if faults.forge_probability + faults.stale_probability > 0.0 {
             self.checker.record_forger(self.processes[process].index);

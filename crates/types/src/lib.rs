@@ -11,6 +11,7 @@ mod certificate;
 mod chain_id;
 mod commitments;
 pub mod development;
+mod drain;
 mod epoch;
 mod genesis;
 mod identifiers;
@@ -32,6 +33,7 @@ pub use certificate::{
 };
 pub use chain_id::{ChainIdMismatch, GenesisCoverage};
 pub use commitments::{BlockKind, Commitments, Execution, compute_metadata_hash};
+pub use drain::{DrainError, DrainState};
 pub use epoch::{
     EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,
     PeerId, encode_forced_handover,

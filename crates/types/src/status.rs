@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, ValidatorIndex};
+use crate::{DrainState, Hash, ValidatorIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -32,10 +32,12 @@ pub enum NotReadyReason {
     NoQuorum,
     #[error("the validator's final heights have stopped advancing")]
     FinalityStalled,
+    #[error("the validator is drained, and about to be stopped")]
+    Drained,
 }
 
 impl NotReadyReason {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::BeforeGenesis,
         Self::Recovering,
         Self::CatchingUp,
@@ -43,6 +45,7 @@ impl NotReadyReason {
         Self::WrongClock,
         Self::NoQuorum,
         Self::FinalityStalled,
+        Self::Drained,
     ];
 
     pub fn get_state(self) -> State {
@@ -73,6 +76,7 @@ pub struct Health {
     pub not_ready_reason: Option<NotReadyReason>,
     pub is_voting: bool,
     pub vote_log: VoteLogState,
+    pub drain: Option<DrainState>,
     pub down_validators: Vec<ValidatorIndex>,
     /// The number of validators that can cast a prepare vote, minus t, or less if links between them have failed.
     /// It is negative without a quorum.
@@ -117,6 +121,8 @@ pub struct Status {
     pub clock_error_ms: i64,
     /// The next validator may be restored only once this is `confirmed`.
     pub vote_log: Option<VoteLogState>,
+    /// Null unless `tiercert drain` is running or has succeeded.
+    pub drain: Option<DrainState>,
 }
 
 /// Why a validator does not accept a transaction.

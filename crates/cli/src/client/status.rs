@@ -80,6 +80,9 @@ fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()>
     if let Some(vote_log) = object["vote_log"].as_str() {
         line += &format!("  vote_log {vote_log}");
     }
+    if let Some(drain) = object["drain"].as_str() {
+        line += &format!("  {drain}");
+    }
     if let Some(margin) = status.quorum_margin {
         line +=
             &format!("  quorum_margin {margin}  down_validators {}", format_indices(&status.down_validators));

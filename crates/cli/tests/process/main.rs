@@ -6,6 +6,7 @@ mod catch_up;
 mod development;
 mod devnet;
 mod disk_faults;
+mod drain;
 mod emulation;
 mod hosts;
 mod monitoring;

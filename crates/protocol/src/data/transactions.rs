@@ -73,6 +73,11 @@ impl Transactions {
         self.pool.get_length()
     }
 
+    /// Whether a transaction of this validator's clients is neither final nor expired.
+    pub fn has_local_entries(&self) -> bool {
+        self.pool.has_local_entries()
+    }
+
     pub fn find_region_limit(&self, context: &Context) -> Option<RegionLimit> {
         self.region_limits.find_limit(&self.capacity, context)
     }

@@ -10,6 +10,7 @@ use crate::{
     config::Config,
     interface::Output,
     message::VerifiedMessage,
+    silence::restrict_message,
     time::{Time, Timers},
 };
 
@@ -35,6 +36,8 @@ pub struct Outbox {
     /// The recipients of votes and shares, which now owe their certificates.
     contributions: Vec<(Goal, ValidatorIndex)>,
     is_overdue: bool,
+    /// Whether the validator sends only what [`restrict_message`] allows.
+    pub is_silent: bool,
     /// Holds the deadline of the present pass over the parts.
     pub timers: Timers,
 }
@@ -47,6 +50,7 @@ impl Outbox {
             reports: Vec::new(),
             contributions: Vec::new(),
             is_overdue: false,
+            is_silent: false,
             timers: Timers::new(now),
         }
     }
@@ -69,9 +73,9 @@ impl Outbox {
             }
             seen.insert(recipient);
         }
-        if seen.is_empty() {
-            return;
-        }
+        let message =
+            if self.is_silent { restrict_message(message, peers.is_empty()) } else { Some(message) };
+        let Some(message) = message.filter(|_| !seen.is_empty()) else { return };
         let bytes = message.encode_with_hint(select_hint().as_ref());
 
         if let Some(goal) = Goal::for_input(&message) {
@@ -91,7 +95,9 @@ impl Outbox {
 
     /// Has the driver send stored blocks.
     pub fn send_stored_blocks(&mut self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
-        self.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
+        if !self.is_silent {
+            self.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
+        }
     }
 
     pub fn set_persistent_peers(&mut self, peers: Vec<ValidatorIndex>) {

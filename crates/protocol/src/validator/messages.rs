@@ -14,6 +14,7 @@ use crate::{
     overlay::goal::Goal,
     recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
     routing::ROUTED_MESSAGE_US,
+    silence::is_relay_request,
     sync::serve_blocks,
 };
 
@@ -65,6 +66,9 @@ impl Validator {
     }
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
+        if self.outbox.is_silent && sender != self.config.index && is_relay_request(&message) {
+            return;
+        }
         if let Message::Vote { statement, .. } | Message::Votes(Certificate { statement, .. }) = message {
             self.agreement.equivocation.observe_vote(
                 (sender, statement),

@@ -9,6 +9,8 @@ mod consensus;
 mod delay_changes;
 mod disk_sequence;
 mod dissemination;
+mod drain;
+mod drain_operator;
 mod failover;
 mod faulty_load;
 mod first_release;

@@ -1,0 +1,52 @@
+//! `drain`: finds out by trial whether a validator may be stopped.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::anyhow;
+use clap::Args;
+use tiercert_config::{NodeConfig, read_genesis};
+use tiercert_node::control::{Request, send_request};
+use tiercert_types::MAX_BLOCK_EXPIRY_MS;
+
+use crate::output::print_line;
+
+/// The validator answers an undo at once, unless it is paused or blocked.
+const UNDO_TIMEOUT: Duration = Duration::from_secs(10);
+/// A validator that is not paused or blocked ends its trial within this time and this many views.
+const MAX_TRIAL_MS: u64 = 60_000;
+const MAX_TRIAL_VIEW_COUNT: u64 = 32;
+/// A view that takes a block interval and more than this many times `max_delay_ms` ends the trial.
+const MAX_VIEW_DELAY_COUNT: u64 = 5;
+
+#[derive(Args)]
+pub struct DrainArguments {
+    /// The config.toml of the running validator.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Make a drained validator vote and serve clients again.
+    #[arg(long)]
+    undo: bool,
+}
+
+/// After the trial, the validator waits for its accepted transactions, at most until they expire.
+fn compute_drain_timeout(config: &NodeConfig) -> anyhow::Result<Duration> {
+    let genesis = read_genesis(&config.genesis)?;
+    let max_view_ms = genesis.block_interval_ms + MAX_VIEW_DELAY_COUNT * genesis.parameters.max_delay_ms;
+    Ok(Duration::from_millis(MAX_TRIAL_MS + MAX_TRIAL_VIEW_COUNT * max_view_ms + MAX_BLOCK_EXPIRY_MS))
+}
+
+pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
+    let config = NodeConfig::read(&arguments.config)?;
+    if arguments.undo {
+        send_request(&config.data_dir, &Request::UndoDrain, UNDO_TIMEOUT)?.map_err(anyhow::Error::msg)?;
+        return print_line("The validator is no longer drained.");
+    }
+    let timeout = compute_drain_timeout(&config)?;
+    tracing::info!("testing whether the chain does without the validator, which takes at least 20 s");
+    send_request(&config.data_dir, &Request::Drain, timeout)?
+        .map_err(|cause| anyhow!("{cause}. The validator has resumed, and is not safe to stop"))?;
+    print_line(
+        "The validator is drained, and may be stopped.\n\
+         It casts no vote and refuses clients until `tiercert drain --undo` or a restart.",
+    )
+}

@@ -1,0 +1,41 @@
+//! The requests and responses of the control socket, and their encoding.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiercert_types::Hash;
+
+/// The longest line that either side reads.
+pub const MAX_LINE_BYTES: u64 = 64 << 10;
+
+/// What an operator asks of the running validator.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Answered when the trial ends.
+    Drain,
+    UndoDrain,
+}
+
+/// The error is a message for the operator.
+pub type Response = Result<(), String>;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    token: Hash,
+    content: T,
+}
+
+pub fn encode_line(token: Hash, content: impl Serialize) -> String {
+    serde_json::to_string(&Envelope { token, content }).expect("the content has no map") + "\n"
+}
+
+pub fn decode_line<T: DeserializeOwned>(line: &str, expected_token: Hash) -> Result<T> {
+    let Envelope { token, content } =
+        serde_json::from_str(line).context("the control message is malformed")?;
+    // The time to compare two digests reveals nothing of the token.
+    ensure!(
+        Hash::compute(&[&token.0]) == Hash::compute(&[&expected_token.0]),
+        "the control message has a wrong token"
+    );
+    Ok(content)
+}

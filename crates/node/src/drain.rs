@@ -1,0 +1,42 @@
+//! Connects the running `tiercert drain` commands to the trial in the protocol.
+
+use tiercert_protocol::{Input, Validator};
+use tokio::sync::oneshot;
+
+use crate::control::{ControlCommand, Request, Response};
+
+#[derive(Default)]
+pub struct DrainRequests {
+    /// The commands that wait for the end of the trial.
+    replies: Vec<oneshot::Sender<Response>>,
+}
+
+impl DrainRequests {
+    /// Returns the input that executes `command`. A reply fails only if the command has ended.
+    pub fn accept_command(&mut self, ControlCommand { request, reply }: ControlCommand) -> Input {
+        match request {
+            Request::Drain => {
+                self.replies.push(reply);
+                Input::Drain
+            }
+            Request::UndoDrain => {
+                let _ = reply.send(Ok(()));
+                Input::UndoDrain
+            }
+        }
+    }
+
+    /// Answers the commands once the trial has ended. If all were interrupted, returns the input that cancels it.
+    pub fn poll_trial(&mut self, validator: &Validator) -> Option<Input> {
+        if self.replies.is_empty() {
+            return None;
+        }
+        if let Some(result) = validator.get_drain_result() {
+            let response = result.map_err(|error| error.to_string());
+            self.replies.drain(..).for_each(|reply| drop(reply.send(response.clone())));
+            return None;
+        }
+        self.replies.retain(|reply| !reply.is_closed());
+        self.replies.is_empty().then_some(Input::UndoDrain)
+    }
+}

@@ -1,0 +1,263 @@
+//! Finds out by trial whether the chain needs this validator.
+//!
+//! ```text
+//! Releasing --no role or turn left--> Trial --normal rate--> Finishing --own transactions saved--> Drained
+//! ```
+//!
+//! From the trial on, the validator is [silent](crate::silence) without a pause. So if several validators drain at
+//! overlapping times, the trial that began last has run without all of them. Withholding a vote is always safe, and
+//! sending it later is no different from a delay in the network.
+
+use std::collections::VecDeque;
+
+use tiercert_types::{DrainError, DrainState, Health, Height, NotReadyReason, Statement, View};
+
+use crate::{
+    agreement::Permit,
+    chain::Chain,
+    overlay::{context::Context, outbox::Outbox},
+    shutdown::RoleRelease,
+    timeouts::Timeouts,
+};
+
+/// The least duration of a trial. It meets every slow phase of a path that recurs within this time.
+const TRIAL_US: u64 = 20_000_000;
+/// With long block intervals, a trial lasts for this many blocks instead.
+const TRIAL_BLOCK_COUNT: u64 = 4;
+/// The part of the normal block rate that a trial needs. The rest allows for a few failed proposers.
+const MIN_RATE_PERCENT: u64 = 90;
+/// Roles end about 8 views after the last commit vote. Faulty proposers can prevent that, and must not prevent the trial.
+const MAX_RELEASE_VIEW_COUNT: u64 = 24;
+/// More than the windows of the chain let a validator cast without any certificate.
+const MAX_WITHHELD_COUNT: usize = 256;
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Only commit votes are withheld, as in a shutdown, until `last_view` at the latest.
+    Releasing {
+        roles: RoleRelease,
+        last_view: View,
+    },
+    Trial {
+        started_at_us: u64,
+        first_height: Height,
+    },
+    /// Submissions are refused. The accepted transactions that are final are at or below `last_height`.
+    Finishing {
+        last_height: Height,
+    },
+    Drained,
+}
+
+/// A view or height, and the monotonic time at which it last rose.
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    value: u64,
+    raised_at_us: u64,
+}
+
+impl Counter {
+    fn record_value(&mut self, value: u64, now_us: u64) {
+        if value > self.value {
+            *self = Self { value, raised_at_us: now_us };
+        }
+    }
+}
+
+/// What a drain needs to know of the other parts.
+#[derive(Clone, Copy)]
+pub struct ServiceStatus {
+    /// The monotonic time until which the latest blocks are shown to be recent.
+    pub ready_until_us: u64,
+    /// Whether a transaction of this validator's clients is neither final nor expired.
+    pub has_pending_transactions: bool,
+}
+
+#[derive(Default)]
+pub struct Drain {
+    phase: Option<Phase>,
+    /// Why the last drain ended.
+    error: Option<DrainError>,
+    /// The votes and shares whose certificates do not exist yet, the oldest first.
+    withheld: VecDeque<Permit>,
+    proven_view: Counter,
+    saved_height: Counter,
+}
+
+/// The time between two blocks of a healthy chain. A view takes three hops, which may exceed a short interval.
+fn get_block_period_us(timeouts: &Timeouts) -> u64 {
+    timeouts.block_interval_us.max(3 * timeouts.delay_us)
+}
+
+/// By how much a certificate may be late, and how long before the first refusal the votes must leave: 625 ms.
+/// That is a quarter of the time for which validators stay ready after a block was due.
+fn get_tolerance_us(timeouts: &Timeouts) -> u64 {
+    (timeouts.staleness_us - timeouts.block_interval_us) / 4
+}
+
+fn is_needed(permit: &Permit, chain: &Chain) -> bool {
+    match permit {
+        Permit::Proposal(_) => false,
+        Permit::Share(permit) => permit.get_block().height > chain.get_full_height(),
+        Permit::Vote(permit) => match permit.get_statement() {
+            Statement::Prepare { view, .. } | Statement::Skip { view } => {
+                view > chain.get_tree().get_highest_view()
+            }
+            statement => !chain.is_certified(&statement),
+        },
+    }
+}
+
+impl Drain {
+    /// Has no effect on a validator that is draining or drained.
+    pub fn start(&mut self, chain: &Chain) {
+        if self.phase.is_none() {
+            tracing::info!("draining: the validator releases its roles, and then withholds its votes");
+            let last_view = chain.get_view() + MAX_RELEASE_VIEW_COUNT;
+            self.phase = Some(Phase::Releasing { roles: RoleRelease::default(), last_view });
+            self.error = None;
+        }
+    }
+
+    /// Ends a drain in any phase. [`Self::take_permit`] then yields what was withheld.
+    pub fn resume_voting(&mut self, error: DrainError, outbox: &mut Outbox) {
+        if self.phase.take().is_some() {
+            tracing::info!("the validator resumes voting: {error}");
+            (self.error, outbox.is_silent) = (Some(error), false);
+            outbox.timers.start(0);
+        }
+    }
+
+    pub fn get_state(&self) -> Option<DrainState> {
+        self.phase.map(|phase| match phase {
+            Phase::Drained => DrainState::Drained,
+            _ => DrainState::Draining,
+        })
+    }
+
+    /// `None` while a drain runs, and before the first one.
+    pub fn get_result(&self) -> Option<Result<(), DrainError>> {
+        match self.phase {
+            Some(Phase::Drained) => Some(Ok(())),
+            _ => self.error.map(Err),
+        }
+    }
+
+    /// The validator serves its clients until the trial has succeeded, so a failed trial costs them nothing.
+    pub fn update_health(&self, health: &mut Health) {
+        health.drain = self.get_state();
+        health.is_voting &= self.phase.is_none();
+        if matches!(self.phase, Some(Phase::Finishing { .. } | Phase::Drained)) {
+            health.not_ready_reason = Some(NotReadyReason::Drained);
+        }
+    }
+
+    /// Returns `permit` if it is to be used now, and otherwise keeps it.
+    pub fn filter_permit(&mut self, permit: Permit) -> Option<Permit> {
+        let is_withheld = match (self.phase, &permit) {
+            (Some(Phase::Releasing { .. }), Permit::Vote(vote)) => {
+                matches!(vote.get_statement(), Statement::Commit { .. })
+            }
+            (None | Some(Phase::Releasing { .. }), _) => false,
+            _ => true,
+        };
+        if !is_withheld {
+            return Some(permit);
+        }
+        if self.withheld.len() == MAX_WITHHELD_COUNT {
+            self.withheld.pop_front();
+        }
+        self.withheld.push_back(permit);
+        None
+    }
+
+    /// Returns the next withheld permit, once the validator has resumed.
+    pub fn take_permit(&mut self) -> Option<Permit> {
+        self.withheld.pop_front_if(|_| self.phase.is_none())
+    }
+
+    /// Discards the withheld permits, because the voter has found its log to be old.
+    pub fn revoke_permits(&mut self) {
+        self.withheld.clear();
+    }
+
+    pub fn poll(&mut self, service: ServiceStatus, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        let now_us = context.now.monotonic_us;
+        self.proven_view.record_value(chain.get_tree().get_highest_view().0, now_us);
+        self.saved_height.record_value(chain.get_highest_saved().0, now_us);
+        let Some(phase) = self.phase else { return };
+        self.withheld.retain(|permit| is_needed(permit, chain));
+        match self.advance_phase(phase, service, chain, context, outbox) {
+            Ok(next) => {
+                (self.phase, outbox.is_silent) = (Some(next), !matches!(next, Phase::Releasing { .. }));
+                if std::mem::discriminant(&next) != std::mem::discriminant(&phase) {
+                    outbox.timers.start(0);
+                }
+            }
+            Err(error) => self.resume_voting(error, outbox),
+        }
+    }
+
+    fn check_progress(
+        &self,
+        service: ServiceStatus,
+        timeouts: &Timeouts,
+        outbox: &mut Outbox,
+    ) -> Result<(), DrainError> {
+        let tolerance_us = get_tolerance_us(timeouts);
+        let timeout_us = get_block_period_us(timeouts) + tolerance_us;
+        let progress_at_us = self.proven_view.raised_at_us.min(self.saved_height.raised_at_us);
+        if outbox.timers.poll(service.ready_until_us) {
+            Err(DrainError::NoRecentBlock)
+        } else if outbox.timers.poll(progress_at_us + timeout_us) {
+            Err(DrainError::Overdue { timeout_ms: timeout_us / 1000 })
+        } else if outbox.timers.poll(service.ready_until_us.saturating_sub(tolerance_us)) {
+            Err(DrainError::ReadinessAtRisk)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the phase that follows `phase` now, which may be the same.
+    fn advance_phase(
+        &self,
+        phase: Phase,
+        service: ServiceStatus,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Result<Phase, DrainError> {
+        let (now_us, saved_height) = (context.now.monotonic_us, chain.get_saved_height());
+        if !matches!(phase, Phase::Drained) {
+            self.check_progress(service, &context.timeouts, outbox)?;
+        }
+        Ok(match phase {
+            Phase::Releasing { mut roles, last_view } => {
+                match roles.poll_release(chain, context, outbox) || chain.get_view() > last_view {
+                    true => Phase::Trial { started_at_us: now_us, first_height: saved_height },
+                    false => Phase::Releasing { roles, last_view },
+                }
+            }
+            Phase::Trial { started_at_us, first_height } => {
+                let period_us = get_block_period_us(&context.timeouts);
+                let duration_us = TRIAL_US.max(TRIAL_BLOCK_COUNT * period_us);
+                if !outbox.timers.poll(started_at_us + duration_us) {
+                    return Ok(phase);
+                }
+                let block_count = saved_height.distance_from(first_height);
+                let min_count = duration_us / period_us * MIN_RATE_PERCENT / 100;
+                if block_count < min_count {
+                    return Err(DrainError::LowRate { block_count, min_count });
+                }
+                Phase::Finishing { last_height: chain.get_preliminary_height() }
+            }
+            Phase::Finishing { .. } if service.has_pending_transactions => {
+                Phase::Finishing { last_height: Height::MAX }
+            }
+            Phase::Finishing { last_height } if saved_height < last_height => {
+                Phase::Finishing { last_height: last_height.min(chain.get_preliminary_height()) }
+            }
+            Phase::Finishing { .. } | Phase::Drained => Phase::Drained,
+        })
+    }
+}

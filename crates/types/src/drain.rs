@@ -1,0 +1,29 @@
+//! The state of `tiercert drain`, and why it fails.
+
+use serde::{Deserialize, Serialize};
+
+/// How far a validator has been taken out of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum DrainState {
+    /// The trial is running, so the validator may still be needed.
+    Draining,
+    /// The validator contributes nothing, and may be stopped.
+    Drained,
+}
+
+/// Why a validator has resumed voting before it was drained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DrainError {
+    #[error("the validator sees no recent saved block, so it cannot test whether the chain needs it")]
+    NoRecentBlock,
+    #[error("without the validator, a proof or a saved certificate took longer than {timeout_ms} ms")]
+    Overdue { timeout_ms: u64 },
+    #[error("without the validator, finality was so slow that requests were about to be refused")]
+    ReadinessAtRisk,
+    #[error("without the validator, {block_count} blocks were saved, and at least {min_count} were expected")]
+    LowRate { block_count: u64, min_count: u64 },
+    #[error("the drain was cancelled")]
+    Cancelled,
+}
