@@ -3,7 +3,7 @@
 use std::{os::unix::fs::MetadataExt, path::Path};
 
 use tiercert_storage::Writer;
-use tiercert_types::{DurableState, Height, ValidatorIndex, View};
+use tiercert_types::{DurableState, Height, ValidatorIndex};
 
 use crate::{Error, NodeConfig, Result};
 
@@ -59,7 +59,7 @@ pub fn mark_log_current(
     }
     // A catch-up adds blocks and certificates to such a log, but neither a floor nor a vote.
     let is_copy = state.is_copy || writer.is_restored();
-    if is_copy && state.floor == View::ZERO && state.votes.is_empty() && !has_never_started {
+    if is_copy && !writer.has_voted() && !has_never_started {
         return reject_log(
             "the vote log holds no vote, like a backup from before the first start. Pass --never-started only if this \
              validator has never run on any other data directory",

@@ -8,6 +8,7 @@ use std::io::ErrorKind;
 
 use borsh::BorshSerialize;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
+use tiercert_types::SavedCertificate;
 
 use crate::{
     MAX_PAYLOAD_BYTES,
@@ -116,6 +117,13 @@ impl Appender {
         header_bytes.copy_from_slice(&header.encode(&self.header, offset));
         self.frame_count += 1;
         Ok(header.get_payload_extent(&self.header, offset))
+    }
+
+    pub fn push_saved(
+        &mut self,
+        SavedCertificate { epoch, height, signers, signature }: &SavedCertificate,
+    ) -> Result<()> {
+        self.push(Entry::Saved { epoch: *epoch }, &(height, signers, signature)).map(drop)
     }
 
     pub fn flush_if_full(&mut self) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs::File, sync::Arc};
 
-use tiercert_types::{DurableState, Epoch, Hash, Record, View};
+use tiercert_types::{DurableState, Epoch, Hash, Height, Record, View};
 
 use crate::{
     FORMAT_VERSION,
@@ -25,6 +25,10 @@ pub struct Checkpoint {
     pub is_outdated: bool,
     /// The floor and the segment number on the disk, both of which the recovery from damage can raise.
     pub replayed_position: LogPosition,
+    /// The last height of the epoch before that of `state`, or 0.
+    pub handover_height: Height,
+    /// Whether the log has ever held a vote or a floor above 0, which `state` forgets.
+    pub has_voted: bool,
     /// Where each block of `state.blocks` is stored.
     pub block_extents: BTreeMap<Hash, Extent>,
     /// The blocks that are not final, and gave a read error or lack their sealed copy. They stay referenced, since that may pass.
@@ -33,11 +37,31 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     pub fn apply(&mut self, record: &Record) {
+        let previous_epoch = self.state.epoch;
         self.state.apply(record);
-        if let Record::Final(stored) = record {
-            self.unreadable_blocks.retain(|(view, _)| *view > stored.block.header.get_view());
-            self.block_extents.retain(|hash, _| self.state.blocks.contains_key(hash));
+        match record {
+            Record::Final(stored) => {
+                self.unreadable_blocks.retain(|(view, _)| *view > stored.block.header.get_view());
+                self.block_extents.retain(|hash, _| self.state.blocks.contains_key(hash));
+            }
+            Record::EpochStart(start) if self.state.epoch > previous_epoch => {
+                self.handover_height = start.last_header.get_height();
+                (self.unreadable_blocks, self.block_extents) = Default::default();
+            }
+            Record::Vote(_) | Record::Floor(View(1..)) => self.has_voted = true,
+            _ => {}
         }
+    }
+
+    /// Returns to the epoch of a tip that damage has lowered below `handover_height`. The entry discarded the votes of
+    /// that epoch, so the log is lost.
+    pub fn return_to_tip_epoch(&mut self) {
+        let DurableState { is_copy, floor, tip, saved, .. } = std::mem::take(&mut self.state);
+        let epoch = tip.as_ref().map_or(Epoch::ZERO, |tip| tip.block.header.get_epoch());
+        self.state = DurableState { is_lost: true, is_copy, epoch, floor, tip, saved, ..Default::default() };
+        (self.unreadable_blocks, self.block_extents) = Default::default();
+        // The true value is at most this one, and a higher one errs towards a lost log.
+        self.handover_height = self.state.get_tip_height();
     }
 
     /// Writes segment `number`, which begins with this checkpoint, to `file` without a sync.
@@ -47,6 +71,7 @@ impl Checkpoint {
         identity: Identity,
         number: u32,
         previous_length: u64,
+        pruned_height: Height,
     ) -> Result<Appender> {
         let state = &self.state;
         let header = SegmentHeader {
@@ -59,7 +84,10 @@ impl Checkpoint {
             tip_view: state.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view()),
             origin: Origin::read(&file, state, self.is_restored, self.is_outdated)?,
             previous_length,
-            epoch: Epoch::ZERO,
+            epoch: state.epoch,
+            handover_height: self.handover_height,
+            pruned_height,
+            has_voted: self.has_voted,
         };
         let mut appender = Appender::create(file, header)?;
         appender.push(Entry::Floor(state.floor), &())?;
@@ -80,7 +108,7 @@ impl Checkpoint {
             appender.push(Entry::BlockReference { view: *view }, extent)?;
         }
         if let Some(saved) = &state.saved {
-            appender.push(Entry::Saved, saved)?;
+            appender.push_saved(saved)?;
         }
         appender.finish_checkpoint();
         appender.flush()?;
@@ -98,9 +126,9 @@ impl Checkpoint {
         number: u32,
     ) -> Result<Appender> {
         directory.ensure_attached()?;
-        let (recent, previous) = {
+        let (recent, previous, pruned_height) = {
             let catalog = reader.0.catalog.lock();
-            (catalog.recent.clone(), catalog.active.clone())
+            (catalog.recent.clone(), catalog.active.clone(), catalog.pruned_height)
         };
         if !recent.is_empty() {
             reader.0.index.store_extents(directory, &recent)?;
@@ -113,7 +141,7 @@ impl Checkpoint {
             }
         };
         let next_file = NamedFile::create(directory.path.join(NEXT_NAME))?;
-        let mut appender = self.write_segment(next_file, identity, number, previous_length)?;
+        let mut appender = self.write_segment(next_file, identity, number, previous_length, pruned_height)?;
         appender.sync()?;
         if let Some((previous_number, previous_file)) = previous {
             let sealed_name = get_sealed_name(previous_number);

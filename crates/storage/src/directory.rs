@@ -1,10 +1,12 @@
 //! The data directory: its lock, its file names and durable renames.
 
 use std::{
+    fmt::Display,
     fs::{self, File, TryLockError},
     io::ErrorKind,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    str::FromStr,
 };
 
 use crate::{
@@ -20,6 +22,8 @@ pub const INDEX_NAME: &str = "heights.index";
 pub const REBUILT_INDEX_NAME: &str = "heights.tmp";
 /// An empty file that exists while the index lacks entries that were unreadable or absent when it was replaced.
 pub const INCOMPLETE_INDEX_NAME: &str = "heights.incomplete";
+/// An empty file that forbids pruning.
+pub const ARCHIVE_NAME: &str = "archive";
 /// Network file systems pass the lock of a regular file to their server, but not that of a directory.
 const LOCK_NAME: &str = "lock";
 
@@ -40,7 +44,7 @@ pub struct Directory {
 }
 
 /// Creates `path` and its missing ancestors durably.
-fn create_directory(path: &Path) -> Result<()> {
+pub fn create_directory(path: &Path) -> Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directory(parent)?;
     fs::create_dir_all(path).add_context("create the directory", path)?;
@@ -86,6 +90,12 @@ impl Directory {
 
     pub fn sync(&self) -> Result<()> {
         self.handle.sync_all().add_context("sync", &self.path)
+    }
+
+    /// Creates the empty file `name` durably.
+    pub fn create_marker(&self, name: &str) -> Result<()> {
+        NamedFile::create(self.path.join(name))?.sync()?;
+        self.sync()
     }
 
     /// Makes the entries that lead to the directory durable, since a restore may have created them.
@@ -162,14 +172,19 @@ impl Directory {
 
 /// Returns the numbers in the names that [`get_sealed_name`] can give, ascending. Its cost grows with history.
 pub fn list_sealed_segments(directory: &Path) -> Result<Vec<u32>> {
-    let mut segments = Vec::new();
+    list_numbered_files(directory, "log")
+}
+
+/// Returns the numbers of the files whose name is a number, padded to ten digits, and `extension`, ascending.
+pub fn list_numbered_files<T: FromStr + Display + Ord>(directory: &Path, extension: &str) -> Result<Vec<T>> {
+    let mut numbers = Vec::new();
     for entry in fs::read_dir(directory).add_context("list", directory)? {
         let name = entry.add_context("list", directory)?.file_name();
-        let number = name.to_str().and_then(|name| name.strip_suffix(".log")?.parse::<u32>().ok());
-        segments.extend(number.filter(|&number| name == *get_sealed_name(number)));
+        let number = name.to_str().and_then(|name| name.split_once('.')?.0.parse::<T>().ok());
+        numbers.extend(number.filter(|number| name == *format!("{number:010}.{extension}")));
     }
-    segments.sort_unstable();
-    Ok(segments)
+    numbers.sort_unstable();
+    Ok(numbers)
 }
 
 impl Drop for Directory {

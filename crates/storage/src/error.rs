@@ -6,7 +6,7 @@ use std::{
 };
 
 use rustix::io::Errno;
-use tiercert_types::{Hash, Height};
+use tiercert_types::{Epoch, Hash, Height};
 
 use crate::{FORMAT_VERSION, MAX_PAYLOAD_BYTES, owner::Owner};
 
@@ -53,6 +53,21 @@ pub enum Error {
     NewerFormat { path: PathBuf, found: u32 },
     #[error("the stored block at height {height} is damaged or missing")]
     Damaged { height: Height },
+    #[error("height {height} is pruned: the earliest stored height is {earliest_height}")]
+    Pruned { height: Height, earliest_height: Height },
+    #[error("{path} is marked as an archive, which keeps every block from height 1")]
+    Archive { path: PathBuf },
+    #[error(
+        "{path} is pruned below height {earliest_height}, and has no readable block from there on. Put its segments back, \
+         or use an empty data directory"
+    )]
+    NoRetainedBlock { path: PathBuf, earliest_height: Height },
+    #[error("the stored start of epoch {epoch} is damaged or missing")]
+    DamagedEpoch { epoch: Epoch },
+    #[error(
+        "cannot continue in epoch {epoch} at height {height}: the log is in epoch {log_epoch}, at height {tip_height}"
+    )]
+    EpochGap { epoch: Epoch, height: Height, log_epoch: Epoch, tip_height: Height },
     #[error("cannot append a final block at height {height}: the tip is at height {tip_height}")]
     HeightGap { height: Height, tip_height: Height },
     #[error("a record of {length} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes")]

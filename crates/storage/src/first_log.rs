@@ -5,7 +5,7 @@
 
 use std::{fs::File, path::Path};
 
-use tiercert_types::Hash;
+use tiercert_types::{Hash, Height};
 
 use crate::{
     checkpoint::Checkpoint,
@@ -36,7 +36,7 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, owner: impl Into<Owner>
         Ok(Some(_)) => directory.sync(),
         Ok(None) => {
             let file = NamedFile::create(directory.path.join(INCOMPLETE_NAME))?;
-            Checkpoint::default().write_segment(file, identity, 1, 0)?.sync()?;
+            Checkpoint::default().write_segment(file, identity, 1, 0, Height::ZERO)?.sync()?;
             directory.rename(INCOMPLETE_NAME, FIRST_NAME)
         }
     }
@@ -48,7 +48,9 @@ pub fn initialize_without_sync(data_directory: &Path, chain_id: Hash, owner: imp
     std::fs::create_dir(data_directory).add_context("create the directory", data_directory)?;
     NamedFile::create(data_directory.join(INDEX_NAME))?;
     let file = NamedFile::create(data_directory.join(FIRST_NAME))?;
-    Checkpoint::default().write_segment(file, Identity { chain_id, owner: owner.into() }, 1, 0).map(drop)
+    Checkpoint::default()
+        .write_segment(file, Identity { chain_id, owner: owner.into() }, 1, 0, Height::ZERO)
+        .map(drop)
 }
 
 /// Makes the first log the active segment, or sets it aside if the validator has started before.

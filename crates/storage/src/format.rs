@@ -1,4 +1,5 @@
-//! The on-disk format. All values are borsh-encoded. Version 2 only extends version 1, so one decoder reads both.
+//! The on-disk format. All values are borsh-encoded. Version 2 only extends version 1, whose zero padding
+//! decodes as the first value of each new field.
 //!
 //! A segment is two copies of its [`SegmentHeader`], then frames. A frame is a [`FrameHeader`] of
 //! [`FRAME_HEADER_BYTES`] and a payload, padded to a multiple of that size, so that no frame header spans
@@ -92,6 +93,12 @@ pub struct SegmentHeader {
     pub previous_length: u64,
     /// The epoch of every vote, proof and floor in the segment.
     pub epoch: Epoch,
+    /// The last height of the previous epoch, or 0.
+    pub handover_height: Height,
+    /// The heights up to this one are pruned, whether or not their segments are deleted yet.
+    pub pruned_height: Height,
+    /// Whether an earlier segment is known to have held a vote or a floor above 0.
+    pub has_voted: bool,
 }
 
 impl SegmentHeader {
@@ -119,7 +126,11 @@ impl SegmentHeader {
             };
         };
         expected.check_file(&path, header.identity)?;
-        Ok(Some(header).filter(|header| header.tip_height <= MAX_HEIGHT))
+        Ok(Some(header).filter(|header| {
+            header.tip_height <= MAX_HEIGHT
+                && header.epoch.0 <= MAX_HEIGHT.0
+                && header.pruned_height <= header.tip_height.saturating_sub(1)
+        }))
     }
 }
 
@@ -131,8 +142,10 @@ pub enum Entry {
     StateLost,
     /// The payload is a `Certificate`.
     Proof,
-    /// The payload is a `SavedCertificate`.
-    Saved,
+    /// The payload is a `SavedCertificate` without its `epoch`.
+    Saved {
+        epoch: Epoch,
+    },
     /// The payload is a `Block` that is not yet final.
     Block {
         view: View,

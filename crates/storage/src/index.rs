@@ -17,6 +17,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use rustix::fs::{FallocateFlags, fallocate};
 use tiercert_types::Height;
 
 use crate::{
@@ -56,11 +57,8 @@ pub struct TipPosition {
     pub is_indexed: bool,
     /// The height of the tip, if a sealed segment shows that it was once higher.
     pub lowered_height: Option<Height>,
-}
-
-fn create_incomplete_marker(directory: &Directory) -> Result<()> {
-    NamedFile::create(directory.path.join(INCOMPLETE_INDEX_NAME))?.sync()?;
-    directory.sync()
+    /// The tip is above this height, and no height up to it needs an entry.
+    pub pruned_height: Height,
 }
 
 fn remove_incomplete_marker(directory: &Path) -> Result<()> {
@@ -200,8 +198,9 @@ fn rebuild_index(
 ) -> Result<(NamedFile, RangeSet<u64>)> {
     let path = directory.path.join(INDEX_NAME);
     tracing::warn!("{} is missing, truncated or corrupt: rebuilding it from the log", path.display());
-    let mut unindexed =
-        RangeSet::from_iter((indexed_height > Height::ZERO).then_some(1..indexed_height.0 + 1));
+    let mut unindexed = RangeSet::from_iter(
+        (indexed_height > Height::ZERO).then_some(tip.pruned_height.0 + 1..indexed_height.0 + 1),
+    );
     let mut is_incomplete = false;
     let file = replace_index_file(directory, indexed_height.0 * ENTRY_BYTES, |file| {
         let mut kept_heights = RangeSet::new();
@@ -213,13 +212,14 @@ fn rebuild_index(
                 return Ok(());
             }
         }
+        kept_heights.insert(0..tip.pruned_height.0 + 1);
         match index_sealed_segments(directory, identity, file, &kept_heights, &mut unindexed)? {
             // The error may be transient, and must not lower the tip.
             Some(error) if tip.is_indexed && unindexed.contains(&indexed_height.0) => Err(error),
             // A read error may end, and an absent segment may be put back.
             _ if !unindexed.is_empty() => {
                 is_incomplete = true;
-                create_incomplete_marker(directory)
+                directory.create_marker(INCOMPLETE_INDEX_NAME)
             }
             _ => Ok(()),
         }
@@ -305,6 +305,13 @@ impl HeightIndex {
         file.evict_cache();
     }
 
+    /// Frees the whole pages of entries up to `pruned_height`. A file system without holes keeps them, which is harmless.
+    pub fn release_entries(&self, pruned_height: Height) {
+        let (file, end) = (self.file.lock().clone(), get_entry_offset(pruned_height + 1));
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = fallocate(&file.file, flags, 0, end - end % PAGE_BYTES as u64);
+    }
+
     /// Returns the heights whose entries are not in a hole of the file.
     pub fn list_written_heights(&self) -> Result<RangeSet<u64>> {
         let (file, mut heights) = (self.file.lock().clone(), RangeSet::new());
@@ -367,7 +374,7 @@ impl HeightIndex {
             // The heights of the other pages then read as damaged.
             let ranges = visit_readable_pages(&old_file, |offset, page| file.write_at(offset, page))?;
             if !ranges.is_empty() {
-                create_incomplete_marker(directory)?;
+                directory.create_marker(INCOMPLETE_INDEX_NAME)?;
             }
             dropped_pages
                 .extend(ranges.into_iter().map(|range| DroppedPage { source: old_file.clone(), range }));

@@ -7,9 +7,11 @@
 
 mod active_check;
 mod appender;
+mod archive;
 mod buffer;
 mod checkpoint;
 mod directory;
+mod epochs;
 mod error;
 mod file;
 mod first_log;
@@ -18,6 +20,7 @@ mod format;
 mod index;
 mod origin;
 mod owner;
+mod pruning;
 mod reader;
 mod recovery;
 mod scan;
@@ -26,10 +29,12 @@ mod sealed;
 mod value_file;
 mod writer;
 
+pub use archive::mark_archive;
+pub use directory::create_directory;
 pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
 pub use owner::Owner;
-pub use reader::Reader;
+pub use reader::{HistoryPin, Reader};
 pub use recovery::{open, open_with_limits};
 pub use scrub::{ProgressFile, SCRUB_INTERVAL, Scrubber};
 pub use writer::{Limits, Writer};

@@ -4,16 +4,17 @@ use std::{
     collections::BTreeMap,
     ops::{Range, RangeInclusive},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tiercert_types::{FinalBlock, Finality, Height};
+use tiercert_types::{Epoch, EpochStart, FinalBlock, Finality, Height};
 
 use crate::{
-    error::{Error, Result},
+    epochs::read_epoch_file,
+    error::{Error, Result, tolerate_damage},
     file::NamedFile,
     format::{Extent, FinalPayload, Identity, SegmentHeader},
     index::HeightIndex,
@@ -27,6 +28,14 @@ pub const MIN_SCRUB_BYTES: u64 = 4096;
 #[derive(Default)]
 pub struct Catalog {
     pub tip_height: Height,
+    /// The heights up to this one are pruned. It is 0, or below the tip.
+    pub pruned_height: Height,
+    /// Whether this process may delete pruned segments.
+    pub is_pruning_requested: bool,
+    /// The height of each [`HistoryPin`].
+    pinned_heights: Vec<Weak<Height>>,
+    /// The epochs whose stored start is damaged or missing.
+    pub damaged_epochs: RangeSet<u64>,
     /// The number and the file of the active segment, which stays readable across its rename.
     pub active: Option<(u32, Arc<NamedFile>)>,
     /// The `Final` payloads in the active segment. They take precedence over the index file.
@@ -41,14 +50,36 @@ pub struct Catalog {
     pub damaged_segment: Option<u32>,
 }
 
+impl Catalog {
+    pub fn raise_pruned_height(&mut self, height: Height) {
+        self.pruned_height = self.pruned_height.max(height);
+        self.damaged.remove(0..self.pruned_height.0 + 1);
+        self.unreported.remove(0..self.pruned_height.0 + 1);
+    }
+}
+
+/// Keeps a height and all later ones from being pruned, until it is dropped.
+pub struct HistoryPin {
+    _height: Arc<Height>,
+}
+
 pub struct Shared {
+    pub is_archive: bool,
     pub directory: PathBuf,
     pub identity: Identity,
     pub index: HeightIndex,
     pub catalog: Mutex<Catalog>,
 }
 
-/// Each read returns `None` for height 0 and above the tip, and [`Error::Damaged`] for damaged or unreadable data.
+fn ensure_retained(catalog: &Catalog, height: Height) -> Result<()> {
+    if height <= catalog.pruned_height {
+        return Err(Error::Pruned { height, earliest_height: catalog.pruned_height + 1 });
+    }
+    Ok(())
+}
+
+/// Each read returns `None` for height 0 and above the tip, [`Error::Pruned`] below the earliest height, and
+/// [`Error::Damaged`] for damaged or unreadable data.
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<Shared>);
 
@@ -56,6 +87,66 @@ impl Reader {
     /// The height of the last appended final block, which may not be synced yet.
     pub fn get_tip_height(&self) -> Height {
         self.0.catalog.lock().tip_height
+    }
+
+    /// The lowest height that is not pruned. It is 1 for an empty log.
+    pub fn get_earliest_height(&self) -> Height {
+        self.0.catalog.lock().pruned_height + 1
+    }
+
+    /// Whether the directory had the mark of [`crate::mark_archive`] at the start.
+    pub fn is_archive(&self) -> bool {
+        self.0.is_archive
+    }
+
+    /// Prunes the heights below `height`, except for the tip and pinned ones, and returns the earliest height.
+    ///
+    /// It does no I/O. The next change of segment makes the result durable, and the steps of the [`crate::Scrubber`] delete
+    /// segments after one more. A restart before that can bring heights back.
+    pub fn prune_below(&self, height: Height) -> Result<Height> {
+        if self.0.is_archive {
+            return Err(Error::Archive { path: self.0.directory.clone() });
+        }
+        let mut catalog = self.0.catalog.lock();
+        let pinned_heights = catalog.pinned_heights.iter().filter_map(|pin| Some(*pin.upgrade()?));
+        let earliest_height = pinned_heights.fold(height.min(catalog.tip_height), Height::min);
+        catalog.raise_pruned_height(earliest_height.saturating_sub(1));
+        catalog.is_pruning_requested = true;
+        Ok(catalog.pruned_height + 1)
+    }
+
+    /// Makes pruning wait for a reader that needs the heights from `height` on. Fails if `height` is pruned already.
+    pub fn pin_history(&self, height: Height) -> Result<HistoryPin> {
+        let (mut catalog, pinned_height) = (self.0.catalog.lock(), Arc::new(height));
+        ensure_retained(&catalog, height.max(Height(1)))?;
+        catalog.pinned_heights.retain(|pin| pin.strong_count() > 0);
+        catalog.pinned_heights.push(Arc::downgrade(&pinned_height));
+        Ok(HistoryPin { _height: pinned_height })
+    }
+
+    /// The latest epoch that the log has durably entered.
+    pub fn get_epoch(&self) -> Epoch {
+        self.0.catalog.lock().synced.map_or(Epoch::ZERO, |(header, _)| header.epoch)
+    }
+
+    /// Returns `None` for epoch 0 and above [`Self::get_epoch`], and [`Error::DamagedEpoch`] for a damaged or missing file.
+    pub fn read_epoch_start(&self, epoch: Epoch) -> Result<Option<EpochStart>> {
+        if epoch == Epoch::ZERO || epoch > self.get_epoch() {
+            return Ok(None);
+        }
+        let start = read_epoch_file(&self.0.directory, self.0.identity.chain_id, epoch)?;
+        let damaged_epochs = &mut self.0.catalog.lock().damaged_epochs;
+        if start.is_none() {
+            damaged_epochs.insert(epoch.0..epoch.0 + 1);
+            return Err(Error::DamagedEpoch { epoch });
+        }
+        damaged_epochs.remove(epoch.0..epoch.0 + 1);
+        Ok(start)
+    }
+
+    /// Returns the lowest epoch whose start is known to be damaged or missing. Appending that start repairs it.
+    pub fn find_damaged_epoch(&self) -> Option<Epoch> {
+        self.0.catalog.lock().damaged_epochs.first().map(|range| Epoch(range.start))
     }
 
     /// The heights that reads and scrubs since the start found damaged, ascending, until their repair.
@@ -133,12 +224,12 @@ impl Reader {
         heights: RangeInclusive<Height>,
         max_bytes: u64,
     ) -> Result<(Height, u64)> {
-        let (mut height, mut byte_count) = (Height(1).max(*heights.start()), 0);
+        let (mut height, mut byte_count) = (self.get_earliest_height().max(*heights.start()), 0);
         while byte_count < max_bytes && height <= *heights.end() {
             let length = match self.read_final_encoded(height) {
                 Ok(Some(bytes)) => bytes.len() as u64,
                 Ok(None) => break,
-                Err(Error::Damaged { .. }) => 0,
+                Err(Error::Damaged { .. } | Error::Pruned { .. }) => 0,
                 Err(error) => return Err(error),
             };
             byte_count += length.max(MIN_SCRUB_BYTES);
@@ -149,17 +240,17 @@ impl Reader {
 
     /// Adds `height` to the damaged heights if its read failed, whatever is wrong with the file.
     fn record_damage<T>(&self, height: Height, result: Result<T>) -> Result<T> {
-        result.map_err(|error| {
-            if error.is_resource_shortage() {
-                return error;
-            }
-            let mut catalog = self.0.catalog.lock();
-            if !catalog.damaged.contains(&height.0) {
-                catalog.damaged.insert(height.0..height.0 + 1);
-                catalog.unreported.insert(height.0..height.0 + 1);
-            }
-            Error::Damaged { height }
-        })
+        if let Some(value) = tolerate_damage(result)? {
+            return Ok(value);
+        }
+        let mut catalog = self.0.catalog.lock();
+        // The height may have been pruned during the read.
+        ensure_retained(&catalog, height)?;
+        if !catalog.damaged.contains(&height.0) {
+            catalog.damaged.insert(height.0..height.0 + 1);
+            catalog.unreported.insert(height.0..height.0 + 1);
+        }
+        Err(Error::Damaged { height })
     }
 
     /// As [`Self::read_final`], but it records nothing, and returns an I/O error as such.
@@ -192,7 +283,7 @@ impl Reader {
     fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {
         let recent = match self.0.catalog.lock() {
             catalog if height == Height::ZERO || height > catalog.tip_height => return Ok(None),
-            catalog => catalog.recent.get(&height).copied(),
+            catalog => ensure_retained(&catalog, height).map(|()| catalog.recent.get(&height).copied())?,
         };
         let extent = recent.map_or_else(|| self.0.index.read_extent(height), Ok)?;
         let payload =

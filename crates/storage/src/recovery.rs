@@ -3,12 +3,13 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record};
+use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, SavedCertificate};
 
 use crate::{
     appender::Appender,
     checkpoint::Checkpoint,
-    directory::{ACTIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
+    directory::{ACTIVE_NAME, ARCHIVE_NAME, Directory, INDEX_NAME, NEXT_NAME, get_sealed_name},
+    epochs::sync_epoch_files,
     error::{Error, Result, tolerate_corruption},
     file::NamedFile,
     first_log::activate_first_log,
@@ -17,7 +18,7 @@ use crate::{
     index::{HeightIndex, TipPosition},
     origin::Origin,
     owner::Owner,
-    reader::{Reader, Shared},
+    reader::{Catalog, Reader, Shared},
     scan::{Scan, scan_segment},
     scrub::record_suspects,
     sealed::{Segment, find_newest_segment, find_segment, sync_sealed_segments},
@@ -51,10 +52,12 @@ pub fn open_with_limits(
     let (appender, checkpoint, reader) =
         recover_log(&directory, identity).map_err(Error::explain_read_error)?;
     let mut state = checkpoint.state.clone();
+    reader.0.catalog.lock().damaged_epochs = sync_epoch_files(&directory, state.epoch)?;
     let mut writer = Writer::new(directory, appender, checkpoint, reader.clone(), limits);
     // Lowering the tip raised the floor to its view. No later block is taken, since it could hide that the log is old.
     while let Some(stored) = reader.find_returned_block()
         && stored.block.header.get_view() <= state.floor
+        && stored.block.header.get_epoch() == state.epoch
     {
         let record = Record::Final(stored);
         state.apply(&record);
@@ -85,11 +88,14 @@ fn create_reader(
     if indexed_height > Height::ZERO {
         index.sync()?;
     }
+    let mut catalog = Catalog::default();
+    catalog.raise_pruned_height(tip.pruned_height);
     Ok(Reader(Arc::new(Shared {
+        is_archive: directory.contains(ARCHIVE_NAME)?,
         directory: directory.path.clone(),
         identity,
         index,
-        catalog: Mutex::default(),
+        catalog: Mutex::new(catalog),
     })))
 }
 
@@ -125,6 +131,7 @@ fn recover_active(
     let tip = TipPosition {
         is_indexed: tip_height == header.tip_height,
         lowered_height: (tip_height < max_tip_height).then_some(tip_height),
+        pruned_height: header.pruned_height,
     };
     let reader = create_reader(directory, identity, header.tip_height, tip)?;
     let path = file.path.clone();
@@ -167,8 +174,9 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
     if identity.owner != Owner::Follower {
         tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
     }
-    let indexed_height = newest.as_ref().map_or(Height::ZERO, |(_, header)| header.tip_height);
-    let tip = TipPosition { is_indexed: true, lowered_height: None };
+    let (indexed_height, pruned_height) =
+        newest.as_ref().map(|(_, header)| (header.tip_height, header.pruned_height)).unwrap_or_default();
+    let tip = TipPosition { is_indexed: true, lowered_height: None, pruned_height };
     let reader = create_reader(directory, identity, indexed_height, tip)?;
     let mut checkpoint = match newest {
         Some((file, header)) => {
@@ -211,11 +219,13 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
     // Views increase with heights, so applying the tip discards all that earlier final blocks did.
     let (before_tip, after_tip) = scan.entries.split_at(tip_position);
     let (mut checkpoint, mut is_intact) = (Checkpoint::default(), true);
-    let last_saved = before_tip.iter().rposition(|(entry, _)| matches!(entry, Entry::Saved));
+    (checkpoint.state.epoch, checkpoint.handover_height) = (header.epoch, header.handover_height);
+    checkpoint.has_voted = header.has_voted;
+    let last_saved = before_tip.iter().rposition(|(entry, _)| matches!(entry, Entry::Saved { .. }));
     for (position, &(entry, extent)) in before_tip.iter().enumerate() {
         let is_obsolete = match entry {
             Entry::Block { view } | Entry::BlockReference { view } => view <= tip_view,
-            Entry::Saved => Some(position) != last_saved,
+            Entry::Saved { .. } => Some(position) != last_saved,
             _ => false,
         };
         is_intact &= is_obsolete || replay_entry(&mut checkpoint, reader, entry, extent)?;
@@ -236,6 +246,9 @@ fn replay_segment(reader: &Reader, header: &SegmentHeader, scan: &Scan) -> Resul
         state.floor = state.floor.max(tip_view);
         state.saved.take_if(|saved| saved.get_height() > readable_height);
         reader.0.catalog.lock().tip_height = readable_height;
+        if readable_height < header.handover_height {
+            checkpoint.return_to_tip_epoch();
+        }
         is_intact = false;
     }
     Ok((checkpoint, is_intact))
@@ -248,7 +261,9 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
         Entry::Floor(view) => Some(Record::Floor(view)),
         Entry::StateLost => Some(Record::StateLost),
         Entry::Proof => reader.read_value(extent)?.map(Record::Proof),
-        Entry::Saved => reader.read_value(extent)?.map(Record::Saved),
+        Entry::Saved { epoch } => reader.read_value(extent)?.map(|(height, signers, signature)| {
+            Record::Saved(SavedCertificate { epoch, height, signers, signature })
+        }),
         Entry::Block { view } => {
             let read_block = || tolerate_corruption(reader.read_value::<Arc<Block>>(extent));
             // After a single error, a second read spares the validator a restart to get the block back.
@@ -284,5 +299,12 @@ fn find_readable_tip(reader: &Reader) -> Result<Option<FinalBlock>> {
     heights.extend(reader.0.catalog.lock().recent.keys().map(|height| height.0..height.0 + 1));
     let heights = heights.iter().flat_map(|range| range.start..range.end.min(end));
     let mut results = heights.rev().map(|height| reader.decode_final(Height(height)));
-    results.find(|result| !matches!(result, Err(Error::Damaged { .. }))).unwrap_or(Ok(None))
+    let earliest_height = reader.get_earliest_height();
+    match results.find(|result| !matches!(result, Err(Error::Damaged { .. }))) {
+        None if earliest_height == Height(1) => Ok(None),
+        None | Some(Err(Error::Pruned { .. })) => {
+            Err(Error::NoRetainedBlock { path: reader.0.directory.clone(), earliest_height })
+        }
+        Some(result) => result,
+    }
 }

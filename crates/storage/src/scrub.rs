@@ -1,18 +1,20 @@
 //! Reads the whole log in steps, so that damage is found while peers can still repair it.
 
-use std::{collections::BTreeSet, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tiercert_types::Height;
+use tiercert_types::{Epoch, Height};
 
 use crate::{
     active_check::ActiveCheck,
     directory::{get_sealed_name, list_sealed_segments, sync_parent},
+    epochs::evict_epoch_file,
     error::{IoContext, Result, tolerate_corruption, tolerate_damage},
     file::{NamedFile, find_length},
     format::{Extent, SegmentHeader},
+    pruning::Pruner,
     reader::{MIN_SCRUB_BYTES, Reader, Shared},
     sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_successor_headers},
     value_file::{read_value_file, write_value_file},
@@ -40,6 +42,14 @@ struct Progress {
     suspects: Vec<Range<u64>>,
     /// They stay missing after their repair, and their heights are suspects only once.
     missing: MissingSegments,
+    #[borsh(deserialize_with = "read_appended_ranges")]
+    damaged_epochs: Vec<Range<u64>>,
+}
+
+/// The file of release 0.4.0 ends before this field.
+fn read_appended_ranges(reader: &mut impl io::Read) -> io::Result<Vec<Range<u64>>> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 { Ok(Vec::new()) } else { borsh::from_slice(&bytes) }
 }
 
 struct Pass {
@@ -58,6 +68,9 @@ pub struct Scrubber {
     /// together do not begin every pass together.
     period_steps: u64,
     active_check: ActiveCheck,
+    /// The stored starts of the epochs from 1 to this one await their check.
+    unchecked_epoch: Epoch,
+    pruner: Pruner,
     /// The heights that are read before the pass, at the highest rate.
     suspects: RangeSet<u64>,
     missing: MissingSegments,
@@ -108,8 +121,10 @@ impl ProgressFile {
         let indexed_height = catalog.synced.map_or(Height::ZERO, |(header, _)| header.tip_height);
         let mut heights = catalog.damaged.clone();
         heights.extend(catalog.recent.range(..=indexed_height).map(|(height, _)| height.0..height.0 + 1));
+        let damaged_epochs = catalog.damaged_epochs.iter().cloned().collect();
         drop(catalog);
-        let mut progress = Progress { damaged: heights.into_iter().collect(), ..stored.clone() };
+        let mut progress =
+            Progress { damaged: heights.into_iter().collect(), damaged_epochs, ..stored.clone() };
         edit_progress(&mut progress);
         if progress != *stored {
             write_progress(&self.reader.0.directory, &progress)?;
@@ -136,6 +151,7 @@ fn collect_ranges(ranges: &[Range<u64>]) -> RangeSet<u64> {
 /// Counts `heights` as damaged, from the first one on that is still unreadable.
 fn restore_damage(reader: &Reader, mut heights: RangeSet<u64>) -> Result<()> {
     heights.remove(reader.get_tip_height().0 + 1..u64::MAX);
+    heights.remove(0..reader.get_earliest_height().0);
     for height in heights.clone().into_iter().flatten() {
         if tolerate_damage(reader.read_final_encoded(Height(height)))?.is_none() {
             heights.remove(0..height);
@@ -206,6 +222,13 @@ impl Scrubber {
         let is_index_suspect = progress.as_ref().is_none_or(|progress| !progress.suspects.is_empty());
         let stored_progress = progress.unwrap_or_default();
         restore_damage(&reader, collect_ranges(&stored_progress.damaged))?;
+        for epoch in stored_progress
+            .damaged_epochs
+            .iter()
+            .flat_map(|range| range.start..range.end.min(reader.get_epoch().0 + 1))
+        {
+            tolerate_damage(reader.read_epoch_start(Epoch(epoch)))?;
+        }
         let (active, _) =
             reader.0.catalog.lock().synced.expect("the writer publishes its segment at the start");
         let missing = find_missing_segments(&reader.0.directory, &active)?;
@@ -244,6 +267,8 @@ impl Scrubber {
             next_pass_step: 0,
             period_steps: rand::random_range(PERIOD_STEPS / 2..=PERIOD_STEPS),
             active_check: ActiveCheck::new(active.number),
+            unchecked_epoch: Epoch::ZERO,
+            pruner: Pruner::default(),
             suspects,
             missing,
             progress_file,
@@ -257,8 +282,10 @@ impl Scrubber {
         self.step += 1;
         self.check_active_segment();
         let index_result = self.reader.0.index.restore_dropped_pages(&self.reader.0.directory);
-        let result = self.check_suspects().and_then(|()| self.continue_pass());
-        self.store_progress().and(result).and(index_result)
+        let result =
+            self.check_suspects().and_then(|()| self.continue_pass()).and_then(|()| self.check_epochs());
+        let pruning_result = self.pruner.run_step(&self.reader);
+        self.store_progress().and(result).and(index_result).and(pruning_result)
     }
 
     /// Has the writer leave a segment from which a restart could not recover the votes.
@@ -281,6 +308,17 @@ impl Scrubber {
             self.reader.0.catalog.lock().damaged_segment = Some(number);
             self.suspects.extend(heights);
         }
+    }
+
+    /// Reads the start of one epoch from the disk, the newest first, and retries a damaged one, whose error may have ended.
+    fn check_epochs(&mut self) -> Result<()> {
+        let unchecked_epoch = Some(self.unchecked_epoch).filter(|&epoch| epoch > Epoch::ZERO);
+        for epoch in unchecked_epoch.into_iter().chain(self.reader.find_damaged_epoch()) {
+            evict_epoch_file(&self.reader.0.directory, epoch);
+            tolerate_damage(self.reader.read_epoch_start(epoch))?;
+        }
+        self.unchecked_epoch = self.unchecked_epoch.saturating_sub(1);
+        Ok(())
     }
 
     fn check_suspects(&mut self) -> Result<()> {
@@ -325,7 +363,11 @@ impl Scrubber {
             .into_iter()
             .map(|number| directory.join(get_sealed_name(number)));
         let file_bytes: u64 = files.filter_map(|path| Some(path.metadata().ok()?.len())).sum();
-        let step_bytes = compute_step_bytes(file_bytes + last_height.0 * MIN_SCRUB_BYTES);
+        if self.unchecked_epoch == Epoch::ZERO {
+            self.unchecked_epoch = self.reader.get_epoch();
+        }
+        let height_count = (last_height + 1).distance_from(self.reader.get_earliest_height());
+        let step_bytes = compute_step_bytes(file_bytes + height_count * MIN_SCRUB_BYTES);
         // Another pass follows a resumed one at once, since the time at which that began is unknown.
         let next_height = self.get_resumed_height();
         self.next_pass_step = self.step

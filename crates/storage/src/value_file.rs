@@ -9,15 +9,20 @@ use crate::{error::Result, file::NamedFile};
 /// Returns `None` if the file is missing or invalid.
 pub fn read_value_file<T: BorshDeserialize>(path: PathBuf) -> Result<Option<T>> {
     let Some(file) = NamedFile::find(path)? else { return Ok(None) };
-    let bytes = file.read_at(0, file.get_length()?.min(crate::MAX_PAYLOAD_BYTES as u64) as usize)?;
-    let value = bytes
-        .split_first_chunk()
-        .filter(|(checksum, content)| crc32fast::hash(content) == u32::from_le_bytes(**checksum))
-        .and_then(|(_, content)| borsh::from_slice(content).ok());
+    let value = read_value(&file)?;
     if value.is_none() {
         tracing::warn!("{} is incomplete, damaged or of another format: it is ignored", file.path.display());
     }
     Ok(value)
+}
+
+/// Returns `None` if `file` is invalid.
+pub fn read_value<T: BorshDeserialize>(file: &NamedFile) -> Result<Option<T>> {
+    let bytes = file.read_at(0, file.get_length()?.min(crate::MAX_PAYLOAD_BYTES as u64) as usize)?;
+    Ok(bytes
+        .split_first_chunk()
+        .filter(|(checksum, content)| crc32fast::hash(content) == u32::from_le_bytes(**checksum))
+        .and_then(|(_, content)| borsh::from_slice(content).ok()))
 }
 
 /// Writes `value` in place, without a sync.

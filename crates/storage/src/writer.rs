@@ -1,20 +1,22 @@
 //! Turns records into frames, and starts a new segment when the active one is full.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
-use tiercert_types::{FinalBlock, Height, Record};
+use tiercert_types::{EpochStart, FinalBlock, Height, Record};
 
 use crate::{
     FORMAT_VERSION,
     appender::Appender,
     checkpoint::Checkpoint,
     directory::Directory,
+    epochs::write_epoch_file,
     error::{Error, Result, tolerate_corruption},
     floor_file::{FloorFile, LogPosition},
-    format::{Entry, FinalPayload, SegmentHeader},
+    format::{Entry, Extent, FinalPayload, SegmentHeader},
     origin::Origin,
     owner::Owner,
     reader::Reader,
+    scrub::record_suspects,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -173,6 +175,11 @@ impl Writer {
         self.checkpoint.state.is_copy && self.checkpoint.is_restored
     }
 
+    /// Whether the log has held a vote or a floor above 0, in any epoch.
+    pub fn has_voted(&self) -> bool {
+        self.checkpoint.has_voted
+    }
+
     /// The number of bytes by which records have extended the log since it was opened.
     pub fn get_bytes_written(&self) -> u64 {
         self.bytes_written
@@ -225,8 +232,16 @@ impl Writer {
             Record::Floor(view) => drop(appender.push(Entry::Floor(*view), &())?),
             Record::StateLost => drop(appender.push(Entry::StateLost, &())?),
             Record::Proof(proof) => drop(appender.push(Entry::Proof, proof)?),
-            Record::EpochStart(_) => unreachable!("format 1 holds only epoch 0"),
-            Record::Saved(saved) => drop(appender.push(Entry::Saved, saved)?),
+            Record::EpochStart(start) => {
+                self.store_epoch_start(start, self.checkpoint.state.get_tip_height())?;
+                // Only a segment header records the entry, so it is atomic, and no segment has votes of two epochs.
+                return if self.checkpoint.state.epoch > self.appender.header.epoch {
+                    self.change_segment()
+                } else {
+                    Ok(())
+                };
+            }
+            Record::Saved(saved) => appender.push_saved(saved)?,
             Record::Block(block) if block_extents.contains_key(&block.hash) => {}
             Record::Block(block) => {
                 let extent = appender.push(Entry::Block { view: block.header.get_view() }, block)?;
@@ -266,7 +281,8 @@ impl Writer {
             || self.appender.frame_count / factor as usize >= self.limits.max_segment_frames
     }
 
-    fn append_final(&mut self, FinalBlock { block, preliminary, full }: &FinalBlock) -> Result<()> {
+    fn append_final(&mut self, final_block: &FinalBlock) -> Result<()> {
+        let block = &final_block.block;
         let (height, tip_height) = (block.header.get_height(), self.checkpoint.state.get_tip_height());
         if height == Height::ZERO || height > tip_height + 1 {
             return Err(Error::HeightGap { height, tip_height });
@@ -275,19 +291,86 @@ impl Writer {
         let logged_extent =
             self.checkpoint.block_extents.get(&block.hash).copied().filter(|_| height > tip_height);
         let block_extent = logged_extent.map_or_else(|| self.appender.push(Entry::FinalBody, block), Ok)?;
-        let payload = FinalPayload {
-            header: block.header.clone(),
-            block: block_extent,
-            preliminary: preliminary.clone(),
-            full: full.clone(),
-        };
-        let extent = self.appender.push(Entry::Final { height, view: block.header.get_view() }, &payload)?;
+        self.push_certificates(
+            Entry::Final { height, view: block.header.get_view() },
+            final_block,
+            block_extent,
+        )
+    }
+
+    /// Makes `final_block` readable, whose body is at `block_extent`.
+    fn push_certificates(
+        &mut self,
+        entry: Entry,
+        final_block: &FinalBlock,
+        block_extent: Extent,
+    ) -> Result<()> {
+        let FinalBlock { block, preliminary, full } = final_block.clone();
+        let payload = FinalPayload { header: block.header.clone(), block: block_extent, preliminary, full };
+        let (height, extent) = (block.header.get_height(), self.appender.push(entry, &payload)?);
         self.appender.flush()?;
         let mut catalog = self.reader.0.catalog.lock();
         catalog.recent.insert(height, extent);
         catalog.damaged.remove(height.0..height.0 + 1);
-        catalog.tip_height = tip_height.max(height);
+        catalog.tip_height = catalog.tip_height.max(height);
         Ok(())
+    }
+
+    /// Stores `start`, and enters its epoch in the checkpoint if that is the next one. `tip_height` must reach its last block.
+    fn store_epoch_start(&mut self, start: &Arc<EpochStart>, tip_height: Height) -> Result<()> {
+        let (epoch, log_epoch) = (start.info.epoch, self.checkpoint.state.epoch);
+        if epoch > log_epoch + 1 || start.last_header.get_height() > tip_height {
+            return Err(Error::EpochGap { epoch, height: start.get_first_height(), log_epoch, tip_height });
+        }
+        write_epoch_file(&self.directory, self.appender.header.identity.chain_id, start)?;
+        self.reader.0.catalog.lock().damaged_epochs.remove(epoch.0..epoch.0 + 1);
+        self.checkpoint.apply(&Record::EpochStart(start.clone()));
+        Ok(())
+    }
+
+    /// Continues the log at `tip`, in one durable and atomic step, as a state sync does. No [`crate::Scrubber`] may run.
+    ///
+    /// `epoch_starts` must lead, in order, from the log's epoch to that of `tip`. The next [`crate::Scrubber::start`] reports
+    /// the heights from `earliest_height` on that the log lacks as damaged. If it also lacks lower ones, all lower ones are
+    /// pruned.
+    pub fn skip_to_block(
+        &mut self,
+        tip: &FinalBlock,
+        earliest_height: Height,
+        epoch_starts: impl IntoIterator<Item = Arc<EpochStart>>,
+    ) -> Result<()> {
+        let (height, tip_height) = (tip.block.header.get_height(), self.checkpoint.state.get_tip_height());
+        if height <= tip_height {
+            return Err(Error::HeightGap { height, tip_height });
+        }
+        let first_missing_height = earliest_height.clamp(tip_height + 1, height);
+        let leaves_gap = first_missing_height > tip_height + 1;
+        if leaves_gap && self.reader.is_archive() {
+            return Err(Error::Archive { path: self.directory.path.clone() });
+        }
+        self.run_or_poison(|writer| {
+            epoch_starts.into_iter().try_for_each(|start| writer.store_epoch_start(&start, height))?;
+            let (epoch, log_epoch) = (tip.block.header.get_epoch(), writer.checkpoint.state.epoch);
+            if epoch > log_epoch {
+                return Err(Error::EpochGap { epoch, height, log_epoch, tip_height });
+            }
+            record_suspects(
+                &writer.directory.path,
+                std::iter::once(first_missing_height.0..height.0 + 1).collect(),
+            )?;
+            // A replay ignores these two frames, so the block becomes the tip only with the header of the next segment.
+            let block_extent = writer.appender.push(Entry::FinalBody, &tip.block)?;
+            writer.push_certificates(Entry::FinalBody, tip, block_extent)?;
+            let record = Record::Final(tip.clone());
+            writer.checkpoint.apply(&record);
+            if leaves_gap {
+                writer.reader.0.catalog.lock().raise_pruned_height(first_missing_height - 1);
+            }
+            writer.change_segment()?;
+            // A rebuild of the index needs a `Final` frame.
+            writer.append_record(&record)
+        })?;
+        self.sync()
     }
 }
 

@@ -64,7 +64,6 @@ pub struct FullCertificate {
 /// At least f+1 store votes of the validators of `epoch`. It covers every block up to `height`, of any epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SavedCertificate {
-    #[borsh(skip)]
     pub epoch: Epoch,
     pub height: u64,
     pub signers: Bitmap,

@@ -40,7 +40,7 @@ pub enum Record {
     Final(FinalBlock),
     Saved(SavedCertificate),
     /// The entry into the epoch that follows the tip. Votes, proofs, pending blocks and the floor belong to one epoch, and
-    /// end here. `is_lost` and `is_copy` stay.
+    /// end here. `is_lost` and `is_copy` stay. For the present epoch or an earlier one, it only replaces a damaged copy.
     EpochStart(Arc<EpochStart>),
 }
 
@@ -52,7 +52,6 @@ pub struct DurableState {
     /// Whether the log was copied or marked as restored, with no floor recorded since. It may or may not lack votes.
     pub is_copy: bool,
     /// The epoch of the floor, the blocks, the votes and the proofs.
-    #[borsh(skip)]
     pub epoch: Epoch,
     pub floor: View,
     pub tip: Option<FinalBlock>,
@@ -88,6 +87,7 @@ impl DurableState {
                 self.tip = Some(tip.clone());
             }
             Record::Final(_) => {}
+            Record::EpochStart(start) if start.info.epoch <= self.epoch => {}
             Record::EpochStart(start) => {
                 (self.epoch, self.floor) = (start.info.epoch, View::ZERO);
                 (self.blocks, self.votes, self.proofs) = Default::default();

@@ -6,8 +6,8 @@ use tempfile::TempDir;
 use tiercert_crypto::testing::TestChain;
 use tiercert_storage::{Error, Limits, Reader, initialize, open_with_limits};
 use tiercert_types::{
-    ByteArray, Certificate, Hash, Height, Record, Statement, Transaction, ValidatorIndex, View, Vote,
-    VoteKind,
+    ByteArray, Certificate, Epoch, EpochInfo, EpochStart, Hash, Height, Record, Statement, Transaction,
+    ValidatorIndex, View, Vote, VoteKind,
 };
 
 use super::Target;
@@ -15,10 +15,19 @@ use crate::chunks::{join_chunks, split_chunks};
 
 const CHAIN_ID: Hash = ByteArray([7; 32]);
 const VALIDATOR_INDEX: ValidatorIndex = ValidatorIndex(0);
-const FILE_NAMES: [&str; 6] =
-    ["active.log", "heights.index", "0000000001.log", "0000000002.log", "next.tmp", "4294967295.log"];
+const FILE_NAMES: [&str; 7] = [
+    "active.log",
+    "heights.index",
+    "0000000001.log",
+    "0000000002.log",
+    "next.tmp",
+    "4294967295.log",
+    "0000000001.epoch",
+];
 /// The number of heights that are read at each end of the chain.
 const READ_COUNT: u64 = 8;
+/// The seed with this many blocks ends with the entry into epoch 1.
+const HANDOVER_HEIGHT: u64 = 2;
 
 pub struct LogTarget;
 
@@ -45,6 +54,11 @@ fn create_records(height_count: u64) -> Vec<Record> {
         records.push(Record::Saved(chain.certify_saved(Height(height - 1))));
         parent = Some(block);
     }
+    if let Some(last) = parent.filter(|_| height_count == HANDOVER_HEIGHT) {
+        let info = EpochInfo { epoch: Epoch(1), ..EpochInfo::from(&*chain.genesis) };
+        let start = EpochStart::new(info.into(), &last);
+        records.extend([Record::Final(last), Record::EpochStart(start.into())]);
+    }
     records
 }
 
@@ -52,6 +66,10 @@ fn read_heights(reader: &Reader) {
     let tip_height = reader.get_tip_height();
     let last_heights = tip_height.saturating_sub(READ_COUNT).iter_through(tip_height.saturating_add(1));
     for height in Height::ZERO.iter_through(Height(READ_COUNT)).chain(last_heights) {
+        if (Height(1)..reader.get_earliest_height()).contains(&height) {
+            assert!(matches!(reader.read_final(height), Err(Error::Pruned { .. })));
+            continue;
+        }
         let is_stored = (Height(1)..=tip_height).contains(&height);
         match reader.read_finality(height) {
             Ok(finality) => {
@@ -65,6 +83,10 @@ fn read_heights(reader: &Reader) {
             }
             Err(error) => assert!(is_stored && matches!(error, Error::Damaged { .. }), "{error}"),
         }
+    }
+    match reader.read_epoch_start(Epoch(1)) {
+        Ok(start) => assert_eq!(start.is_some(), reader.get_epoch() > Epoch::ZERO),
+        Err(error) => assert!(matches!(error, Error::DamagedEpoch { .. }), "{error}"),
     }
     reader.scrub(Height::ZERO, 64 << 10).unwrap();
 }

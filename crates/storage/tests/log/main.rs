@@ -3,11 +3,13 @@
 mod copies;
 mod crashes;
 mod damage;
+mod epochs;
 mod fixtures;
 mod foreign_files;
 mod impossible_values;
 mod operation;
 mod owners;
+mod pruning;
 mod read_errors;
 mod releases;
 mod scrub;

@@ -3,10 +3,10 @@
 use std::{fs, path::Path};
 
 use tempfile::TempDir;
-use tiercert_storage::{Error, FORMAT_VERSION, Reader, Writer, open};
+use tiercert_storage::{Error, FORMAT_VERSION, Reader, Scrubber, Writer, open};
 use tiercert_types::{DurableState, Hash, Height, Record, ValidatorIndex, View};
 
-use crate::test_log::{ACTIVE, INDEX};
+use crate::test_log::{ACTIVE, CHAIN, INDEX};
 
 const CHAIN_ID: &str = "ad7de21569001b703855d83dfbb2c01d8a887759d1ea4ce014b2b44a40287380";
 const FLOOR: &str = "vote.key.floor";
@@ -74,4 +74,20 @@ fn floor_file_still_shows_a_rollback_and_its_owner() {
     let (mut writer, ..) = open(&directory.path().join("other"), chain_id, ValidatorIndex(1)).unwrap();
     let result = writer.attach_floor_file(directory.path().join(FLOOR));
     assert!(matches!(result, Err(Error::WrongFloorFileOwner { .. })));
+}
+
+#[test]
+fn segments_can_be_pruned() {
+    let directory = copy_fixture();
+    let (mut writer, reader, _) = open_log(&directory);
+    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    writer.append(&[Record::Final(CHAIN.build_final(17))]).unwrap();
+    reader.prune_below(Height(17)).unwrap();
+    (0..2).for_each(|_| writer.start_segment().unwrap());
+    (0..2).for_each(|_| scrubber.run_step().unwrap());
+    drop(writer);
+    assert!(!directory.path().join("0000000002.log").exists());
+    let (_, reader, _) = open_log(&directory);
+    assert_eq!(reader.scrub(Height(1), u64::MAX).unwrap(), Height(18));
+    assert_eq!((reader.get_earliest_height(), reader.get_damaged_count()), (Height(17), 0));
 }

@@ -1,7 +1,7 @@
 //! A start makes a copied directory durable. Mocks of the C library's `fsync` and `fdatasync` record their files.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     ffi::{c_int, c_long},
     fs,
     path::PathBuf,
@@ -11,6 +11,26 @@ use crate::test_log::*;
 
 thread_local! {
     static SYNCED_PATHS: RefCell<Option<Vec<PathBuf>>> = const { RefCell::new(None) };
+    /// The number of syncs that succeed before one fails.
+    static SYNCS_BEFORE_ERROR: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Ends `operation` by failing the sync that follows `sync_count` others. Returns whether it came to that sync.
+pub fn interrupt_at_sync(
+    sync_count: usize,
+    operation: impl FnOnce() -> tiercert_storage::Result<()>,
+) -> bool {
+    SYNCS_BEFORE_ERROR.set(Some(sync_count));
+    let result = operation();
+    assert_eq!(SYNCS_BEFORE_ERROR.take().is_none(), result.is_err(), "{result:?}");
+    result.is_err()
+}
+
+/// Returns the paths that `operation` syncs, in order.
+pub fn list_synced_paths(operation: impl FnOnce()) -> Vec<PathBuf> {
+    SYNCED_PATHS.set(Some(Vec::new()));
+    operation();
+    SYNCED_PATHS.take().unwrap()
 }
 
 fn sync_descriptor(system_call: c_long, descriptor: c_int) -> c_int {
@@ -19,6 +39,9 @@ fn sync_descriptor(system_call: c_long, descriptor: c_int) -> c_int {
             paths.extend(fs::read_link(format!("/proc/self/fd/{descriptor}")));
         }
     });
+    let remaining_count = SYNCS_BEFORE_ERROR.get();
+    SYNCS_BEFORE_ERROR.set(remaining_count.and_then(|count| count.checked_sub(1)));
+    let descriptor = if remaining_count == Some(0) { -1 } else { descriptor };
     // SAFETY: both system calls take only a descriptor.
     unsafe { libc::syscall(system_call, descriptor) as c_int }
 }
@@ -42,9 +65,7 @@ fn start_syncs_every_file_of_a_copy_and_its_parent_directory() {
         }
         let (snapshot, directory) = (log.take_snapshot(), log.directory.path().canonicalize().unwrap());
         log.restore_snapshot(&snapshot);
-        SYNCED_PATHS.set(Some(Vec::new()));
-        drop(log.open());
-        let synced_paths = SYNCED_PATHS.take().unwrap();
+        let synced_paths = list_synced_paths(|| drop(log.open()));
         let files = snapshot.iter().map(|(name, _)| directory.join(name));
         for path in files.chain(directory.ancestors().take(2).map(PathBuf::from)) {
             assert!(synced_paths.contains(&path), "{path:?} is not among {synced_paths:?}");

@@ -124,7 +124,7 @@ pub fn get_data_length(bytes: &[u8]) -> usize {
     bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1)
 }
 
-/// Reads every height, and asserts that each is either the block of [`CHAIN`] or reported as damaged.
+/// Reads every retained height, and asserts that each is either the block of [`CHAIN`] or reported as damaged.
 pub fn find_damaged_heights(reader: &Reader) -> Vec<Height> {
     let is_damaged = |height: &Height| match reader.read_final(*height) {
         Err(Error::Damaged { height: reported }) if reported == *height => true,
@@ -133,7 +133,8 @@ pub fn find_damaged_heights(reader: &Reader) -> Vec<Height> {
             false
         }
     };
-    let damaged: Vec<_> = Height(1).iter_through(reader.get_tip_height()).filter(is_damaged).collect();
+    let damaged: Vec<_> =
+        reader.get_earliest_height().iter_through(reader.get_tip_height()).filter(is_damaged).collect();
     assert_eq!(reader.get_damaged_heights(), damaged);
     damaged
 }
