@@ -13,6 +13,7 @@ use crate::{
     file::{PUBLIC_MODE, read_toml_text, replace_file, replace_json},
     genesis::{check_genesis, check_range, parse_port},
     node::read_config_and_genesis,
+    spelling::{check_address_spellings, check_new_address},
 };
 
 /// Returns the listener for a valid genesis `address`: its port, on all interfaces unless it is a loopback one.
@@ -46,6 +47,10 @@ pub fn change_address(
     check_range("index", index as usize, 0..=genesis.validators.len() - 1).map_err(Error::Invalid)?;
     let old_address = genesis.validators[index as usize].replace_address(address);
     check_genesis(&genesis).map_err(Error::Invalid)?;
+    check_new_address(address).map_err(Error::Invalid)?;
+    for validator in &genesis.validators {
+        check_address_spellings([&validator.address, address]).map_err(Error::Invalid)?;
+    }
     let is_own = index == config.index;
     if is_own {
         let (current, default) = (config.listen_address, derive_listen_address(address));

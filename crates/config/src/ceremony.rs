@@ -11,8 +11,9 @@ use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
     file::{PUBLIC_MODE, check_absent, create_file, create_unsynced_files, encode_json, write_with_one_sync},
-    genesis::{check_genesis, check_possession, check_public_keys},
+    genesis::{Check, check_genesis, check_possession, check_public_keys},
     keys::{ShareFile, disable_core_dumps, encode_secret},
+    spelling::{check_address_spellings, check_new_address, check_region_spellings},
 };
 
 /// What the dealer chooses.
@@ -62,6 +63,7 @@ pub fn create_genesis(
         validators: validators.collect(),
     };
     check_genesis(&genesis)
+        .and_then(|()| check_spellings(&genesis.validators))
         .and_then(|()| check_possession(&genesis))
         .and_then(|()| check_public_keys(&genesis))
         .map_err(Error::Invalid)?;
@@ -76,6 +78,14 @@ pub fn create_genesis(
     }
     genesis.chain_id = genesis.compute_chain_id();
     Ok((genesis, dealing.share_secrets))
+}
+
+fn check_spellings(validators: &[GenesisValidator]) -> Check {
+    for GenesisValidator { index, address, .. } in validators {
+        check_new_address(address).map_err(|cause| format!("validator {index}: {cause}"))?;
+    }
+    check_address_spellings(validators.iter().map(|validator| validator.address.as_str()))?;
+    check_region_spellings(validators.iter().map(|validator| validator.region.as_str()))
 }
 
 /// Writes `shares/share-INDEX.key` for each validator into `directory`, and then `genesis.json`, whose presence

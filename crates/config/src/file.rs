@@ -4,7 +4,7 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -86,13 +86,30 @@ pub(crate) fn encode_json(value: &impl Serialize) -> String {
     serde_json::to_string_pretty(value).expect("the value has only string keys and UTF-8 paths") + "\n"
 }
 
-pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    write_file(path, text, mode, |file| file.persist(path))
+/// Writes `content` atomically and durably over any file at `path`, or over the target of a symbolic link there.
+pub fn replace_public_file(path: &Path, content: &[u8]) -> Result<()> {
+    replace_file(path, content, PUBLIC_MODE)
+}
+
+pub(crate) fn replace_file(path: &Path, content: &(impl AsRef<[u8]> + ?Sized), mode: u32) -> Result<()> {
+    let path = &resolve_link(path).map_err(|cause| Error::Write { path: path.to_owned(), cause })?;
+    write_file(path, content.as_ref(), mode, |file| file.persist(path))
+}
+
+/// A rename over a symbolic link would replace the link, and leave its target unchanged.
+fn resolve_link(path: &Path) -> io::Result<PathBuf> {
+    if !path.is_symlink() {
+        Ok(path.to_owned())
+    } else if path.is_file() {
+        path.canonicalize()
+    } else {
+        Err(io::Error::other("the target of the symbolic link is not an accessible regular file"))
+    }
 }
 
 /// Creates `path` and its directory. Fails if the file exists, even when another process races to create it.
 pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    write_file(path, text, mode, |file| file.persist_noclobber(path))
+    write_file(path, text.as_bytes(), mode, |file| file.persist_noclobber(path))
 }
 
 /// Creates `directory` and each `(name, text)` of `files` in it, for their owner only. A crash may truncate any.
@@ -127,13 +144,15 @@ pub(crate) fn check_absent(path: &Path) -> Result<()> {
 
 fn write_file(
     path: &Path,
-    text: &str,
+    content: &[u8],
     mode: u32,
     persist: impl FnOnce(tempfile::NamedTempFile) -> std::result::Result<File, tempfile::PersistError>,
 ) -> Result<()> {
+    let absolute_path =
+        std::path::absolute(path).map_err(|cause| Error::Write { path: path.to_owned(), cause })?;
+    let directory = absolute_path.with_file_name("");
+    fs::create_dir_all(&directory).map_err(|cause| Error::Write { path: path.to_owned(), cause })?;
     let write = || {
-        let directory = std::path::absolute(path)?.with_file_name("");
-        fs::create_dir_all(&directory)?;
         let mut file =
             tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&directory)?;
         if let Ok(replaced) = path.metadata() {
@@ -143,7 +162,7 @@ fn write_file(
                 file.as_file().set_permissions(replaced.permissions())?;
             }
         }
-        file.write_all(text.as_bytes())?;
+        file.write_all(content)?;
         file.as_file().sync_all()?;
         persist(file)?;
         File::open(directory)?.sync_all()

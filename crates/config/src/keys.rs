@@ -15,6 +15,7 @@ use crate::{
     file::{MAX_SECRET_BYTES, PUBLIC_MODE, SECRET_MODE, check_absent, create_file, read_text, replace_file},
     genesis::check_location,
     roster::Roster,
+    spelling::check_new_address,
 };
 
 pub(crate) const VOTE_KEY_FILE: &str = "vote.key";
@@ -62,7 +63,7 @@ pub(crate) fn disable_core_dumps() {
 
 /// Writes new keys and their public roster entry to `directory`. Fails if any of the files exists.
 pub fn generate_keys(directory: &Path, region: &str, address: &str) -> Result<RosterEntry> {
-    check_location(region, address).map_err(Error::Invalid)?;
+    check_location(region, address).and_then(|()| check_new_address(address)).map_err(Error::Invalid)?;
     for name in [VOTE_KEY_FILE, TRANSPORT_KEY_FILE, ROSTER_ENTRY_FILE] {
         check_absent(&directory.join(name))?;
     }

@@ -14,12 +14,15 @@ mod keys;
 mod node;
 mod roster;
 mod setup;
+mod spelling;
 mod vote_log;
 
 pub use address::{AddressChange, change_address};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use error::{Error, Result};
-pub use file::{read_json, read_text, read_toml, read_toml_text, replace_json, write_with_one_sync};
+pub use file::{
+    read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,
+};
 pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, read_client_genesis, read_genesis};
 pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};

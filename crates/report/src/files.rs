@@ -5,8 +5,7 @@
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
-    fs::{self, File},
-    io::Write,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -199,16 +198,7 @@ pub fn read_run(directory: &Path) -> anyhow::Result<Summary> {
 
 /// Replaces the file `name` atomically, so that a crash or a full disk leaves no part of it.
 pub fn write_file(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    let (path, partial_path) =
-        (directory.join(name), directory.join(format!(".{name}.{}.partial", std::process::id())));
-    let replace_file = || {
-        fs::create_dir_all(directory)?;
-        let mut file = File::create(&partial_path)?;
-        file.write_all(content.as_ref()).and_then(|()| file.sync_data())?;
-        fs::rename(&partial_path, &path)
-    };
-    let result = replace_file().inspect_err(|_| drop(fs::remove_file(&partial_path)));
-    result.with_context(|| format!("cannot write {}", path.display()))
+    Ok(tiercert_config::replace_public_file(&directory.join(name), content.as_ref())?)
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {

@@ -3,7 +3,9 @@
 mod address;
 mod genesis;
 mod limits;
+mod links;
 mod setup;
+mod spelling;
 
 use std::{
     fs,
