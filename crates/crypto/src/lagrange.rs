@@ -74,6 +74,13 @@ impl Interpolator {
         *product *= &self.inverse_factorials[denominator];
     }
 
+    /// Iterates over (-1)^x / (x! (N - x)!) for x from 0 to the last abscissa N. Under these weights, the values of
+    /// a polynomial add up to zero if its degree is below N.
+    pub fn iter_difference_weights(&self) -> impl Iterator<Item = Scalar> {
+        let pairs = self.inverse_factorials.iter().zip(self.inverse_factorials.iter().rev());
+        pairs.enumerate().map(|(x, (left, right))| if x % 2 == 0 { left * right } else { -(left * right) })
+    }
+
     /// Returns the `share_width` coefficients of each of `members`, which must be among `contributors`.
     pub fn compute_coefficients(
         &self,

@@ -2,6 +2,8 @@
 //!
 //! No scalar leaves this module, and every multiplication by one is the constant-time multiplication of `blst`.
 
+pub mod ceremony;
+
 use std::fmt;
 
 use blstrs::{G1Affine, Scalar};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregate, Block, ByteArray, Epoch, FinalBlock, Finality, FullCertificate, Genesis, Hash, Header, Height,
+    Aggregate, Block, Epoch, FinalBlock, Finality, FullCertificate, Genesis, Hash, Header, Height,
     Parameters, PublicKey, TransportKey, ValidatorIndex, compute_metadata_hash, get_fault_bound,
     get_threshold,
 };
@@ -15,7 +15,7 @@ use crate::{
 pub const FIRST_PROTOCOL_VERSION: u32 = 5;
 
 /// The public key to which a ceremony encrypts a validator's share.
-pub type EncryptionKey = ByteArray<32>;
+pub type EncryptionKey = PublicKey;
 
 /// Identifies a node in every epoch, whatever its index is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -39,7 +39,7 @@ pub struct Member {
     pub host: String,
     pub vote_key: PublicKey,
     pub transport_key: TransportKey,
-    /// A validator of the genesis has none until it publishes one in the chain.
+    /// A validator of the genesis has none until a roster lists one. Dealers then encrypt to its vote key.
     pub encryption_key: Option<EncryptionKey>,
     /// The public key of each of the `share_width` points of the validator's share.
     pub share_keys: Vec<PublicKey>,
