@@ -151,7 +151,7 @@ fn write_file(
     let absolute_path =
         std::path::absolute(path).map_err(|cause| Error::Write { path: path.to_owned(), cause })?;
     let directory = absolute_path.with_file_name("");
-    fs::create_dir_all(&directory).map_err(|cause| Error::Write { path: path.to_owned(), cause })?;
+    tiercert_storage::create_directory(&directory)?;
     let write = || {
         let mut file =
             tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&directory)?;

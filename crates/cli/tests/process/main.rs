@@ -9,6 +9,7 @@ mod disk_faults;
 mod drain;
 mod emulation;
 mod hosts;
+mod keygen;
 mod monitoring;
 mod operations;
 mod overload;
