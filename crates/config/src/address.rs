@@ -6,12 +6,13 @@ use std::{
 };
 
 use serde::Deserialize;
+use tiercert_types::rules::{check_range, parse_port};
 use toml::Spanned;
 
 use crate::{
     error::{Error, Result},
     file::{PUBLIC_MODE, read_toml_text, replace_file, replace_json},
-    genesis::{check_genesis, check_range, parse_port},
+    genesis::check_genesis,
     node::read_config_and_genesis,
     spelling::{check_address_spellings, check_new_address},
 };

@@ -6,12 +6,13 @@
 use std::path::{Path, PathBuf};
 
 use tiercert_crypto::{ShareSecret, deal, deal_from_seed, run_and_erase_stack};
+use tiercert_types::rules::Check;
 use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get_threshold};
 
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
     file::{PUBLIC_MODE, check_absent, create_file, create_unsynced_files, encode_json, write_with_one_sync},
-    genesis::{Check, check_genesis, check_possession, check_public_keys},
+    genesis::{check_genesis, check_possession, check_public_keys},
     keys::{ShareFile, disable_core_dumps, encode_secret},
     spelling::{check_address_spellings, check_new_address, check_region_spellings},
 };

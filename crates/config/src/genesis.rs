@@ -1,28 +1,23 @@
 //! Reads and validates a genesis.
 
-use std::{collections::HashMap, fmt::Display, net::SocketAddr, ops::RangeInclusive, path::Path};
+use std::path::Path;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::Deserialize;
-use tiercert_crypto::{MAX_SHARE_WIDTH, find_invalid_keys, verify_possession};
+use tiercert_crypto::{find_invalid_keys, verify_possession};
 use tiercert_types::{
-    Genesis, GenesisCoverage, GenesisValidator, MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Parameters, get_threshold,
+    Genesis, GenesisCoverage, GenesisValidator, get_threshold,
+    rules::{
+        Check, check_location, check_parameters, check_range, check_region_count, check_set_size,
+        check_unique,
+    },
 };
 
 use crate::{Error, Result, read_json};
 
 pub const GENESIS_FILE: &str = "genesis.json";
-/// Fewer than 4 validators tolerate no fault.
-pub const VALIDATOR_COUNTS: RangeInclusive<usize> = 4..=4000;
-/// It keeps a genesis below the size limit for files.
-const MAX_SHARE_KEY_COUNT: usize = 256_000;
-const MAX_REGION_COUNT: usize = 32;
-const MAX_REGION_BYTES: usize = 64;
 /// The end of the year 9999.
 const MAX_GENESIS_TIME_MS: u64 = 253_402_300_799_999;
-
-/// `Err` holds the reason for a refusal.
-pub(crate) type Check = std::result::Result<(), String>;
 
 /// Reads a genesis in which every validator has an address, and checks the ranges and the uniqueness of its fields.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
@@ -59,7 +54,7 @@ fn read_any_genesis(path: &Path) -> Result<Genesis> {
 pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
     check_version(genesis.version)?;
     let validator_count = genesis.validators.len();
-    check_range("the number of validators", validator_count, VALIDATOR_COUNTS)?;
+    check_set_size(validator_count, genesis.share_width)?;
     let threshold = get_threshold(validator_count);
     if genesis.threshold != threshold {
         return Err(format!(
@@ -69,9 +64,6 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
     }
     check_range("genesis_time_ms", genesis.genesis_time_ms, 0..=MAX_GENESIS_TIME_MS)?;
     check_range("block_interval_ms", genesis.block_interval_ms, 10..=60_000)?;
-    check_range("share_width", genesis.share_width, 1..=MAX_SHARE_WIDTH)?;
-    let share_key_count = validator_count * genesis.share_width;
-    check_range("share_width times the number of validators", share_key_count, 1..=MAX_SHARE_KEY_COUNT)?;
     check_parameters(&genesis.parameters, genesis.development)?;
     check_validators(&genesis.validators)
 }
@@ -108,41 +100,6 @@ pub(crate) fn check_public_keys(genesis: &Genesis) -> Check {
         .map_or(Ok(()), |index| Err(format!("the share_keys of validator {index} are not BLS public keys")))
 }
 
-pub(crate) fn check_range<T: PartialOrd + Display>(name: &str, value: T, range: RangeInclusive<T>) -> Check {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    Err(format!("{name} is {value}, but must be from {} to {}", range.start(), range.end()))
-}
-
-/// Checks the part of a validator's entry that its operator chooses.
-pub(crate) fn check_location(region: &str, address: &str) -> Check {
-    if !(1..=MAX_REGION_BYTES).contains(&region.len())
-        || region.contains(char::is_control)
-        || region.trim() != region
-    {
-        return Err(format!(
-            "region {region:?} must have 1 to {MAX_REGION_BYTES} bytes, no control character and no surrounding space"
-        ));
-    }
-    match parse_port(address) {
-        Some(_) => Ok(()),
-        None => Err(format!("address {address:?} must be a HOST:PORT to which peers can connect")),
-    }
-}
-
-/// Returns the port of a `host:port` that can be a connection's destination.
-pub(crate) fn parse_port(address: &str) -> Option<u16> {
-    let port = if let Ok(socket_address) = address.parse::<SocketAddr>() {
-        (!socket_address.ip().is_unspecified()).then_some(socket_address.port())
-    } else {
-        let (host, port) = address.split_once(':')?;
-        let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
-        port.parse().ok().filter(|_| (1..=253).contains(&host.len()) && host.bytes().all(is_host_byte))
-    };
-    port.filter(|&port| port != 0)
-}
-
 fn check_version(version: u32) -> Check {
     let supported = Genesis::VERSION;
     match version.cmp(&supported) {
@@ -152,23 +109,6 @@ fn check_version(version: u32) -> Check {
             "version {version} is newer than the supported version {supported}: upgrade tiercert"
         )),
     }
-}
-
-fn check_parameters(parameters: &Parameters, is_development: bool) -> Check {
-    if parameters.combine_mode.is_baseline() && !is_development {
-        return Err(
-            "parameters.combine_mode is a baseline mode, which requires `development` to be true".into()
-        );
-    }
-    check_range(
-        "parameters.max_block_bytes",
-        parameters.max_block_bytes,
-        2 * MAX_PAYLOAD_BYTES..=MAX_BLOCK_BYTES,
-    )?;
-    check_range("parameters.stripe_bytes", parameters.stripe_bytes, 1024..=MAX_BLOCK_BYTES)?;
-    check_range("parameters.shard_size", parameters.shard_size, 2..=256)?;
-    check_range("parameters.redundancy", parameters.redundancy, 1..=8)?;
-    check_range("parameters.max_delay_ms", parameters.max_delay_ms, 1..=10_000)
 }
 
 fn check_validators(validators: &[GenesisValidator]) -> Check {
@@ -181,30 +121,14 @@ fn check_validators(validators: &[GenesisValidator]) -> Check {
                 .map_err(|cause| format!("validator {index}: {cause}"))?;
         }
     }
-    check_unique("vote_key", validators, |validator| Some(&validator.vote_key))?;
-    check_unique("transport_key", validators, |validator| validator.transport_key.as_ref())?;
-    check_unique("address", validators, |validator| {
+    let validators = validators.iter();
+    check_unique("vote_key", validators.clone().map(|validator| Some(validator.vote_key)))?;
+    check_unique("transport_key", validators.clone().map(|validator| validator.transport_key))?;
+    let get_address = |validator: &GenesisValidator| {
         validator.digest.is_none().then(|| validator.address.to_ascii_lowercase())
-    })?;
-    let regions: std::collections::HashSet<_> =
-        validators.iter().map(|validator| &validator.region).collect();
-    check_range("the number of regions", regions.len(), 1..=MAX_REGION_COUNT)
-}
-
-fn check_unique<'a, T: std::hash::Hash + Eq>(
-    field: &str,
-    validators: &'a [GenesisValidator],
-    get_value: impl Fn(&'a GenesisValidator) -> Option<T>,
-) -> Check {
-    let mut indices = HashMap::with_capacity(validators.len());
-    for validator in validators {
-        if let Some(first_index) =
-            get_value(validator).and_then(|value| indices.insert(value, validator.index))
-        {
-            return Err(format!("validators {first_index} and {} have the same {field}", validator.index));
-        }
-    }
-    Ok(())
+    };
+    check_unique("address", validators.clone().map(get_address))?;
+    check_region_count(validators.map(|validator| validator.region.as_str()))
 }
 
 #[cfg(test)]

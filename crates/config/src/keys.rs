@@ -8,12 +8,12 @@ use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_crypto::{MAX_SHARE_WIDTH, ShareSecret, TransportSecret, VoteSecret, run_and_erase_stack};
 use tiercert_types::Hash;
+use tiercert_types::rules::check_location;
 use zeroize::Zeroizing;
 
 use crate::{
     Error, Result, RosterEntry,
     file::{MAX_SECRET_BYTES, PUBLIC_MODE, SECRET_MODE, check_absent, create_file, read_text, replace_file},
-    genesis::check_location,
     roster::Roster,
     spelling::check_new_address,
 };

@@ -23,11 +23,12 @@ pub use error::{Error, Result};
 pub use file::{
     read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,
 };
-pub use genesis::{GENESIS_FILE, VALIDATOR_COUNTS, read_client_genesis, read_genesis};
+pub use genesis::{GENESIS_FILE, read_client_genesis, read_genesis};
 pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use roster::{RosterEntry, read_roster};
 pub use setup::{
     InitOptions, Initialization, ValidatorSetup, initialize_validator, install_validator, load_validator,
 };
+pub use tiercert_types::rules::VALIDATOR_COUNTS;
 pub use vote_log::{mark_log_current, mark_log_restored};

@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tiercert_types::rules::{Check, check_range};
 use tiercert_types::{
     Genesis, Hash, Limits,
     development::{Faults, Shaping},
@@ -13,7 +14,7 @@ use tiercert_types::{
 
 use crate::{
     Error, GENESIS_FILE, Result,
-    genesis::{Check, check_chain_id, check_range},
+    genesis::check_chain_id,
     keys::{SHARE_KEY_FILE, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
     read_genesis, read_toml,
 };

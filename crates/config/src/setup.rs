@@ -11,13 +11,14 @@ use std::{
 };
 
 use tiercert_crypto::{BlsScheme, ShareSecret};
+use tiercert_types::rules::parse_port;
 use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
     CONFIG_FILE, Error, Keys, NodeConfig, Result,
     address::derive_listen_address,
     file::{PUBLIC_MODE, create_file, create_unsynced_files, encode_json},
-    genesis::{check_chain_id, check_possession, check_public_keys, parse_port},
+    genesis::{check_chain_id, check_possession, check_public_keys},
     keys::{SHARE_KEY_FILE, ShareFile, encode_secret},
     node::read_config_and_genesis,
     read_genesis,

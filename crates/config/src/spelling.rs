@@ -7,7 +7,7 @@ use std::{
     net::{IpAddr, SocketAddr},
 };
 
-use crate::genesis::Check;
+use tiercert_types::rules::Check;
 
 /// Checks that a `HOST:PORT` has a unicast IP address in standard notation, or a name that no resolver reads as a
 /// number: `getaddrinfo` reads `127.0.0.010` as 127.0.0.8, and `0x7f.1` as 127.0.0.1.

@@ -5,7 +5,7 @@
 //! thread that used it, are overwritten after the dealing.
 
 use rand::CryptoRng;
-use tiercert_types::{PublicKey, get_threshold};
+use tiercert_types::{PublicKey, get_threshold, rules::MAX_SHARE_WIDTH};
 
 use crate::{
     ShareSecret,
@@ -16,8 +16,6 @@ use crate::{
     polynomial::{draw_polynomial, iter_values},
     secret::{SecretScalar, derive_generator, get_system_generator},
 };
-
-pub const MAX_SHARE_WIDTH: usize = 256;
 
 /// The lists are indexed by validator.
 #[derive(Debug)]

@@ -31,10 +31,11 @@ pub use bls_scheme::{BlsScheme, SearchMethod};
 pub use calibration::{
     Calibration, calibrate, estimate_share_width, get_thread_cpu_time, measure_share_cost, select_width,
 };
-pub use dealer::{Dealing, MAX_SHARE_WIDTH, deal, deal_from_seed};
+pub use dealer::{Dealing, deal, deal_from_seed};
 pub use erasure::run_and_erase_stack;
 pub use error::{Error, VerifyError};
 pub use possession::{find_invalid_keys, verify_possession};
 pub use scheme::{Aggregation, CheckMethod, CheckedShare, Claim, Hint, Scheme, Share};
 pub use secret::{ShareSecret, TransportSecret, VoteSecret, ceremony};
+pub use tiercert_types::rules::MAX_SHARE_WIDTH;
 pub use verifier::{GroupVerifier, Verifier};

@@ -20,6 +20,7 @@ pub mod merkle;
 #[cfg(feature = "openapi")]
 mod openapi;
 mod record;
+pub mod rules;
 mod status;
 mod transaction;
 mod transaction_index;
