@@ -20,6 +20,7 @@ pub mod merkle;
 #[cfg(feature = "openapi")]
 mod openapi;
 mod record;
+mod result;
 pub mod rules;
 mod status;
 mod transaction;
@@ -46,6 +47,10 @@ pub use genesis::{
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use record::{DurableState, Record, Vote, VoteKind};
+pub use result::{
+    ApplicationEvent, EventAttribute, ExecutionProof, MAX_APP_HASH_BYTES, ResultProof, ResultProofError,
+    SKIPPED_CODE, SUCCESS_CODE, TransactionResult, UnverifiedResult, build_results_tree,
+};
 pub use status::{Health, NotReadyReason, Refusal, State, Status, VoteLogState};
 pub use transaction::{
     ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,

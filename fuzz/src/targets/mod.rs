@@ -1,5 +1,6 @@
 //! One module per target. `fuzz/run` takes the names of the targets from the files.
 
+mod application;
 mod config;
 mod datagram;
 mod log;
@@ -18,7 +19,8 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 7] = [
+pub const TARGETS: [(&str, Constructor); 8] = [
+    ("application", || Box::new(application::ApplicationTarget::new())),
     ("config", || Box::new(config::ConfigTarget::new())),
     ("datagram", || Box::new(datagram::DatagramTarget)),
     ("log", || Box::new(log::LogTarget)),

@@ -1,0 +1,275 @@
+//! The node's handle to the application's thread.
+
+use std::{
+    io,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tiercert_types::{
+    ApplicationEvent, Execution, ExecutionProof, Hash, ResultProof, SUCCESS_CODE, Transaction,
+    TransactionResult, build_results_tree, merkle,
+};
+use tokio::{
+    sync::{
+        Semaphore,
+        mpsc::{self, error::TrySendError},
+        oneshot, watch,
+    },
+    time::timeout,
+};
+
+use crate::{
+    abci::{
+        Request, Response,
+        messages::{RequestListSnapshots, RequestLoadSnapshotChunk, RequestQuery, ResponseQuery, Snapshot},
+    },
+    error::{CheckError, RequestError, ResultsError},
+    interface::{Node, Options, Progress},
+    mempool::{Check, Entry, Reply},
+    results_log::{Record, ResultsLog},
+    shared::Shared,
+    status::Status,
+    supervisor::{Call, Queues, Supervisor},
+};
+
+/// The memory of the transactions between their submission and their execution: four of the largest blocks.
+const MAX_MEMPOOL_BYTES: usize = 64 << 20;
+/// The memory of a transaction beside its payload.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// How long a stop waits for the Commit of the open block, after which an application can serve the node's next process.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Dropping it stops the thread and kills a child application. Only that and [`Self::read_results`] block.
+///
+/// The futures run on any executor, have no timeout of their own, and may be cancelled.
+pub struct Application {
+    shared: Arc<Shared>,
+    queues: watch::Receiver<Option<Queues>>,
+    mempool_bytes: Arc<Semaphore>,
+    /// The thread stops when the sender is dropped.
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Application {
+    /// Returns without waiting for the application.
+    pub fn start(options: Options, node: Arc<dyn Node>, progress: Progress) -> io::Result<Self> {
+        check_options(&options).map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
+        let directory = &options.results_directory;
+        let results_log = ResultsLog::open(directory.clone(), options.chain_id).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot create {}: {error}", directory.display()))
+        })?;
+        let status = watch::Sender::new(Status { progress, ..Status::default() });
+        let shared = Arc::new(Shared { options, node, results_log, status });
+        let (queue_sender, queues) = watch::channel(None);
+        let supervisor =
+            Supervisor { shared: shared.clone(), queues: queue_sender, mempool: Default::default() };
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_name("results")
+            .max_blocking_threads(1)
+            .enable_all()
+            .build()?;
+        let thread = thread::Builder::new().name("application".into()).spawn(move || {
+            let wait_for_stop = async {
+                let _ = stop_receiver.await;
+                let _ = timeout(
+                    STOP_TIMEOUT,
+                    supervisor.shared.wait_until(|status| status.open_app_height.is_none()),
+                )
+                .await;
+            };
+            runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    () = wait_for_stop => {}
+                    () = supervisor.supervise_application() => {}
+                }
+            });
+            runtime.shutdown_timeout(STOP_TIMEOUT);
+        })?;
+        let mempool_bytes = Arc::new(Semaphore::new(MAX_MEMPOOL_BYTES));
+        Ok(Self { shared, queues, mempool_bytes, thread: Some((stop_sender, thread)) })
+    }
+
+    /// Reports that [`Node`] can read the blocks and executions up to `progress`.
+    pub fn set_progress(&self, progress: Progress) {
+        self.shared
+            .status
+            .send_if_modified(|status| std::mem::replace(&mut status.progress, progress) != progress);
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.shared.status.borrow().clone()
+    }
+
+    pub fn subscribe_to_status(&self) -> watch::Receiver<Status> {
+        self.shared.status.subscribe()
+    }
+
+    /// Calls `on_outcome` exactly once, with the `gas_wanted` of an accepted transaction. `on_outcome` must not block.
+    ///
+    /// Acceptances are reported in the order of the calls, in which the node must forward the transactions. An accepted
+    /// transaction is rechecked after each block until it is executed, expires or is [evicted](Node::evict_transaction).
+    pub fn check_transaction(
+        &self,
+        id: Hash,
+        transaction: Transaction,
+        on_outcome: impl FnOnce(Result<u64, CheckError>) + Send + 'static,
+    ) {
+        let mut reply = Reply(Some(Box::new(on_outcome)));
+        let byte_count = u32::try_from(transaction.payload.len() + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX);
+        match (self.get_ready_queues(), self.mempool_bytes.clone().try_acquire_many_owned(byte_count)) {
+            (Ok(queues), Ok(permit)) => {
+                drop(queues.checks.send(Check { entry: Entry { id, transaction, _permit: permit }, reply }))
+            }
+            (Ok(_), Err(_)) => reply.send(Err(RequestError::Overloaded.into())),
+            (Err(error), _) => reply.send(Err(error.into())),
+        }
+    }
+
+    /// A query of height 0 needs a ready application, and first waits until that has executed the stored blocks. With
+    /// `prove`, the response is returned once its height is certified with this application's state.
+    pub async fn send_query(&self, request: RequestQuery) -> Result<ResponseQuery, RequestError> {
+        let (is_latest, needs_proof) = (request.height == 0, request.prove);
+        let queue = if is_latest { self.get_ready_queues() } else { self.get_queues() }?.queries;
+        if is_latest {
+            let stored_app_height = self.shared.get_progress().stored_app_height;
+            self.wait_while_connected(&queue, |status| status.app_height >= stored_app_height).await?;
+        }
+        let Response::Query(response) = send_call(&queue, Request::Query(request)).await? else {
+            unreachable!("the response's type is checked")
+        };
+
+        // Rule 5: whatever the application has executed and the node knows as certified is compared first.
+        let Status { app_height, open_app_height, progress, .. } = self.get_status();
+        let mut required_height = app_height.min(progress.certified_app_height);
+        if needs_proof {
+            let executed_heights =
+                self.shared.options.genesis.get_initial_height()..=open_app_height.unwrap_or(app_height);
+            match u64::try_from(response.height) {
+                Ok(height) if executed_heights.contains(&height) => {
+                    required_height = required_height.max(height)
+                }
+                // A refusal needs no proof.
+                _ if response.code != SUCCESS_CODE => {}
+                _ => return Err(RequestError::UnprovableHeight(response.height)),
+            }
+        }
+        self.wait_while_connected(&queue, |status| status.has_verified(required_height)).await?;
+        Ok(response)
+    }
+
+    /// Returns the application's snapshots of certified heights.
+    pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>, RequestError> {
+        let request = Request::ListSnapshots(RequestListSnapshots {});
+        let Response::ListSnapshots(mut response) = send_call(&self.get_queues()?.snapshots, request).await?
+        else {
+            unreachable!("the response's type is checked")
+        };
+        response.snapshots.retain(|snapshot| self.shared.status.borrow().has_verified(snapshot.height));
+        Ok(response.snapshots)
+    }
+
+    /// The chunk is empty if the application does not have it.
+    pub async fn load_snapshot_chunk(
+        &self,
+        request: RequestLoadSnapshotChunk,
+    ) -> Result<Bytes, RequestError> {
+        let request = Request::LoadSnapshotChunk(request);
+        let Response::LoadSnapshotChunk(response) = send_call(&self.get_queues()?.snapshots, request).await?
+        else {
+            unreachable!("the response's type is checked")
+        };
+        Ok(response.chunk)
+    }
+
+    /// Reads the results of `app_height` from the disk, in any state of the application. It blocks.
+    pub fn read_results(&self, app_height: u64) -> Result<CertifiedResults, ResultsError> {
+        if app_height > self.shared.get_progress().certified_app_height {
+            return Err(ResultsError::Uncertified);
+        }
+        let Record { results, block_events, .. } =
+            self.shared.results_log.read_record(app_height)?.ok_or(ResultsError::Missing)?;
+        let (execution, tree) =
+            (self.shared.node.read_certified_execution(app_height)?, build_results_tree(&results));
+        // Rule 5.
+        if tree.get_root() != execution.results_root {
+            return Err(ResultsError::Missing);
+        }
+        Ok(CertifiedResults { execution, results, block_events, tree })
+    }
+
+    fn get_queues(&self) -> Result<Queues, RequestError> {
+        self.queues.borrow().clone().ok_or(RequestError::NotReady)
+    }
+
+    fn get_ready_queues(&self) -> Result<Queues, RequestError> {
+        let is_ready = self.shared.status.borrow().is_ready();
+        if is_ready { self.get_queues() } else { Err(RequestError::NotReady) }
+    }
+
+    /// Fails once `queue` is closed, because the status then describes another process of the application.
+    async fn wait_while_connected(
+        &self,
+        queue: &mpsc::Sender<Call>,
+        condition: impl FnMut(&Status) -> bool,
+    ) -> Result<(), RequestError> {
+        tokio::select! {
+            () = queue.closed() => {}
+            () = self.shared.wait_until(condition) => {}
+        }
+        if queue.is_closed() { Err(RequestError::NotReady) } else { Ok(()) }
+    }
+}
+
+impl Drop for Application {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.thread.take() {
+            drop(stop_sender);
+            // A panic of the thread has printed its message.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn check_options(options: &Options) -> Result<(), String> {
+    let (actual, expected) = (options.genesis.compute_hash(), options.settings.genesis_hash);
+    if actual != expected {
+        return Err(format!(
+            "the application's genesis has the hash {actual}, but the chain's application.genesis_hash is {expected}"
+        ));
+    }
+    if options.max_pending_checks == 0 {
+        return Err("max_pending_checks is 0, expected at least 1".into());
+    }
+    Ok(())
+}
+
+async fn send_call(queue: &mpsc::Sender<Call>, request: Request) -> Result<Response, RequestError> {
+    let (reply, response) = oneshot::channel();
+    queue.try_send(Call { request, reply }).map_err(|error| match error {
+        TrySendError::Full(_) => RequestError::Overloaded,
+        TrySendError::Closed(_) => RequestError::NotReady,
+    })?;
+    response.await.map_err(|_| RequestError::NotReady)
+}
+
+/// The results of one block, which match its certified execution.
+pub struct CertifiedResults {
+    pub execution: Execution,
+    pub results: Vec<TransactionResult>,
+    /// No hash covers them.
+    pub block_events: Vec<ApplicationEvent>,
+    tree: merkle::Tree,
+}
+
+impl CertifiedResults {
+    /// Returns the proof of the transaction at `index` of the block, if there is one.
+    pub fn build_proof(&self, index: u32, execution: ExecutionProof) -> Option<ResultProof> {
+        let result = self.results.get(index as usize)?.clone();
+        Some(ResultProof { result, index, path: self.tree.get_path(index as usize), execution })
+    }
+}

@@ -1,0 +1,65 @@
+//! What a node gives to the application's thread.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use tiercert_types::{Block, Execution, GenesisApplication, Hash, TransportKey};
+
+use crate::{abci::Address, genesis::ApplicationGenesis, process::ApplicationCommand};
+
+#[derive(Clone)]
+pub struct Options {
+    pub chain_id: Hash,
+    pub genesis_time_ms: u64,
+    /// The `application` object of the chain's genesis.
+    pub settings: GenesisApplication,
+    pub genesis: ApplicationGenesis,
+    pub address: Address,
+    /// Without a command, a supervisor must restart the application whenever the node exits or reports a failure of it.
+    pub command: Option<ApplicationCommand>,
+    /// The directory of the results log. It is created if it is missing.
+    pub results_directory: PathBuf,
+    /// The most CheckTx requests in flight.
+    pub max_pending_checks: usize,
+    /// How long a Commit waits for the checks in flight before the application counts as failed. A slower Info is reported.
+    pub response_timeout: Duration,
+}
+
+impl Options {
+    /// tower-abci's example disconnects above 10 pipelined checks.
+    pub const DEFAULT_MAX_PENDING_CHECKS: usize = 8;
+    /// A server with one lock for all connections answers a check only after a slow query.
+    pub const DEFAULT_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+}
+
+/// The application heights of a node's stored blocks. Before the first block, both are `initial_height` - 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub stored_app_height: u64,
+    pub certified_app_height: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct ApplicationBlock {
+    pub block: Arc<Block>,
+    pub slot_time_ms: u64,
+    pub proposer_key: TransportKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The read is repeated, since a node repairs a damaged block.
+    #[error("the block cannot be read: {0}")]
+    Unavailable(String),
+    #[error("the block is pruned")]
+    Pruned,
+}
+
+/// A validator or follower. The reads may block, and ask only for heights within the reported [`Progress`].
+pub trait Node: Send + Sync + 'static {
+    fn read_block(&self, app_height: u64) -> Result<ApplicationBlock, ReadError>;
+
+    fn read_certified_execution(&self, app_height: u64) -> Result<Execution, ReadError>;
+
+    /// The transaction `id` has failed a recheck, so the node stops forwarding it. It must not block.
+    fn evict_transaction(&self, id: Hash);
+}

@@ -1,0 +1,134 @@
+//! An application that runs as a child of the node.
+//!
+//! Rule 2 needs every process of the application to end before the next starts, also one behind a wrapper script, which
+//! a parent-death signal would not reach. So the processes form a group with a *guard*: a shell that kills the group
+//! when its pipe from the node closes. They also inherit a locked file as standard input, so the lock is free only after
+//! the last has exited.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    net::TcpListener,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    thread,
+};
+
+use crate::abci::Address;
+
+const GUARD_SCRIPT: &str = "trap '' HUP INT TERM; read -r line; kill -s KILL 0";
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    #[error("the application command {0:?} is empty or has an unclosed quote")]
+    Malformed(String),
+    #[error("the application command has {{port}}, but the address {0} has no port")]
+    NoPort(Address),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ProcessError {
+    #[error("cannot {action}: {cause}")]
+    Io { action: String, cause: io::Error },
+    #[error("an earlier process of the application still has {} open", .0.display())]
+    StillRunning(PathBuf),
+    #[error("the application ended with {0}")]
+    Exited(ExitStatus),
+}
+
+fn describe_io(verb: &str, object: impl std::fmt::Display) -> impl FnOnce(io::Error) -> ProcessError {
+    move |cause| ProcessError::Io { action: format!("{verb} {object}"), cause }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ApplicationCommand {
+    /// The program and its arguments.
+    words: Vec<String>,
+    state_directory: PathBuf,
+}
+
+impl ApplicationCommand {
+    /// Splits `template` as a shell would, and then replaces `{address}`, `{port}` and `{directory}` in each word.
+    pub fn parse(template: &str, address: &Address, state_directory: &Path) -> Result<Self, CommandError> {
+        let words = shlex::split(template).filter(|words| !words.is_empty());
+        let words = words.ok_or_else(|| CommandError::Malformed(template.into()))?;
+        let port = match address {
+            Address::Tcp { port, .. } => port.to_string(),
+            Address::Unix(_) if template.contains("{port}") => {
+                return Err(CommandError::NoPort(address.clone()));
+            }
+            Address::Unix(_) => String::new(),
+        };
+        let expand_word = |word: &String| {
+            word.replace("{port}", &port)
+                .replace("{address}", &address.to_string())
+                .replace("{directory}", &state_directory.to_string_lossy())
+        };
+        Ok(Self { words: words.iter().map(expand_word).collect(), state_directory: state_directory.into() })
+    }
+}
+
+/// Dropping it kills every process of the application.
+pub(crate) struct ApplicationProcess {
+    guard: Child,
+    /// `None` only if the spawn has failed.
+    child: Option<Child>,
+}
+
+impl ApplicationProcess {
+    pub fn spawn(
+        command: &ApplicationCommand,
+        address: &Address,
+        lock_path: &Path,
+    ) -> Result<Self, ProcessError> {
+        let ApplicationCommand { words, state_directory } = command;
+        let lock_file = File::options().read(true).append(true).create(true).open(lock_path);
+        let lock_file = lock_file.map_err(describe_io("open", lock_path.display()))?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ProcessError::StillRunning(lock_path.into()),
+            TryLockError::Error(cause) => describe_io("lock", lock_path.display())(cause),
+        })?;
+        clear_address(address).map_err(describe_io("give the application the address", address))?;
+        fs::create_dir_all(state_directory).map_err(describe_io("create", state_directory.display()))?;
+
+        let mut guard = Command::new("/bin/sh");
+        guard.args(["-c", GUARD_SCRIPT]).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
+        let mut process = Self { guard: guard.spawn().map_err(describe_io("run", "/bin/sh"))?, child: None };
+        let mut child = Command::new(&words[0]);
+        child
+            .args(&words[1..])
+            .stdin(lock_file)
+            .stdout(io::stderr())
+            .process_group(process.guard.id() as i32);
+        process.child = Some(child.spawn().map_err(describe_io("run", &words[0]))?);
+        Ok(process)
+    }
+
+    pub fn check_running(&mut self) -> Result<(), ProcessError> {
+        let status = self.child.as_mut().map_or(Ok(None), Child::try_wait);
+        status
+            .map_err(describe_io("wait for", "the application"))?
+            .map_or(Ok(()), |status| Err(ProcessError::Exited(status)))
+    }
+}
+
+impl Drop for ApplicationProcess {
+    fn drop(&mut self) {
+        // `wait` closes the guard's pipe. It fails only for a process that is already reaped.
+        let _ = self.guard.wait();
+        if let Some(mut child) = self.child.take() {
+            // The child may have left the group. One that has changed its user, or waits for a disk, can outlast the signal.
+            let _ = child.kill();
+            let _ = thread::Builder::new().spawn(move || child.wait());
+        }
+    }
+}
+
+/// Ensures that a connection to `address` reaches no process that already runs.
+fn clear_address(address: &Address) -> io::Result<()> {
+    match address {
+        Address::Tcp { host, port } => TcpListener::bind(format!("{host}:{port}")).map(drop),
+        Address::Unix(_) => address.remove_socket_file(),
+    }
+}

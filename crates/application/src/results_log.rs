@@ -1,0 +1,120 @@
+//! The results of executed blocks, by `app_height`.
+//!
+//! A segment file covers [`SEGMENT_HEIGHT_COUNT`] heights. It starts with an [`IndexEntry`] for each, and the records
+//! follow in the order of their writes. So heights may be missing or replaced, and a start scans nothing. A torn or
+//! damaged record fails its checksum and counts as missing: results can be recomputed, and other nodes have them.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tiercert_types::{ApplicationEvent, Hash, TransactionResult};
+
+use crate::status::ExecutionVote;
+
+/// About an hour of blocks, with an index of 160 KiB.
+const SEGMENT_HEIGHT_COUNT: u64 = 8192;
+const INDEX_ENTRY_BYTES: u64 = 20;
+/// Bounds the allocation for a damaged index entry. It is four times the limit of a response.
+const MAX_RECORD_BYTES: u64 = 1 << 30;
+/// It names the version of the format.
+const SEGMENT_EXTENSION: &str = "results1";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    pub vote: ExecutionVote,
+    pub results: Vec<TransactionResult>,
+    pub block_events: Vec<ApplicationEvent>,
+}
+
+/// It is all zeros for a height without a record.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct IndexEntry {
+    offset: u64,
+    length: u64,
+    checksum: u32,
+}
+
+pub(crate) struct ResultsLog {
+    directory: PathBuf,
+    chain_id: Hash,
+    /// The last segment whose directory entry this process has synced.
+    synced_path: Mutex<PathBuf>,
+}
+
+impl ResultsLog {
+    pub fn open(directory: PathBuf, chain_id: Hash) -> io::Result<Self> {
+        fs::create_dir_all(&directory)?;
+        File::open(directory.join(".."))?.sync_all()?;
+        Ok(Self { directory, chain_id, synced_path: Mutex::default() })
+    }
+
+    /// Makes `record` durable, in place of any other record of its height.
+    pub fn write_record(&self, record: &Record) -> io::Result<()> {
+        let app_height = record.vote.execution.app_height;
+        let (path, mut synced_path) = (self.get_segment_path(app_height), self.synced_path.lock());
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        // An application without durable state replays the chain at every start, which must not grow the log.
+        if !matches!(self.read_record(app_height), Ok(Some(stored)) if stored.vote == record.vote) {
+            let bytes = borsh::to_vec(record)?;
+            let entry = IndexEntry {
+                offset: file.metadata()?.len().max(SEGMENT_HEIGHT_COUNT * INDEX_ENTRY_BYTES),
+                length: bytes.len() as u64,
+                checksum: self.compute_checksum(app_height, &bytes),
+            };
+            file.write_all_at(&bytes, entry.offset)?;
+            file.write_all_at(&borsh::to_vec(&entry)?, get_entry_offset(app_height))?;
+        }
+        file.sync_data()?;
+        if *synced_path != path {
+            File::open(&self.directory)?.sync_all()?;
+            *synced_path = path;
+        }
+        Ok(())
+    }
+
+    pub fn read_record(&self, app_height: u64) -> io::Result<Option<Record>> {
+        let (path, mut entry_bytes) = (self.get_segment_path(app_height), [0; INDEX_ENTRY_BYTES as usize]);
+        let read_entry =
+            |file: File| file.read_exact_at(&mut entry_bytes, get_entry_offset(app_height)).map(|()| file);
+        let file = match File::open(&path).and_then(read_entry) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        let IndexEntry { offset, length, checksum } = borsh::from_slice(&entry_bytes)?;
+        if length == 0 || length > MAX_RECORD_BYTES || offset.saturating_add(length) > file.metadata()?.len()
+        {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        if checksum != self.compute_checksum(app_height, &bytes) {
+            tracing::debug!("the results of app_height {app_height} in {} are damaged", path.display());
+            return Ok(None);
+        }
+        borsh::from_slice(&bytes).map(Some)
+    }
+
+    fn get_segment_path(&self, app_height: u64) -> PathBuf {
+        let first_height = app_height - app_height % SEGMENT_HEIGHT_COUNT;
+        self.directory.join(format!("{first_height:020}.{SEGMENT_EXTENSION}"))
+    }
+
+    fn compute_checksum(&self, app_height: u64, bytes: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new_with_initial(crc32fast::hash(&self.chain_id.0));
+        hasher.update(&app_height.to_le_bytes());
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+}
+
+fn get_entry_offset(app_height: u64) -> u64 {
+    app_height % SEGMENT_HEIGHT_COUNT * INDEX_ENTRY_BYTES
+}

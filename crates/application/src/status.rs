@@ -1,0 +1,94 @@
+//! What the application's thread reports to the node.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_types::{Execution, Hash};
+
+use crate::interface::Progress;
+
+/// The chain has at most this many uncertified application blocks, so an application that lags more is behind a quorum.
+const MAX_READY_LAG: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ApplicationState {
+    Ready,
+    /// The application is behind the stored blocks, or ahead of the certified ones at its handshake.
+    Replaying,
+    Disconnected,
+    Diverged,
+}
+
+/// The subject of an execution vote.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionVote {
+    /// The hash of the previous execution, or `chain_id` for the first.
+    pub previous_hash: Hash,
+    pub execution: Execution,
+}
+
+/// What a block took, from the read of the block to the end of Commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExecutionCost {
+    pub transaction_count: u32,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Phase {
+    #[default]
+    Disconnected,
+    Handshake,
+    /// `replay_app_height` was the stored height at the handshake. No check is sent below it, so a transaction whose
+    /// check crashes or blocks the application cannot stop the execution.
+    Executing {
+        replay_app_height: u64,
+    },
+    Diverged,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub(crate) phase: Phase,
+    /// The height that has had its FinalizeBlock request, and no response to Commit.
+    pub(crate) open_app_height: Option<u64>,
+    /// As the node last reported it.
+    pub progress: Progress,
+    /// The last height that the application is known to have committed.
+    pub app_height: u64,
+    /// The committed executions that are not yet compared with a certified one, the oldest first.
+    pub votes: Vec<ExecutionVote>,
+    /// From the last Commit. 0 asks the node to keep every block.
+    pub retain_height: u64,
+    pub last_cost: Option<ExecutionCost>,
+    /// Why the application does not execute, for the operator.
+    pub problem: Option<String>,
+    /// The failures since the node's start.
+    pub failure_count: u64,
+}
+
+impl Status {
+    pub fn get_state(&self) -> ApplicationState {
+        match self.phase {
+            Phase::Disconnected => ApplicationState::Disconnected,
+            Phase::Diverged => ApplicationState::Diverged,
+            Phase::Executing { replay_app_height }
+                if self.app_height >= replay_app_height
+                    && self.app_height + MAX_READY_LAG >= self.progress.stored_app_height =>
+            {
+                ApplicationState::Ready
+            }
+            Phase::Handshake | Phase::Executing { .. } => ApplicationState::Replaying,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.get_state() == ApplicationState::Ready
+    }
+
+    /// Whether the application has committed `app_height`, and its state there is the certified one.
+    pub fn has_verified(&self, app_height: u64) -> bool {
+        matches!(self.phase, Phase::Executing { .. })
+            && app_height <= self.app_height - self.votes.len() as u64
+    }
+}
