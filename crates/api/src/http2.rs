@@ -7,7 +7,7 @@ use std::{
     future::poll_fn,
     io,
     pin::Pin,
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
     time::SystemTime,
 };
 
@@ -49,7 +49,7 @@ pub(crate) async fn serve_http2<F: Future<Output = io::Result<Response<Body>>> +
     ended_requests: &EndedRequests,
     service: impl Fn(Request<Body>) -> F,
 ) -> Result<(), h2::Error> {
-    let mut connection = h2::server::Builder::new()
+    let connection = h2::server::Builder::new()
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_concurrent_streams(MAX_HTTP2_STREAMS)
@@ -62,8 +62,9 @@ pub(crate) async fn serve_http2<F: Future<Output = io::Result<Response<Body>>> +
         .data_frame_budget(usize::MAX)
         .handshake(socket)
         .await?;
+    let mut connection = ClosingConnection(connection);
     poll_fn(|context| {
-        while let Poll::Ready(stream) = connection.poll_accept(context)? {
+        while let Poll::Ready(stream) = connection.0.poll_accept(context)? {
             let Some((request, responder)) = stream else { return Poll::Ready(Ok(())) };
             let remaining_bytes = parse_content_length(request.headers());
             let expectation =
@@ -78,6 +79,17 @@ pub(crate) async fn serve_http2<F: Future<Output = io::Result<Response<Body>>> +
         Poll::Pending
     })
     .await
+}
+
+/// Sends GOAWAY when it is dropped, for any reason, so that a proxy knows which requests it may repeat.
+struct ClosingConnection(h2::server::Connection<MeteredSocket, Bytes>);
+
+impl Drop for ClosingConnection {
+    /// One poll writes the frame unless the socket is full, and a client that does not read must not delay the close.
+    fn drop(&mut self) {
+        self.0.abrupt_shutdown(Reason::NO_ERROR);
+        let _ = self.0.poll_closed(&mut Context::from_waker(Waker::noop()));
+    }
 }
 
 /// Drops `response` or its body as soon as the stream is reset.

@@ -72,6 +72,7 @@ pub async fn serve(
         _ = join_all(Level::ALL.map(|level| api.waits.relay_publications(level))) => {}
         () = run => {}
     }
+    server.tasks.shutdown().await;
     Ok(())
 }
 

@@ -63,6 +63,7 @@ const COMPLETION_QUEUE_LENGTH: usize = 16;
 pub fn run(config_path: &Path) -> Result<()> {
     #[cfg(target_env = "gnu")]
     allocator::configure_allocator()?;
+    let (watchdog, stop_signals) = Watchdog::start()?;
     let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
     let (index, scheme) = (ValidatorIndex(config.index), Arc::new(scheme));
     let (mut writer, reader, mut durable_state) =
@@ -108,7 +109,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     let progress_file = scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
     let notifier = Notifier::new(network.get_waker());
     let log = LogWriter::start(writer, notifier.clone().into())?;
-    let (watchdog, stop_signals) = Watchdog::start(log.get_activity())?;
+    watchdog.watch_disk(log.get_activity());
     tracing::info!(%index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
 
     let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::{
-    runtime::Builder,
+    runtime::{Builder, Handle},
     signal::unix::{Signal, SignalKind, signal},
     sync::oneshot,
     time::sleep,
@@ -22,6 +22,7 @@ const LOG_DELAY: Duration = Duration::from_millis(200);
 
 /// Once it is dropped, or after SIGINT or SIGTERM, the process ends within [`EXIT_TIMEOUT`].
 pub struct Watchdog {
+    runtime: Handle,
     _running: oneshot::Sender<()>,
 }
 
@@ -48,13 +49,15 @@ async fn report_stalls(disk: DiskActivity) {
 
 impl Watchdog {
     /// Also returns the event loop's own SIGINT and SIGTERM, which the watchdog's runtime delivers.
-    pub fn start(disk: DiskActivity) -> Result<(Self, [Signal; 2])> {
+    ///
+    /// Call it before any I/O: the kernel discards a signal for which process 1 of a container has no handler.
+    pub fn start() -> Result<(Self, [Signal; 2])> {
         let runtime =
             Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
         let (stop_signals, [mut interrupt, mut terminate]) =
             runtime.block_on(async { anyhow::Ok((register_stop_signals()?, register_stop_signals()?)) })?;
         let (running, stopped) = oneshot::channel();
-        runtime.spawn(report_stalls(disk));
+        let watchdog = Self { runtime: runtime.handle().clone(), _running: running };
         let enforce_exit = async move {
             tokio::select! {
                 _ = interrupt.recv() => {}
@@ -68,6 +71,10 @@ impl Watchdog {
             unsafe { libc::_exit(1) }
         };
         spawn_thread("watchdog", move || runtime.block_on(enforce_exit))?;
-        Ok((Self { _running: running }, stop_signals))
+        Ok((watchdog, stop_signals))
+    }
+
+    pub fn watch_disk(&self, disk: DiskActivity) {
+        self.runtime.spawn(report_stalls(disk));
     }
 }

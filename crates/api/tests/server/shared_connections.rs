@@ -391,3 +391,31 @@ async fn an_upload_that_expects_100_continue_gets_it() {
     exchange_bytes(&mut socket, &encode_connection(1, &[request]), 1, HEADERS).await;
     exchange_bytes(&mut socket, &encode_frame(&(DATA, END_STREAM, vec![b'{']), 1), 1, HEADERS).await;
 }
+
+#[tokio::test]
+async fn goaway_names_the_last_stream_at_the_idle_timeout_and_at_a_shutdown() {
+    for (idle_timeout_ms, is_stopped) in [(500, false), (600_000, true)] {
+        let mut validator = Validator::start_with_limits(Limits { idle_timeout_ms, ..Limits::default() });
+        let mut socket = send_raw(&validator, "").await;
+        let request = build_headers("HEAD", "/v1/status", 0, END_STREAM);
+        exchange_bytes(&mut socket, &encode_connection(2, &[request]), 2, HEADERS).await;
+        if is_stopped {
+            validator.stop();
+        }
+        let mut bytes = Vec::new();
+        timeout(TEST_TIMEOUT, socket.read_to_end(&mut bytes)).await.unwrap().unwrap();
+        let expected = encode_frame(&(GOAWAY, 0, vec![0, 0, 0, 3, 0, 0, 0, 0]), 0);
+        assert!(bytes.ends_with(&expected), "is_stopped {is_stopped}: {bytes:?}");
+    }
+}
+
+#[tokio::test]
+async fn http1_request_with_more_than_100_header_fields_gets_431() {
+    let validator = Validator::start();
+    for (field_count, expected) in [(100, b"HTTP/1.1 200"), (101, b"HTTP/1.1 431")] {
+        let request = format!("GET /v1/status HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(field_count));
+        let mut status_line = [0; 12];
+        send_raw(&validator, &request).await.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, expected);
+    }
+}

@@ -115,3 +115,19 @@ fn a_saved_certificate_survives_a_kill_before_the_next_block() {
     cluster.restart(&[0]);
     assert!(wait_for_status(&api_url, |_| true).saved_height >= saved_height);
 }
+
+/// Without a handler, the signal would kill this process, and be discarded for process 1 of a container.
+#[test]
+fn sigterm_is_handled_before_the_configuration_is_read() {
+    let mut cluster = TestCluster::spawn_with(4, |_| {});
+    cluster.processes.kill(&[0, 1, 2, 3]);
+    let config_path = &cluster.processes.get_layout().validators[&0].config;
+    let fifo_path = config_path.with_extension("fifo");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    let mut process = cluster.workspace.spawn(&format!("node --config {}", fifo_path.display()));
+    let mut fifo = std::fs::File::create(&fifo_path).unwrap();
+    process.send_signal(rustix::process::Signal::TERM);
+    std::io::Write::write_all(&mut fifo, &std::fs::read(config_path).unwrap()).unwrap();
+    drop(fifo);
+    process.assert_exit(0, "");
+}
