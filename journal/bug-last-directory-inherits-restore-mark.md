@@ -9,4 +9,11 @@ With their last directories back, both showed `copy`, and it stayed halted. `--u
 
 **Rejected on paper.** Exempting a log at the floor file's position. A snapshot from since the last start has that position too, and could then vote twice.
 
+**Tried.** The steps of this case differ from those of `restore_mark_on_a_mount_point_applies_to_the_disk_until_it_recovers`, which must yield a copy, only by one start on the marked log.
+So that start was made to clear the floor file's mark. Both cases then gave their expected result. But an operator can also start on the mount point before noticing the missing disk,
+and a rolled-back log without its last vote then passed for current. `start_on_a_marked_copy_does_not_hide_the_rollback_of_the_disk` shows that, and the change was reverted.
+
+**Also rejected on paper.** Recording every vote's position in the floor file, and exempting the log that matches. It puts a second file on the path of each vote.
+A snapshot of the whole machine rolls that file back too, and every file is then as in this case.
+
 **Test.** `last_directory_that_replaces_a_marked_backup_is_current` is expected to fail.
