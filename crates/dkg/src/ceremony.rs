@@ -1,0 +1,275 @@
+//! The public state of one epoch's changes. It is a function of the epoch's final blocks alone.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height};
+
+use crate::{
+    approval::{Approvals, Proposal},
+    change::Change,
+    chunk::{Body, Chunk, decode_system_data},
+    filter::{ChunkFilter, PartialContent},
+    plan::Plan,
+    progress::{Progress, Step},
+    session::Session,
+    spool::Spool,
+    status::{CeremonyStatus, ChangeStatus},
+};
+
+/// The state from which a replay of the blocks from `next_height` on rebuilds a ceremony. It holds no secret, and
+/// any earlier checkpoint of the epoch gives the same result.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub epoch: Epoch,
+    pub next_height: Height,
+    approvals: Approvals,
+    /// The change that the block before `next_height` started.
+    started: Option<Proposal>,
+    exposed_changes: Vec<Hash>,
+}
+
+impl Checkpoint {
+    /// Returns the state before the first block of `epoch`.
+    pub fn new(epoch: Epoch, first_height: Height) -> Self {
+        Self {
+            epoch,
+            next_height: first_height,
+            approvals: Approvals::default(),
+            started: None,
+            exposed_changes: Vec::new(),
+        }
+    }
+}
+
+type SpoolFactory = dyn Fn() -> io::Result<Box<dyn Spool>> + Send;
+
+/// The deterministic part of a change, which every node runs.
+pub struct Ceremony {
+    is_development: bool,
+    block_interval_ms: u64,
+    create_spool: Box<SpoolFactory>,
+    checkpoint: Checkpoint,
+    next_height: Height,
+    pub(crate) state: ChunkFilter,
+    /// Present together with `state.progress`.
+    session: Option<Session>,
+    /// Why the content of the started change is invalid.
+    content_error: Option<String>,
+    ready_height: Option<Height>,
+    /// An error of the spool has interrupted a block.
+    is_poisoned: bool,
+}
+
+impl Ceremony {
+    /// Panics if `checkpoint` belongs to another epoch than `current`.
+    pub fn new(genesis: &Genesis, current: Arc<EpochInfo>, checkpoint: Checkpoint) -> Self {
+        assert_eq!(checkpoint.epoch, current.epoch, "the checkpoint must belong to the current epoch");
+        let approvals = checkpoint.approvals.clone();
+        let mut ceremony = Self {
+            is_development: genesis.development,
+            block_interval_ms: genesis.block_interval_ms,
+            create_spool: Box::new(|| Ok(Box::new(io::Cursor::new(Vec::new())))),
+            next_height: checkpoint.next_height,
+            checkpoint,
+            state: ChunkFilter {
+                chain_id: genesis.chain_id,
+                current,
+                approvals,
+                content: None,
+                progress: None,
+            },
+            session: None,
+            content_error: None,
+            ready_height: None,
+            is_poisoned: false,
+        };
+        ceremony.reset_change();
+        ceremony
+    }
+
+    /// Keeps the dealings of each change in a new result of `create_spool`, instead of in memory.
+    pub fn with_spool(self, create_spool: impl Fn() -> io::Result<Box<dyn Spool>> + Send + 'static) -> Self {
+        Self { create_spool: Box::new(create_spool), ..self }
+    }
+
+    /// Applies the final block of this epoch at [`Self::get_next_height`], and panics for any other block.
+    /// `system_data` may be any bytes.
+    ///
+    /// Only the spool causes errors. Every later call then fails too: rebuild the ceremony from its checkpoint.
+    pub fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> io::Result<()> {
+        self.check_poison()?;
+        let expected = (self.state.current.epoch, self.next_height);
+        assert_eq!(
+            (header.get_epoch(), header.get_height()),
+            expected,
+            "unexpected epoch or height of a block"
+        );
+        self.is_poisoned = true;
+        if let Some(progress) = self.state.progress.as_mut().filter(|progress| progress.step == Step::Attest)
+        {
+            progress.proposers.insert(header.get_proposer());
+        }
+        for chunk in decode_system_data(system_data) {
+            if !self.state.is_needed(&chunk) {
+                continue;
+            }
+            // Only a faulty proposer includes such a chunk, and so it wastes at most one verification.
+            if !self.state.is_authentic(&chunk) {
+                break;
+            }
+            self.apply_chunk(&chunk)?;
+        }
+        self.end_block()?;
+        self.is_poisoned = false;
+        Ok(())
+    }
+
+    pub fn get_current_epoch(&self) -> &Arc<EpochInfo> {
+        &self.state.current
+    }
+
+    pub fn get_next_height(&self) -> Height {
+        self.next_height
+    }
+
+    /// Returns the height of the block that made a change ready.
+    pub fn get_ready_height(&self) -> Option<Height> {
+        self.ready_height
+    }
+
+    /// Returns the next epoch once a change is ready. It never changes afterwards.
+    pub fn get_next_epoch(&self) -> Option<Arc<EpochInfo>> {
+        self.ready_height.and(self.session.as_ref()?.next_epoch.clone())
+    }
+
+    /// Returns the latest checkpoint. It follows the chain until a change starts, and then stays at that start.
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    /// Clone the result for another thread.
+    pub fn get_filter(&self) -> &ChunkFilter {
+        &self.state
+    }
+
+    pub fn get_status(&self) -> CeremonyStatus {
+        let ChunkFilter { current, approvals, progress, .. } = &self.state;
+        let failure =
+            self.content_error.as_deref().or(self.session.as_ref().and_then(|session| session.failure));
+        let started = self.checkpoint.started.as_ref();
+        CeremonyStatus {
+            epoch: current.epoch,
+            height: self.next_height.saturating_sub(1),
+            next_sequence: approvals.get_next_sequence(current.get_fault_bound()),
+            required_approval_count: current.get_threshold(),
+            proposals: approvals.proposals.iter().map(Into::into).collect(),
+            change: started.map(|proposal| ChangeStatus::new(proposal, progress.as_ref(), failure)),
+            exposed_changes: self.checkpoint.exposed_changes.clone(),
+        }
+    }
+
+    pub(crate) fn get_started_proposal(&self) -> Option<&Proposal> {
+        self.checkpoint.started.as_ref()
+    }
+
+    /// Returns the state of the started change, if its content is final and valid.
+    pub(crate) fn get_running_change(&self) -> io::Result<Option<(&Progress, &Session)>> {
+        self.check_poison().map(|()| self.state.progress.as_ref().zip(self.session.as_ref()))
+    }
+
+    fn check_poison(&self) -> io::Result<()> {
+        if self.is_poisoned {
+            return Err(io::Error::other(format!("the spool failed in block {}", self.next_height)));
+        }
+        Ok(())
+    }
+
+    fn apply_chunk(&mut self, chunk: &Chunk) -> io::Result<()> {
+        match (&*chunk.0, self.session.as_mut().zip(self.state.progress.as_mut())) {
+            (Body::Approval(approval), _) => self.state.approvals.add_approval(approval),
+            (Body::Content { hashes, index, bytes, .. }, _) => {
+                self.apply_content(hashes.len(), *index, bytes)?
+            }
+            (Body::Signed { envelope, .. }, Some((session, progress))) => {
+                session.apply_message(progress, envelope)?
+            }
+            (Body::Fragment { dealer, index, bytes, .. }, Some((session, progress))) => {
+                session.apply_fragment(progress, *dealer, *index, bytes)?;
+            }
+            (_, None) => unreachable!("only a running change needs {chunk:?}"),
+        }
+        Ok(())
+    }
+
+    fn apply_content(&mut self, fragment_count: usize, index: u32, bytes: &Bytes) -> io::Result<()> {
+        let fragments = &mut self.state.content.as_mut().expect("the fragment is needed").fragments;
+        fragments.insert(index, bytes.clone());
+        let Some(content) = self.state.content.take_if(|content| content.fragments.len() == fragment_count)
+        else {
+            return Ok(());
+        };
+        match self.create_plan(&Vec::from_iter(content.fragments.into_values()).concat()).map(Arc::new) {
+            Ok(plan) => {
+                self.session = Some(Session::new(plan.clone(), (self.create_spool)()?));
+                self.state.progress = Some(Progress::new(plan));
+            }
+            Err(cause) => self.content_error = Some(cause),
+        }
+        Ok(())
+    }
+
+    fn create_plan(&self, content: &[u8]) -> Result<Plan, String> {
+        let proposal = self.checkpoint.started.as_ref().expect("only a started change has content");
+        let change = Change::try_from_slice(content)
+            .map_err(|error| format!("the change does not decode: {error}"))?;
+        change.check_fields(&self.state.chain_id, self.is_development, &self.state.current)?;
+        if change.sequence != proposal.sequence {
+            return Err(format!(
+                "sequence is {}, but the approvals name {}",
+                change.sequence, proposal.sequence
+            ));
+        }
+        Ok(Plan::new(&change, proposal, self.state.current.clone()))
+    }
+
+    fn end_block(&mut self) -> io::Result<()> {
+        if let Some((session, progress)) = self.session.as_mut().zip(self.state.progress.as_mut()) {
+            match progress.step {
+                Step::Deal => progress.dealers.request_dealings(&progress.plan, self.block_interval_ms),
+                Step::Attest if progress.can_freeze() => session.freeze_dealings(progress)?,
+                _ => {}
+            }
+        }
+        let height = self.next_height;
+        self.next_height += 1;
+        if self.state.is_ready() {
+            self.ready_height.get_or_insert(height);
+        } else if let Some(proposal) = self.state.approvals.take_approved(self.state.current.get_threshold())
+        {
+            // A mask is public once it is sent, even if no block includes it.
+            let exposed = self.state.progress.as_ref().filter(|progress| progress.step == Step::Mask);
+            self.checkpoint.exposed_changes.extend(exposed.map(|progress| progress.plan.change_id));
+            self.checkpoint.started = Some(proposal);
+            self.advance_checkpoint();
+            self.reset_change();
+        } else if self.checkpoint.started.is_none() {
+            self.advance_checkpoint();
+        }
+        Ok(())
+    }
+
+    fn advance_checkpoint(&mut self) {
+        self.checkpoint.next_height = self.next_height;
+        self.checkpoint.approvals.clone_from(&self.state.approvals);
+    }
+
+    /// Discards any earlier change, and awaits the content of the one in the checkpoint.
+    fn reset_change(&mut self) {
+        let change_id = self.checkpoint.started.as_ref().map(|proposal| proposal.change_id);
+        self.state.content =
+            change_id.map(|change_id| PartialContent { change_id, fragments: Default::default() });
+        (self.state.progress, self.session, self.content_error) = (None, None, None);
+    }
+}

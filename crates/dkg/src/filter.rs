@@ -1,0 +1,92 @@
+//! Decides which chunks a ceremony accepts. Relays, proposers and the ceremony itself apply the same rules.
+
+use std::sync::Arc;
+
+use tiercert_crypto::ceremony::verify_digest;
+use tiercert_types::{EpochInfo, Hash};
+
+use crate::{
+    approval::Approvals,
+    change::compute_change_id,
+    chunk::{Body, Chunk},
+    fragments::is_listed_fragment,
+    progress::{Progress, Step},
+};
+
+/// The fragments of an approved change that are final so far.
+#[derive(Clone)]
+pub(crate) struct PartialContent {
+    pub change_id: Hash,
+    pub fragments: std::collections::BTreeMap<u32, bytes::Bytes>,
+}
+
+/// A snapshot of a ceremony, for another thread. An outdated one can refuse a chunk, which its sender then repeats.
+#[derive(Clone)]
+pub struct ChunkFilter {
+    pub(crate) chain_id: Hash,
+    pub(crate) current: Arc<EpochInfo>,
+    pub(crate) approvals: Approvals,
+    /// Present in [`Step::Content`].
+    pub(crate) content: Option<PartialContent>,
+    /// Present after [`Step::Content`], if the change is valid.
+    pub(crate) progress: Option<Progress>,
+}
+
+impl ChunkFilter {
+    /// Whether the ceremony would use `chunk` if it is authentic. It computes no hash and verifies no signature.
+    pub fn is_needed(&self, chunk: &Chunk) -> bool {
+        match &*chunk.0 {
+            Body::Approval(approval) => {
+                let min_sequence = self.approvals.get_min_sequence(approval.validator);
+                let max_sequence = self.approvals.get_max_sequence(self.current.get_fault_bound());
+                approval.epoch == self.current.epoch
+                    && !self.is_ready()
+                    && (min_sequence..=max_sequence).contains(&approval.sequence)
+            }
+            Body::Content { change_id, index, .. } => self.content.as_ref().is_some_and(|content| {
+                content.change_id == *change_id && !content.fragments.contains_key(index)
+            }),
+            Body::Signed { envelope, .. } => {
+                self.progress.as_ref().is_some_and(|progress| progress.is_needed(envelope))
+            }
+            Body::Fragment { manifest_digest, dealer, index, .. } => {
+                self.progress.as_ref().is_some_and(|progress| {
+                    progress.step == Step::Deal
+                        && progress.dealers.is_fragment_missing(*dealer, manifest_digest, *index)
+                })
+            }
+        }
+    }
+
+    /// Whether a needed `chunk` comes from its stated sender. That costs one hash of a fragment, or one signature
+    /// verification.
+    ///
+    /// A proposer must check it: the ceremony ignores a block's chunks from the first needed one that fails.
+    pub fn is_authentic(&self, chunk: &Chunk) -> bool {
+        match (&*chunk.0, &self.progress) {
+            (Body::Approval(approval), _) => approval.verify_signature(&self.chain_id, &self.current),
+            (Body::Content { change_id, hashes, index, bytes }, _) => {
+                compute_change_id(hashes) == *change_id && is_listed_fragment(hashes, *index, bytes)
+            }
+            (Body::Signed { envelope, signature }, Some(Progress { plan, .. })) => {
+                (envelope.sender as usize) < plan.parties.len()
+                    && verify_digest(
+                        &plan.get_member(envelope.sender).vote_key,
+                        &envelope.compute_digest(),
+                        signature,
+                    )
+            }
+            (Body::Fragment { dealer, index, bytes, .. }, Some(Progress { plan, dealers, .. })) => {
+                let manifest = dealers.get_manifest(*dealer);
+                bytes.len() == plan.get_fragment_size(*index)
+                    && manifest
+                        .is_some_and(|manifest| is_listed_fragment(&manifest.fragment_hashes, *index, bytes))
+            }
+            (Body::Signed { .. } | Body::Fragment { .. }, None) => false,
+        }
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.progress.as_ref().is_some_and(|progress| progress.step == Step::Ready)
+    }
+}

@@ -1,0 +1,118 @@
+//! Restarts, the recovery of a share, and local failures.
+
+use std::os::unix::fs::FileExt;
+
+use tiercert_dkg::{
+    Ceremony, Change, Checkpoint, ChunkKind, Participant, ShareError, Step, encode_system_data,
+    testing::{Cluster, Defect, ELIGIBLE},
+};
+use tiercert_types::{Epoch, Height};
+
+use crate::{
+    assert_next_epoch_certifies, collect_node_chunks, list_faults, list_kinds, publish_faulty_dealings,
+    start_resharing,
+};
+
+fn restart_all(cluster: &mut Cluster) {
+    let checkpoint = borsh::from_slice(&borsh::to_vec(cluster.ceremony.get_checkpoint()).unwrap()).unwrap();
+    let ceremony = cluster.replay_from(checkpoint);
+    assert_eq!(ceremony.get_status(), cluster.ceremony.get_status());
+    assert_eq!(ceremony.get_next_epoch(), cluster.ceremony.get_next_epoch());
+    assert_eq!(ceremony.get_ready_height(), cluster.ceremony.get_ready_height());
+    cluster.ceremony = ceremony;
+    cluster.nodes.iter_mut().for_each(|node| node.restart_participant());
+}
+
+#[test]
+fn a_change_survives_a_restart_of_all_validators_after_any_chunk() {
+    for chunk_count in 0..100 {
+        let mut cluster = Cluster::new(4, 1, 5);
+        // A dealing then has two fragments.
+        cluster.start_change(&Change { share_width: 37, ..cluster.create_change(1..5) });
+        for _ in 0..chunk_count {
+            let chunks = cluster.collect_chunks();
+            cluster.append_chunks(&chunks[..1]);
+        }
+        let step = cluster.get_change_status().step;
+        restart_all(&mut cluster);
+        cluster.run_until(Step::Ready);
+        assert_eq!(list_faults(&cluster), []);
+        assert!(
+            cluster.nodes[1..]
+                .iter_mut()
+                .all(|node| node.participant.derive_share(&cluster.ceremony).is_ok())
+        );
+        if step == Step::Ready {
+            return;
+        }
+    }
+    panic!("the change needs 100 chunks or more");
+}
+
+#[test]
+fn a_restarted_dealer_replaces_the_delayed_manifest_of_its_earlier_process() {
+    let mut cluster = start_resharing(None);
+    let earlier_dealing = cluster.get_forger(0).create_dealing(None);
+    let manifest = collect_node_chunks(&mut cluster, 0);
+    assert_eq!(collect_node_chunks(&mut cluster, 0), manifest, "a chunk repeats until it is final");
+    cluster.append_chunks(&earlier_dealing[..1]);
+    let manifest = collect_node_chunks(&mut cluster, 0);
+    assert_eq!(list_kinds(&manifest), [ChunkKind::Manifest]);
+    cluster.append_chunks(&[manifest, earlier_dealing].concat());
+    let fragments = collect_node_chunks(&mut cluster, 0);
+    assert_eq!(list_kinds(&fragments), [ChunkKind::Fragment]);
+    cluster.append_chunks(&fragments);
+    assert_eq!(cluster.get_change_status().missing_count, 2);
+}
+
+#[test]
+fn the_vote_key_and_the_chain_recover_each_share() {
+    let mut cluster = start_resharing(None);
+    publish_faulty_dealings(&mut cluster, &[Defect::WrongConstant, Defect::OversizedPlaintext { index: 5 }]);
+    cluster.run_until(Step::Ready);
+    let ceremony = cluster.replay_from(Checkpoint::new(Epoch::ZERO, Height(1)));
+    for (node, member) in cluster.nodes[2..].iter().zip(&cluster.ceremony.get_next_epoch().unwrap().members) {
+        let share = Participant::new(node.vote_secret.clone(), None).derive_share(&ceremony).unwrap();
+        assert_eq!(share.get_public_keys(), member.share_keys);
+    }
+}
+
+#[test]
+fn pending_approvals_need_no_replay() {
+    let mut cluster = Cluster::new(4, 1, 5);
+    let change = cluster.create_change(0..5);
+    for node in 0..3 {
+        cluster.submissions.push(cluster.get_forger(node).approve_unchecked(&change));
+        cluster.run_blocks(1);
+        assert_eq!(cluster.ceremony.get_checkpoint().next_height, cluster.ceremony.get_next_height());
+        restart_all(&mut cluster);
+    }
+    assert_next_epoch_certifies(&mut cluster);
+}
+
+#[test]
+fn a_damaged_spool_stops_its_node_and_selects_no_other_outcome() {
+    let mut cluster = Cluster::new(7, 2, 12);
+    let file = tempfile::tempfile().unwrap();
+    let (spool, current) = (file.try_clone().unwrap(), cluster.ceremony.get_current_epoch().clone());
+    cluster.ceremony = Ceremony::new(&cluster.genesis, current, Checkpoint::new(Epoch::ZERO, Height(1)))
+        .with_spool(move || Ok(Box::new(spool.try_clone()?)));
+    cluster.start_change(&cluster.create_change(2..12));
+    cluster.run_until(Step::Deal);
+    publish_faulty_dealings(&mut cluster, &[Defect::WrongConstant]);
+    cluster.run_until(Step::Attest);
+    let (header, system_data) =
+        (cluster.create_header(), encode_system_data(&cluster.collect_chunks(), usize::MAX));
+    file.write_all_at(&[0; 1000], 0).unwrap();
+
+    let mut participant = Participant::new(cluster.nodes[2].vote_secret.clone(), None);
+    assert!(
+        participant.collect_chunks(&cluster.ceremony, &ELIGIBLE).unwrap_err().to_string().contains("damaged")
+    );
+    assert!(cluster.ceremony.apply_block(&header, &system_data).is_err());
+    assert!(cluster.ceremony.apply_block(&header, &[]).unwrap_err().to_string().contains("the spool failed"));
+    assert!(matches!(participant.derive_share(&cluster.ceremony), Err(ShareError::Spool(_))));
+
+    cluster.ceremony = cluster.replay_from(cluster.ceremony.get_checkpoint().clone());
+    assert_next_epoch_certifies(&mut cluster);
+}
