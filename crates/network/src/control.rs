@@ -1,18 +1,24 @@
-//! The frames that the transport sends for itself. Each has one of the highest lengths as its header.
+//! The frames that the transport sends for itself: the byte `0xff`, a kind, a big-endian `u16` length, and a body.
+//!
+//! A receiver skips a frame of an unknown kind, and the bytes of a body after its known fields. So a later release can
+//! add kinds and append fields within one protocol version.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, io};
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, TryGetError};
 use tiercert_types::{Genesis, Hash};
 
-const KEEP_OPEN_HEADER: u32 = u32::MAX;
-const ALLOW_CLOSE_HEADER: u32 = u32::MAX - 1;
-const HELLO_HEADER: u32 = u32::MAX - 2;
-const PING_HEADER: u32 = u32::MAX - 3;
-const PONG_HEADER: u32 = u32::MAX - 4;
-const PROBE_HEADER: u32 = u32::MAX - 5;
-const PROBE_REPLY_HEADER: u32 = u32::MAX - 6;
-pub const MIN_CONTROL_HEADER: u32 = PROBE_REPLY_HEADER;
+/// No message's length, with or without the flag of a batch, begins with this byte.
+const CONTROL_MARKER: u8 = 0xff;
+pub const MIN_CONTROL_HEADER: u32 = u32::from_be_bytes([CONTROL_MARKER, 0, 0, 0]);
+
+const HELLO_KIND: u8 = 0;
+const KEEP_OPEN_KIND: u8 = 1;
+const PING_KIND: u8 = 2;
+const PONG_KIND: u8 = 3;
+const PROBE_KIND: u8 = 4;
+const PROBE_REPLY_KIND: u8 = 5;
+
 const PARAMETER_COUNT: usize = 8;
 
 /// The first frame of each side.
@@ -20,6 +26,8 @@ const PARAMETER_COUNT: usize = 8;
 pub struct Hello {
     /// Random for each start, so that it tells two processes with one key apart.
     pub instance_id: u64,
+    /// The sender's highest version, which may be above that of the connection.
+    pub max_protocol_version: u32,
     /// The values of [`list_parameters`].
     pub parameters: [u64; PARAMETER_COUNT],
 }
@@ -61,47 +69,71 @@ pub enum Control {
     ProbeReply(u64),
 }
 
-fn encode_number(header: u32, number: u64, output: &mut Vec<u8>) {
-    output.put_u32(header);
-    output.put_u64(number);
+fn encode_frame(kind: u8, fields: &[&[u8]], output: &mut Vec<u8>) {
+    output.put_slice(&[CONTROL_MARKER, kind]);
+    output.put_u16(fields.iter().map(|field| field.len() as u16).sum());
+    fields.iter().for_each(|field| output.put_slice(field));
+}
+
+/// A complete frame whose body is not yet decoded.
+pub struct ControlFrame<'a> {
+    kind: u8,
+    body: &'a [u8],
+}
+
+impl<'a> ControlFrame<'a> {
+    /// Returns the frame at the start of `input`, and the remainder. Returns `None` for an incomplete frame or a message.
+    pub fn split(input: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let &[CONTROL_MARKER, kind, high, low, ref remainder @ ..] = input else { return None };
+        let (body, remainder) = remainder.split_at_checked(u16::from_be_bytes([high, low]).into())?;
+        Some((Self { kind, body }, remainder))
+    }
+
+    /// Returns `None` for an unknown kind.
+    pub fn decode(&self) -> io::Result<Option<Control>> {
+        Control::decode_body(self.kind, self.body).map_err(|_| {
+            let (kind, length) = (self.kind, self.body.len());
+            io::Error::other(format!("a control frame of kind {kind} has a body of only {length} bytes"))
+        })
+    }
 }
 
 impl Control {
     pub fn encode(&self, output: &mut Vec<u8>) {
         match *self {
-            Self::KeepOpen(is_kept) => {
-                output.put_u32(if is_kept { KEEP_OPEN_HEADER } else { ALLOW_CLOSE_HEADER });
+            Self::Hello(Hello { instance_id, max_protocol_version, parameters }) => {
+                let values = parameters.map(u64::to_be_bytes);
+                encode_frame(
+                    HELLO_KIND,
+                    &[&instance_id.to_be_bytes(), &max_protocol_version.to_be_bytes(), values.as_flattened()],
+                    output,
+                )
             }
-            Self::Hello(Hello { instance_id, parameters }) => {
-                output.put_u32(HELLO_HEADER);
-                output.put_u64(instance_id);
-                parameters.into_iter().for_each(|value| output.put_u64(value));
-            }
-            Self::Ping(number) => encode_number(PING_HEADER, number, output),
-            Self::Pong(number) => encode_number(PONG_HEADER, number, output),
-            Self::Probe(number) => encode_number(PROBE_HEADER, number, output),
-            Self::ProbeReply(number) => encode_number(PROBE_REPLY_HEADER, number, output),
+            Self::KeepOpen(is_kept) => encode_frame(KEEP_OPEN_KIND, &[&[is_kept.into()]], output),
+            Self::Ping(number) => encode_frame(PING_KIND, &[&number.to_be_bytes()], output),
+            Self::Pong(number) => encode_frame(PONG_KIND, &[&number.to_be_bytes()], output),
+            Self::Probe(number) => encode_frame(PROBE_KIND, &[&number.to_be_bytes()], output),
+            Self::ProbeReply(number) => encode_frame(PROBE_REPLY_KIND, &[&number.to_be_bytes()], output),
         }
     }
 
-    /// Advances `input` past the frame at its start. Returns `None` if that is incomplete, or is a message.
-    pub fn decode(input: &mut &[u8]) -> Option<Self> {
-        Some(match input.try_get_u32().ok()? {
-            KEEP_OPEN_HEADER => Self::KeepOpen(true),
-            ALLOW_CLOSE_HEADER => Self::KeepOpen(false),
-            HELLO_HEADER => {
-                let (instance_id, mut parameters) = (input.try_get_u64().ok()?, [0; PARAMETER_COUNT]);
+    fn decode_body(kind: u8, mut body: &[u8]) -> Result<Option<Self>, TryGetError> {
+        Ok(Some(match kind {
+            HELLO_KIND => {
+                let (instance_id, max_protocol_version) = (body.try_get_u64()?, body.try_get_u32()?);
+                let mut parameters = [0; PARAMETER_COUNT];
                 for value in &mut parameters {
-                    *value = input.try_get_u64().ok()?;
+                    *value = body.try_get_u64()?;
                 }
-                Self::Hello(Hello { instance_id, parameters })
+                Self::Hello(Hello { instance_id, max_protocol_version, parameters })
             }
-            PING_HEADER => Self::Ping(input.try_get_u64().ok()?),
-            PONG_HEADER => Self::Pong(input.try_get_u64().ok()?),
-            PROBE_HEADER => Self::Probe(input.try_get_u64().ok()?),
-            PROBE_REPLY_HEADER => Self::ProbeReply(input.try_get_u64().ok()?),
-            _ => return None,
-        })
+            KEEP_OPEN_KIND => Self::KeepOpen(body.try_get_u8()? != 0),
+            PING_KIND => Self::Ping(body.try_get_u64()?),
+            PONG_KIND => Self::Pong(body.try_get_u64()?),
+            PROBE_KIND => Self::Probe(body.try_get_u64()?),
+            PROBE_REPLY_KIND => Self::ProbeReply(body.try_get_u64()?),
+            _ => return Ok(None),
+        }))
     }
 }
 
@@ -109,23 +141,32 @@ impl Control {
 mod tests {
     use super::*;
 
+    const SAMPLES: &[Control] = &[
+        Control::Hello(Hello {
+            instance_id: 9,
+            max_protocol_version: 6,
+            parameters: [1, 2, 3, 4, 5, 6, 7, u64::MAX],
+        }),
+        Control::KeepOpen(true),
+        Control::KeepOpen(false),
+        Control::Ping(1),
+        Control::Pong(2),
+        Control::Probe(3),
+        Control::ProbeReply(4),
+    ];
+
     #[test]
-    fn each_frame_decodes_only_when_it_is_complete() {
-        let hello = Control::Hello(Hello { instance_id: 9, parameters: [1, 2, 3, 4, 5, 6, 7, u64::MAX] });
-        for frame in [
-            Control::KeepOpen(true),
-            Control::KeepOpen(false),
-            hello,
-            Control::Ping(1),
-            Control::Pong(2),
-            Control::Probe(3),
-            Control::ProbeReply(4),
-        ] {
+    fn a_frame_decodes_with_appended_fields_but_not_with_missing_bytes() {
+        for &control in SAMPLES {
             let mut bytes = Vec::new();
-            frame.encode(&mut bytes);
-            (0..bytes.len()).for_each(|length| assert_eq!(Control::decode(&mut &bytes[..length]), None));
-            let mut input = &bytes[..];
-            assert_eq!((Control::decode(&mut input), input.len()), (Some(frame), 0));
+            control.encode(&mut bytes);
+            (0..bytes.len()).for_each(|length| assert!(ControlFrame::split(&bytes[..length]).is_none()));
+            let (ControlFrame { kind, body }, remainder) = ControlFrame::split(&bytes).unwrap();
+            assert!(remainder.is_empty());
+            for body in [body, &[body, b"a later field"].concat()] {
+                assert_eq!(ControlFrame { kind, body }.decode().unwrap(), Some(control));
+            }
+            assert!(ControlFrame { kind, body: &body[..body.len() - 1] }.decode().is_err());
         }
     }
 }

@@ -11,6 +11,8 @@ pub struct NetworkConfig {
     /// The Ed25519 seed of this validator's `transport_key`.
     pub transport_seed: [u8; 32],
     pub listen_address: SocketAddr,
+    /// The peer protocol versions that the caller can speak. A connection has the highest common one.
+    pub protocol_versions: Vec<u32>,
     /// A longer message is dropped by the sender, and makes the receiver close the connection.
     pub max_message_bytes: usize,
     /// The size of the largest messages under the present parameters. It sizes the queues, which have
@@ -74,7 +76,7 @@ pub struct NetworkStatistics {
     pub dropped_messages: u64,
     /// Handshakes, in either direction, that failed because the other side runs another genesis.
     pub foreign_chain_handshakes: u64,
-    /// Handshakes, in either direction, that failed because the other side has another protocol version.
+    /// Handshakes, in either direction, that failed because the two sides have no protocol version in common.
     pub other_version_handshakes: u64,
     /// The validators of which two running processes are connected at present, ascending.
     pub duplicate_key_validators: Vec<ValidatorIndex>,
@@ -86,6 +88,15 @@ pub struct PeerTransport {
     pub peer: ValidatorIndex,
     pub uses_datagrams: bool,
     pub round_trip: Duration,
+}
+
+/// The peer protocol versions of one connected peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerVersions {
+    /// The highest version that both sides support.
+    pub negotiated: u32,
+    /// The highest version that the peer supports.
+    pub latest: u32,
 }
 
 #[derive(Debug, thiserror::Error)]

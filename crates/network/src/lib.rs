@@ -50,8 +50,8 @@ use tokio::io::{Interest, unix::AsyncFd};
 
 use crate::engine::Engine;
 pub use crate::{
-    alpn::PROTOCOL_VERSION,
-    interface::{Error, Event, NetworkConfig, NetworkStatistics, PeerTransport, Priority},
+    alpn::{PROTOCOL_VERSION, SUPPORTED_PROTOCOL_VERSIONS},
+    interface::{Error, Event, NetworkConfig, NetworkStatistics, PeerTransport, PeerVersions, Priority},
 };
 
 /// The longest time for which `next_event` keeps returning events without yielding to the runtime.
@@ -141,6 +141,11 @@ impl Network {
     /// Makes one system call for each peer that uses TCP.
     pub fn list_peer_transports(&self) -> Vec<PeerTransport> {
         self.engine.borrow().list_peer_transports()
+    }
+
+    /// Returns `None` unless `peer` is connected.
+    pub fn get_peer_versions(&self, peer: ValidatorIndex) -> Option<PeerVersions> {
+        self.engine.borrow().get_peer_versions(peer)
     }
 
     pub fn get_statistics(&self) -> NetworkStatistics {

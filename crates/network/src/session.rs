@@ -7,7 +7,7 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use bytes::Bytes;
 
-use crate::control::{Control, MIN_CONTROL_HEADER};
+use crate::control::{Control, ControlFrame, MIN_CONTROL_HEADER};
 
 const HEADER_BYTES: usize = 4;
 /// Set in the length of a batch.
@@ -20,7 +20,7 @@ const BATCH_BYTES: usize = 64 << 10;
 /// The size of a read, unless the current frame needs more.
 const MIN_READ_BYTES: usize = 16 << 10;
 pub const MAX_READ_BYTES: usize = 128 << 10;
-/// Either side of a handshake sends under 600 bytes.
+/// Either side of a handshake sends under 1,000 bytes.
 const MAX_HANDSHAKE_BYTES: usize = 2048;
 /// rustls enlarges its own buffer for input above this size.
 const TLS_BUFFER_BYTES: usize = 4096;
@@ -34,6 +34,8 @@ pub struct Payload {
 pub enum Frame {
     Payload(Payload),
     Control(Control),
+    /// A control frame of a later release.
+    Unknown,
 }
 
 pub struct Session {
@@ -130,7 +132,7 @@ impl Session {
     pub fn take_frame(&mut self, max_message_bytes: usize) -> io::Result<Option<Frame>> {
         let frame = match self.peek_header() {
             None => None,
-            Some(MIN_CONTROL_HEADER..) => self.take_control().map(Frame::Control),
+            Some(MIN_CONTROL_HEADER..) => self.take_control()?,
             Some(header) => {
                 let (length, is_batch) = ((header & !BATCH_FLAG) as usize, header & BATCH_FLAG != 0);
                 if length > max_message_bytes {
@@ -147,11 +149,12 @@ impl Session {
         Ok(frame)
     }
 
-    fn take_control(&mut self) -> Option<Control> {
-        let mut input = &self.received[self.consumed_bytes..];
-        let control = Control::decode(&mut input)?;
-        self.consumed_bytes = self.received.len() - input.len();
-        Some(control)
+    fn take_control(&mut self) -> io::Result<Option<Frame>> {
+        let Some((frame, remainder)) = ControlFrame::split(&self.received[self.consumed_bytes..]) else {
+            return Ok(None);
+        };
+        self.consumed_bytes = self.received.len() - remainder.len();
+        Ok(Some(frame.decode()?.map_or(Frame::Unknown, Frame::Control)))
     }
 
     fn take_message(&mut self, length: usize) -> Option<Bytes> {

@@ -1,8 +1,7 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250), pinned to the genesis.
 //!
 //! The ALPN protocol name holds the protocol version and the chain id, so that both are part of the signed
-//! transcript. A server accepts only its own name. A client also offers that of the previous version, so that
-//! such a server shows its version, and then abandons the handshake. There is no resumption: every connection proves possession of both keys.
+//! transcript. There is no resumption: every connection proves possession of both keys.
 
 use std::{
     collections::HashMap,
@@ -28,12 +27,12 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tiercert_types::{Hash, TransportKey, ValidatorIndex};
+use tiercert_types::{TransportKey, ValidatorIndex};
 use zeroize::Zeroizing;
 
 use crate::{
     Error,
-    alpn::{PROTOCOL_VERSION, ProtocolName},
+    alpn::{ProtocolName, SupportedNames},
 };
 
 /// The DER that precedes the 32 bytes of an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
@@ -45,7 +44,7 @@ pub struct TlsContext {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     roster: Arc<Roster>,
-    name: ProtocolName,
+    pub names: SupportedNames,
     server_key: Arc<ServerKey>,
 }
 
@@ -81,7 +80,7 @@ impl ResolvesServerCert for ServerKey {
 impl TlsContext {
     /// `keys` holds the transport key of each validator in the genesis.
     pub fn new(
-        chain_id: Hash,
+        names: SupportedNames,
         keys: &[Option<TransportKey>],
         index: ValidatorIndex,
         seed: &[u8; 32],
@@ -98,7 +97,6 @@ impl TlsContext {
         }
         let roster = Arc::new(roster);
         let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-        let name = ProtocolName { version: PROTOCOL_VERSION, chain_id };
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and peers exchange no secrets")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -111,10 +109,7 @@ impl TlsContext {
             .dangerous()
             .with_custom_certificate_verifier(roster.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
-        client.alpn_protocols = (1..=PROTOCOL_VERSION)
-            .rev()
-            .map(|version| ProtocolName { version, chain_id }.to_string().into())
-            .collect();
+        client.alpn_protocols = names.encode_client_names();
         client.resumption = Resumption::disabled();
 
         let server_key = Arc::new(ServerKey { key, offered_name: Mutex::default() });
@@ -122,11 +117,11 @@ impl TlsContext {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(roster.clone())
             .with_cert_resolver(server_key.clone());
-        server.alpn_protocols = vec![name.to_string().into()];
+        server.alpn_protocols = names.encode_server_names();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), roster, name, server_key })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), roster, names, server_key })
     }
 
     pub fn create_client(&self) -> io::Result<Connection> {
@@ -139,15 +134,18 @@ impl TlsContext {
         Ok(ServerConnection::new(self.server.clone()).map_err(io::Error::other)?.into())
     }
 
+    /// Returns the protocol version of a completed handshake.
+    pub fn get_version(&self, connection: &Connection) -> io::Result<u32> {
+        // rustls accepts a peer that offers no name, and a name that was listed only for diagnosis.
+        match connection.alpn_protocol().and_then(ProtocolName::parse) {
+            Some(name) if self.names.contains(name) => Ok(name.version),
+            _ => Err(io::Error::other("the peer negotiated no supported ALPN protocol")),
+        }
+    }
+
     /// Returns the validator at the other end of a completed handshake.
     pub fn identify_peer(&self, connection: &Connection) -> io::Result<ValidatorIndex> {
-        // rustls accepts a peer that offers no name, and a server that chose the previous version.
-        if connection.alpn_protocol().and_then(ProtocolName::parse) != Some(self.name) {
-            return Err(io::Error::other(format!(
-                "the peer did not negotiate the ALPN protocol {}",
-                self.name
-            )));
-        }
+        self.get_version(connection)?;
         let key = connection.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
         self.roster.find_index(key).map_err(io::Error::other)
@@ -155,7 +153,7 @@ impl TlsContext {
 
     /// Examines a handshake that has just failed with `error`, before any other connection is read.
     pub fn find_mismatch(&self, connection: &Connection, error: &io::Error) -> Option<Mismatch> {
-        let name = match error.get_ref()?.downcast_ref() {
+        let name = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
                 return matches!(connection, Connection::Client(_)).then_some(Mismatch::Refused);
             }
@@ -164,7 +162,7 @@ impl TlsContext {
             }
             _ => connection.alpn_protocol().and_then(ProtocolName::parse),
         };
-        name.filter(|&name| name != self.name).map(Mismatch::Name)
+        name.filter(|&name| !self.names.contains(name)).map(Mismatch::Name)
     }
 }
 
@@ -270,18 +268,25 @@ impl ClientCertVerifier for Roster {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use ring::signature::{Ed25519KeyPair, KeyPair};
     use rustls::server::AlwaysResolvesServerRawPublicKeys;
-    use tiercert_types::ByteArray;
+    use tiercert_types::{ByteArray, Hash};
 
     use super::*;
+    use crate::{
+        alpn::PROTOCOL_VERSION,
+        session::{Frame, Session},
+    };
 
     fn create_context(index: u8) -> TlsContext {
         let keys = [0, 1, 2].map(|index| {
             let pair = Ed25519KeyPair::from_seed_unchecked(&[index; 32]).unwrap();
             Some(ByteArray(pair.public_key().as_ref().try_into().unwrap()))
         });
-        TlsContext::new(Hash::default(), &keys, ValidatorIndex(index.into()), &[index; 32]).unwrap()
+        let names = SupportedNames::new(Hash::default(), vec![PROTOCOL_VERSION]).unwrap();
+        TlsContext::new(names, &keys, ValidatorIndex(index.into()), &[index; 32]).unwrap()
     }
 
     /// Returns validator 2's signing key with validator 1's public key.
@@ -349,5 +354,21 @@ mod tests {
         let mut client = create_context(1);
         Arc::make_mut(&mut client.client).alpn_protocols.clear();
         assert!(run_handshake(&client, &create_context(0)).unwrap_err().contains("ALPN"));
+    }
+
+    #[test]
+    fn frames_after_a_control_frame_of_an_unknown_kind_are_returned() {
+        let mut ends =
+            [create_context(0).create_client().unwrap(), create_context(1).create_server().unwrap()];
+        (0..3).for_each(|flight| send_flight(&mut ends, flight).unwrap());
+        let ([mut sender, mut session], mut records) = (ends.map(Session::new), Vec::new());
+        sender.tls.writer().write_all(b"\xff\xc8\x00\x05later\x00\x00\x00\x07message").unwrap();
+        sender.write_socket(&mut records).unwrap();
+        session.read_socket(&mut &records[..], &mut [0; 100]).unwrap();
+        assert!(matches!(session.take_frame(100), Ok(Some(Frame::Unknown))));
+        assert!(
+            matches!(session.take_frame(100), Ok(Some(Frame::Payload(payload))) if payload.bytes == "message")
+        );
+        assert_eq!(session.get_buffered_bytes(), 0);
     }
 }

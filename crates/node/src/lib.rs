@@ -34,7 +34,7 @@ use parking_lot::RwLock;
 use tiercert_api::Ledger;
 use tiercert_config::{ValidatorSetup, load_validator};
 use tiercert_faults::FaultInjector;
-use tiercert_network::{Network, NetworkConfig};
+use tiercert_network::{Network, NetworkConfig, SUPPORTED_PROTOCOL_VERSIONS};
 use tiercert_protocol::{Message, NodeIdentity, Setup, Validator};
 use tiercert_types::ValidatorIndex;
 use tokio::{
@@ -94,6 +94,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         index,
         transport_seed,
         listen_address: config.listen_address,
+        protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
         max_message_bytes: Message::MAX_SIZE,
         usual_message_bytes: Message::get_max_size(genesis.parameters.max_block_bytes),
         shaping: config.development.shaping,

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use socket2::{Domain, SockRef, Socket, Type};
 use tiercert_crypto::testing::TestChain;
-use tiercert_network::{Event, Network, NetworkConfig};
+use tiercert_network::{Event, Network, NetworkConfig, SUPPORTED_PROTOCOL_VERSIONS};
 use tiercert_types::{Genesis, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
 
@@ -155,6 +155,7 @@ impl TransportTarget {
             index: ValidatorIndex(0),
             transport_seed: self.transport_seed,
             listen_address,
+            protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
             max_message_bytes: MAX_MESSAGE_BYTES,
             usual_message_bytes: MAX_MESSAGE_BYTES,
             shaping: Default::default(),
@@ -205,9 +206,8 @@ impl Target for TransportTarget {
         self.client.create_connection().write_tls(&mut client_hello).unwrap();
         let small_frame = [vec![0], encode_frame(b"message")].concat();
         let large_frame = [&[0], &(1u32 << 19).to_be_bytes()[..]].concat();
-        // The highest lengths are the headers of control frames.
-        let create_control_frame = |byte| [vec![0, 0xff, 0xff, 0xff, byte], vec![0; 80]].concat();
-        let streams = (0xf8..=0xff).map(|byte| vec![small_frame.clone(), create_control_frame(byte)]);
+        let create_control_frame = |kind| [vec![0, 0xff, kind, 0, 80], vec![0; 80]].concat();
+        let streams = (0..=8).map(|kind| vec![small_frame.clone(), create_control_frame(kind)]);
         let streams = streams.chain([vec![large_frame, vec![19, 1], small_frame.clone()]]);
         streams
             .map(|chunks| [vec![AUTHENTICATED_PEER], join_chunks(chunks)].concat())

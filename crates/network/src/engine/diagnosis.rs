@@ -14,7 +14,7 @@ use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId, Stage};
 use crate::{
-    alpn::{PROTOCOL_VERSION, ProtocolName},
+    alpn::{NO_COMMON_VERSION, ProtocolName},
     control::{Control, Hello, list_parameters},
     tls::Mismatch,
 };
@@ -51,6 +51,7 @@ impl WarningLimiter {
 #[derive(Default)]
 pub struct Instance {
     id: Option<u64>,
+    pub max_protocol_version: Option<u32>,
     /// The number in the last pong.
     answered_ping: u64,
     /// Whether it was running at the same time as another instance.
@@ -72,11 +73,16 @@ impl Engine {
             Mismatch::Name(ProtocolName { version, chain_id: other }) if other == chain_id => {
                 self.statistics.other_version_handshakes += 1;
                 if self.warnings.acquire_permit(Warning::OtherVersion { is_dialed }) {
+                    let peer_versions = match version {
+                        NO_COMMON_VERSION => "versions that this release lacks".to_owned(),
+                        version => format!("version {version}"),
+                    };
                     tracing::warn!(
                         handshake_count = self.statistics.other_version_handshakes,
-                        "{} has peer protocol version {version}, and this validator has version \
-                         {PROTOCOL_VERSION}: they cannot connect until both run the same release",
-                        describe_peer()
+                        "{} has peer protocol {peer_versions}, and this validator has {:?}: they cannot connect \
+                         until the earlier release is upgraded",
+                        describe_peer(),
+                        self.tls.names.versions
                     );
                 }
             }
@@ -106,6 +112,7 @@ impl Engine {
         if self.connections[id].instance.id.replace(hello.instance_id).is_some() {
             return Err(io::Error::other("the peer sent a second hello"));
         }
+        self.connections[id].instance.max_protocol_version = Some(hello.max_protocol_version);
         let has_other_parameters = hello.parameters != self.hello.parameters;
         self.connections[id].instance.has_other_parameters = has_other_parameters;
         if has_other_parameters && self.warnings.acquire_permit(Warning::OtherParameters) {

@@ -35,7 +35,8 @@ use zeroize::Zeroizing;
 
 use self::diagnosis::{Instance, WarningLimiter};
 use crate::{
-    Error, Event, NetworkConfig, NetworkStatistics,
+    Error, Event, NetworkConfig, NetworkStatistics, PeerVersions,
+    alpn::SupportedNames,
     control::{Control, Hello, list_parameters},
     datagram::{DatagramTransport, Messages},
     fan_out::FanOut,
@@ -226,7 +227,8 @@ impl Engine {
         let limits = Limits::new(usual_message_bytes, max_message_bytes);
         let timeouts = Timeouts::new(genesis.parameters.max_delay_ms);
         let keys: Vec<_> = genesis.validators.iter().map(|validator| validator.transport_key).collect();
-        let tls = TlsContext::new(genesis.chain_id, &keys, index, &Zeroizing::new(transport_seed))?;
+        let names = SupportedNames::new(genesis.chain_id, config.protocol_versions)?;
+        let tls = TlsContext::new(names, &keys, index, &Zeroizing::new(transport_seed))?;
         let shaper = Shaper::new(&genesis, &shaping)?;
         let mut listener = socket::bind_listener(listen_address, &timeouts)
             .map_err(|source| Error::Listen { address: listen_address, source })?;
@@ -253,7 +255,7 @@ impl Engine {
         let mut engine = Self {
             index,
             timeouts,
-            hello: Hello { instance_id, parameters },
+            hello: Hello { instance_id, max_protocol_version: tls.names.versions[0], parameters },
             warnings: WarningLimiter::default(),
             tls,
             shaper,
@@ -315,6 +317,12 @@ impl Engine {
         };
         self.datagrams.add_statistics(&mut statistics, Instant::now());
         statistics
+    }
+
+    pub fn get_peer_versions(&self, peer: ValidatorIndex) -> Option<PeerVersions> {
+        let connection = &self.connections[self.is_peer(peer).then(|| self.find_primary(peer))??];
+        let negotiated = self.tls.get_version(&connection.session.as_ref()?.tls).ok()?;
+        Some(PeerVersions { negotiated, latest: connection.instance.max_protocol_version? })
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -137,6 +137,7 @@ impl Engine {
             self.receive_buffer_bytes -= previous_bytes - session.get_buffered_bytes();
             match frame {
                 None => return Ok(false),
+                Some(Frame::Unknown) => {}
                 Some(Frame::Payload(Payload { bytes, is_batch })) => {
                     connection.active_at = connection.stream_active_at;
                     (connection.has_carried_message, connection.drained_at) = (true, connection.active_at);

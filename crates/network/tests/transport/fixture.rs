@@ -9,7 +9,9 @@ use std::{
 use bytes::Bytes;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use socket2::{Domain, Socket, Type};
-use tiercert_network::{Event, Network, NetworkConfig, NetworkStatistics, Priority};
+use tiercert_network::{
+    Event, Network, NetworkConfig, NetworkStatistics, Priority, SUPPORTED_PROTOCOL_VERSIONS,
+};
 use tiercert_types::{ByteArray, Genesis, GenesisValidator, TransportKey, ValidatorIndex};
 
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -111,6 +113,7 @@ impl Cluster {
             index: ValidatorIndex(index),
             transport_seed: derive_seed(index),
             listen_address: self.get_address(index),
+            protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
             max_message_bytes: MAX_MESSAGE_BYTES,
             usual_message_bytes: MAX_MESSAGE_BYTES,
             shaping: Default::default(),

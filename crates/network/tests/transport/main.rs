@@ -15,5 +15,6 @@ mod partition;
 mod relay;
 mod shaping;
 mod slowness;
+mod versions;
 mod virtual_paths;
 mod waiting;

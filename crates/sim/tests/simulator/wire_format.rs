@@ -15,7 +15,10 @@ use tiercert_types::{
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
-const DIGESTS: [(u32, &str); 1] = [(4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53")];
+const DIGESTS: [(u32, &str); 2] = [
+    (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
+    (5, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
+];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
     let (id, options, path) = (1, SurveyOptions { rotation: 2, timeout_us: 3, term: Some(8) }, path.clone());
