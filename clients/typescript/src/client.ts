@@ -42,9 +42,15 @@ export class Client {
     this.verifier = this.#reader.verifier;
   }
 
-  /** Returns a transaction that expires in 60 s, or in up to 115 s on a slow chain. Store it before submitting it. */
+  /**
+   * Returns a transaction that expires in 60 s, or in up to 115 s on a slow chain. Store it before submitting it.
+   * If verified blocks have shown that the local clock is slow, that time counts from theirs.
+   */
   createTransaction(payload: string): Transaction {
-    return { payload, expires_at_ms: Date.now() + this.#reader.timing.lifetimeMs };
+    return {
+      payload,
+      expires_at_ms: Date.now() + this.#reader.getClockLagMs() + this.#reader.timing.lifetimeMs,
+    };
   }
 
   /**

@@ -13,7 +13,7 @@ const MAX_TOLERATED_INTERVALS = 8;
 
 export interface Served<T> {
   value: T;
-  /** The endpoint's URL, without credentials. */
+  /** The endpoint's URL, without its credentials and its path. */
   endpoint: string;
 }
 

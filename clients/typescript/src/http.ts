@@ -13,6 +13,8 @@ const PROGRESS_BYTES = 1 << 20;
 const MAX_OPEN_TIMEOUT_FACTOR = 8;
 /** The most characters of an endpoint's own text that an error keeps. */
 const MAX_TEXT_CHARACTERS = 300;
+/** A path segment of this length may be an API key, and this many of its characters identify it in a text. */
+const KEY_PREFIX_LENGTH = 8;
 
 /** An endpoint's refusal, which is unverified. `code` is one of the API's, or `http_<status>`. */
 export class ApiError extends Error {
@@ -36,10 +38,17 @@ function sanitizeText(text: unknown): string {
     .slice(0, MAX_TEXT_CHARACTERS);
 }
 
-function parseRefusal(text: string, status: number): ApiError {
+/** Removes an endpoint's `basePath` from its own text: the response to an unknown route repeats that path. */
+function redactPath(text: string, basePath: string): string {
+  const keys = basePath.split("/").filter((segment) => segment.length >= KEY_PREFIX_LENGTH);
+  const patterns = [basePath, ...keys.map((key) => key.slice(0, KEY_PREFIX_LENGTH))].filter(Boolean);
+  return text.replace(/\S+/g, (word) => (patterns.some((pattern) => word.includes(pattern)) ? "***" : word));
+}
+
+function parseRefusal(text: string, status: number, basePath: string): ApiError {
   try {
     const { code, message } = JSON.parse(text).error;
-    return new ApiError(sanitizeText(code), sanitizeText(message));
+    return new ApiError(sanitizeText(code), redactPath(sanitizeText(message), basePath));
   } catch {
     return new ApiError(`http_${status}`, "the response is not an API error");
   }
@@ -128,8 +137,10 @@ const BODY_HEADERS = { "content-type": "application/json" };
 const STREAM_HEADERS = { "accept-encoding": "identity" };
 
 export class Endpoint {
-  /** The base URL, without credentials or a trailing slash. */
+  /** The origin. A path may hold an API key, so it becomes three asterisks and the endpoint's index. */
   readonly url: string;
+  readonly #origin: string;
+  readonly #basePath: string;
   readonly #headers: Record<string, string> = {};
   readonly #timing: Timing;
   #openTimeoutFactor = 1;
@@ -146,7 +157,9 @@ export class Endpoint {
     if (url.username || url.password) {
       this.#headers.authorization = `Basic ${btoa(decodePercent(`${url.username}:${url.password}`))}`;
     }
-    this.url = (url.origin + url.pathname).replace(/\/+$/, "");
+    this.#origin = url.origin;
+    this.#basePath = url.pathname.replace(/\/+$/, "");
+    this.url = this.#basePath ? `${url.origin}/***#${index}` : url.origin;
     this.#timing = timing;
   }
 
@@ -156,7 +169,7 @@ export class Endpoint {
     headers: Record<string, string>,
     body?: string,
   ): Promise<Response> {
-    const response = await fetchWithSharedLookup(this.url + path, {
+    const response = await fetchWithSharedLookup(this.#origin + this.#basePath + path, {
       method: body === undefined ? "GET" : "POST",
       headers: { ...this.#headers, ...headers },
       // With "error", a garbage collection disconnects `signal` from the request in Node.js 20 and 22.
@@ -165,7 +178,11 @@ export class Endpoint {
       signal,
     }).catch((error) => Promise.reject(signal.aborted ? error : describeFetchError(error)));
     if (!response.ok)
-      throw parseRefusal(await readText(response, signal, MAX_RESPONSE_BYTES), response.status);
+      throw parseRefusal(
+        await readText(response, signal, MAX_RESPONSE_BYTES),
+        response.status,
+        this.#basePath,
+      );
     return response;
   }
 
@@ -221,7 +238,7 @@ export class Endpoint {
           if (line.startsWith("event:")) name = line.slice("event:".length).trim();
           if (line.startsWith("data:")) data += `${line.slice("data:".length)}\n`;
           if (line !== "") continue;
-          if (name === "error") refusal ??= parseRefusal(data, 200);
+          if (name === "error") refusal ??= parseRefusal(data, 200, this.#basePath);
           if (!refusal && data.trim() !== "") events.push(JSON.parse(data));
           [name, data] = ["", ""];
         }

@@ -80,6 +80,8 @@ export class Reader {
   readonly endpoints: Endpoints;
   /** Without it, each proof of one block would block the thread for a pairing check, while other requests time out. */
   readonly #verifiedFinalities = new Map<string, Finality>();
+  /** Added to `performance.now()`, a lower bound of the Unix time: validators certify no block before its slot. */
+  #chainTimeOriginMs = -Infinity;
 
   constructor(genesis: Genesis, urls: string[], options: TimeoutOptions & { onFailover?: FailoverListener }) {
     this.genesis = { ...genesis };
@@ -91,6 +93,19 @@ export class Reader {
 
   getSlotTimeMs({ slot }: Header): number {
     return this.genesis.genesis_time_ms + slot * this.genesis.block_interval_ms;
+  }
+
+  /** Returns by how much the local clock is behind at least, according to the verified blocks. */
+  getClockLagMs(): number {
+    return Math.max(0, Math.floor(this.#chainTimeOriginMs + performance.now()) - Date.now());
+  }
+
+  #recordSlotTime(header: Header): void {
+    if (this.verifier.genesisCoverage === "unchecked") return;
+    this.#chainTimeOriginMs = Math.max(
+      this.#chainTimeOriginMs,
+      this.getSlotTimeMs(header) - performance.now(),
+    );
   }
 
   /** Throws `wrong_chain` unless `chainId`, which an endpoint has sent, is that of the genesis. */
@@ -106,6 +121,7 @@ export class Reader {
     const [cache, key] = [this.#verifiedFinalities, JSON.stringify([level, finality])];
     if (!cache.has(key)) {
       this.verifier.verifyFinality(finality, level);
+      this.#recordSlotTime(finality.header);
       if (cache.size === MAX_CACHED_FINALITY_COUNT) cache.delete(cache.keys().next().value as string);
       cache.set(key, normalizeFinality(finality));
     }

@@ -10,8 +10,15 @@ import type { Finality, Level, Outcome, Transaction, TransactionProof } from "./
 /** Verified: no block holds the transaction, and none ever will. It is safe to submit it with a new expiry. */
 export class NeverIncludedError extends Error {
   override name = "NeverIncludedError";
-  constructor(readonly height: number) {
-    super(`never_included: no block holds the transaction, and its expiry passed before height ${height}`);
+  /** `clockLagMs` is positive if the transaction has expired although the local clock is before its expiry. */
+  constructor(
+    readonly height: number,
+    readonly clockLagMs = 0,
+  ) {
+    const cause = clockLagMs > 0 ? `; the local clock is at least ${clockLagMs} ms behind the chain` : "";
+    super(
+      `never_included: no block holds the transaction, and its expiry passed before height ${height}${cause}`,
+    );
   }
 }
 
@@ -83,6 +90,11 @@ export async function submitTransaction(
   const result = (await reader.endpoints.retryAny(submit, timeoutMs, { isPermanent })).value;
   if (result instanceof UncheckedGenesisError) throw result;
   const { value, endpoint } = result;
-  if (value.outcome !== "included") throw new NeverIncludedError(value.height);
+  if (value.outcome !== "included") {
+    throw new NeverIncludedError(
+      value.height,
+      Date.now() < transaction.expires_at_ms ? reader.getClockLagMs() : 0,
+    );
+  }
   return { value: { id, index: value.index, path: value.path, finality: value.finality }, endpoint };
 }

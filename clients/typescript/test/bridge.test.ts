@@ -275,3 +275,12 @@ test("a key for which anyone can sign is no custodian's key", () => {
   for (const key of [new Uint8Array(32), ed25519.Point.ZERO.toBytes(), new Uint8Array(31)])
     assert(!isValidCustodianKey(key));
 });
+
+test("a checkpoint that is a symbolic link is written to its target", async (context) => {
+  const { checkpointPath, runBridge } = createStateDirectory(context);
+  await runBridge("advance()");
+  fs.renameSync(checkpointPath, `${checkpointPath}.target`);
+  fs.symlinkSync(`${checkpointPath}.target`, checkpointPath);
+  await runBridge("state.writeCheckpoint({ fromHeight: 3 })");
+  assert.equal(JSON.parse(fs.readFileSync(`${checkpointPath}.target`, "utf8")).fromHeight, 3);
+});

@@ -84,3 +84,20 @@ test("a URL's password is sent as basic authentication, and appears in no result
   }
   assert.doesNotMatch(inspect(outputs, { depth: null, showHidden: true }), /hunter2/);
 });
+
+test("a URL's path is sent, and appears in no result or error", async (context) => {
+  const basePath = `/v3/hunter2${"0".repeat(400)}`;
+  const url = await startServer(context, (request, response) => {
+    const isKnownRoute = request.url?.startsWith(`${basePath}/v1/finality/1`);
+    const refusal = serveRefusal(404, "not_found", `there is no route ${request.url}`);
+    (isKnownRoute ? serveJson(vectors.valid.full) : refusal)(request, response);
+  });
+  const outputs: unknown[] = [];
+  const client = new Client(vectors.genesis, [`${url}/hunter2`, url + basePath], {
+    onFailover: (...values) => outputs.push(values),
+  });
+  const served = await client.getFinality(1);
+  assert.equal(served.endpoint, `${url}/***#1`);
+  outputs.push(client, served, await client.getStatus().catch((error) => error));
+  assert.doesNotMatch(inspect(outputs, { depth: null, showHidden: true }), /hunter2/);
+});

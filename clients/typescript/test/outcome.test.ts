@@ -233,3 +233,17 @@ test("submit does not believe an expired that no certificate supports", async (c
   assert.equal((await submission).value.finality.header.height, 75);
   assert.match(errors[0] ?? "", /expired \(the endpoint's claim, unverified\)/);
 });
+
+test("a slow local clock is named, and the next transaction compensates it", async (context) => {
+  const chainTimeMs = Date.now() + 600_000;
+  const laterChain = new MockChain([[1, []]], { genesis_time_ms: chainTimeMs });
+  const { client } = await startEndpoints(
+    context,
+    [new MockValidator(laterChain).handler],
+    {},
+    laterChain.genesis,
+  );
+  await assert.rejects(client.submit(client.createTransaction("01")), /NeverIncludedError.*local clock/);
+  const lifetimeMs = client.createTransaction("01").expires_at_ms - chainTimeMs;
+  assert(lifetimeMs >= 60_000 && lifetimeMs < 120_000, `the lifetime is ${lifetimeMs} ms`);
+});

@@ -67,8 +67,8 @@ for (const overrides of [{ block_interval_ms: 60_000 }, { parameters: { max_dela
     const proof = { id: computeTransactionId(payment), index: 0, path: [], finality: chain.getFinality(1) };
     const handlers = [delayAnswer(300, serveJson(proof))];
     const { client } = await startEndpoints(context, handlers, { requestTimeoutMs: 100 }, chain.genesis);
-    assert.deepEqual((await client.submit(payment, "full", 10_000)).value, proof);
     const lifetimeMs = client.createTransaction("").expires_at_ms - Date.now();
+    assert.deepEqual((await client.submit(payment, "full", 10_000)).value, proof);
     assert(lifetimeMs > 100_000 && lifetimeMs < 120_000, `the lifetime is ${lifetimeMs} ms`);
   });
 }

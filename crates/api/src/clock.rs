@@ -85,7 +85,8 @@ impl Clock {
         }
         if is_too_distant {
             return Err(ErrorCode::InvalidRequest.with_message(format!(
-                "expires_at_ms {expires_at_ms} is more than {MAX_SUBMISSION_EXPIRY_MS} ms after the validator's time {local_ms}"
+                "expires_at_ms {expires_at_ms} is more than {MAX_SUBMISSION_EXPIRY_MS} ms after the validator's time {local_ms}: \
+                 the lifetime is too long, or the client's clock is ahead"
             )));
         }
         Ok(has_passed)

@@ -1,11 +1,12 @@
 //! The exit status: 0 for success, 1 for a failure or a broken promise, 2 for wrong usage or bad input.
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::{io::Write, process::ExitCode};
 
-use crate::{credentials::redact_credentials, output::OutputClosed};
+use crate::{
+    credentials::redact_credentials,
+    output::OutputClosed,
+    stdio::{lock_stderr, write_stdout},
+};
 
 /// An error in the user's arguments or files. It yields exit status 2, with any context added around it.
 #[derive(Debug)]
@@ -29,10 +30,9 @@ impl std::error::Error for BadInput {}
 /// Prints the help, the version or a usage error, and exits.
 pub fn report_usage(error: clap::Error) -> ! {
     let message = redact_credentials(error.to_string());
-    if message == error.to_string() {
-        error.exit();
-    }
-    clap::Error::raw(error.kind(), message.trim_start_matches("error: ")).exit()
+    let _ =
+        if error.use_stderr() { lock_stderr().write_all(message.as_bytes()) } else { write_stdout(&message) };
+    std::process::exit(error.exit_code())
 }
 
 /// Prints the error of a command, if any, to standard error and returns the exit status.
@@ -42,7 +42,7 @@ pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     // If standard error is closed too, the exit status is the only report.
-    let _ = writeln!(io::stderr(), "error: {}", redact_credentials(format!("{error:#}")));
+    let _ = writeln!(lock_stderr(), "error: {}", redact_credentials(format!("{error:#}")));
     ExitCode::from(if error.chain().any(is_bad_input) { 2 } else { 1 })
 }
 

@@ -15,6 +15,7 @@ mod output;
 mod report;
 mod session;
 mod setup;
+mod stdio;
 mod vote_log;
 
 use std::process::ExitCode;
@@ -28,7 +29,7 @@ use tracing::level_filters::LevelFilter;
 struct Arguments {
     /// The most verbose level logged to standard error: off, error, warn, info, debug or trace.
     #[arg(long, global = true, env = "TIERCERT_LOG", default_value = "info", value_name = "LEVEL")]
-    #[arg(display_order = 1000)]
+    #[arg(display_order = 1000, value_parser = output::parse_log_level)]
     log_level: LevelFilter,
     #[command(subcommand)]
     command: Command,

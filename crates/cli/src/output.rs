@@ -4,14 +4,13 @@
 
 mod log_queue;
 
-use std::{
-    fmt::Display,
-    io::{self, Write},
-};
+use std::{fmt::Display, io};
 
 use anyhow::Context;
 use serde::Serialize;
-use tracing::level_filters::LevelFilter;
+use tracing::{level_filters::LevelFilter, metadata::ParseLevelFilterError};
+
+use crate::stdio::write_stdout;
 
 pub use log_queue::run_with_log_queue;
 
@@ -22,7 +21,7 @@ pub struct OutputClosed;
 
 /// Writes `line` and a newline to standard output, and flushes it.
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
-    match writeln!(io::stdout(), "{line}") {
+    match write_stdout(&format!("{line}\n")) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
         result => result.context("cannot write to standard output"),
     }
@@ -31,6 +30,11 @@ pub fn print_line(line: impl Display) -> anyhow::Result<()> {
 /// Writes `value` to standard output as one line of JSON.
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     print_line(serde_json::to_string(value)?)
+}
+
+/// An empty `text` selects the default, because a Compose file or a chart passes on an unset variable that way.
+pub fn parse_log_level(text: &str) -> Result<LevelFilter, ParseLevelFilterError> {
+    if text.is_empty() { Ok(LevelFilter::INFO) } else { text.parse() }
 }
 
 pub fn initialize_logging(level: LevelFilter) {

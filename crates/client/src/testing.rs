@@ -260,7 +260,10 @@ async fn handle_request(
             "index": 0, "version": "mock", "state": "ready", "voting": true,
             "preliminary_height": tip_height, "full_height": tip_height, "saved_height": tip_height,
         })),
-        _ => None,
+        _ => {
+            let error = json!({ "error": { "code": "not_found", "message": format!("there is no route {}", uri.path()) } });
+            return (StatusCode::NOT_FOUND, Json(error)).into_response();
+        }
     };
     let Some(mut value) = value else { return refuse_request(404, "not_found") };
     match behavior {

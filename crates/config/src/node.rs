@@ -128,7 +128,12 @@ impl NodeConfig {
 
     /// Reads the file at `path`, and resolves the relative paths in it.
     pub fn read(path: &Path) -> Result<Self> {
-        Ok(read_toml::<Self>(path)?.resolve_paths(path.parent().unwrap_or(Path::new(""))))
+        let mut config: Self = read_toml(path)?;
+        // A template renders an unset variable as an empty path, which would resolve to the file's own directory.
+        if let Some((name, _)) = config.iter_paths_mut().find(|(_, path)| path.as_os_str().is_empty()) {
+            return Err(Error::reject_file(path, format!("{name} must not be empty")));
+        }
+        Ok(config.resolve_paths(path.parent().unwrap_or(Path::new(""))))
     }
 
     /// The file that keeps the validator's latest floor outside the data directory.
@@ -136,9 +141,19 @@ impl NodeConfig {
         self.floor_file.clone().unwrap_or_else(|| self.vote_key.with_added_extension("floor"))
     }
 
+    fn iter_paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+        let paths = [
+            ("genesis", &mut self.genesis),
+            ("vote_key", &mut self.vote_key),
+            ("transport_key", &mut self.transport_key),
+            ("share_key", &mut self.share_key),
+            ("data_dir", &mut self.data_dir),
+        ];
+        paths.into_iter().chain(self.floor_file.as_mut().map(|path| ("floor_file", path)))
+    }
+
     pub(crate) fn resolve_paths(mut self, directory: &Path) -> Self {
-        let Self { genesis, vote_key, transport_key, share_key, data_dir, floor_file, .. } = &mut self;
-        for path in [genesis, vote_key, transport_key, share_key, data_dir].into_iter().chain(floor_file) {
+        for (_, path) in self.iter_paths_mut() {
             *path = directory.join(&*path);
         }
         self

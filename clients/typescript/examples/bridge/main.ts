@@ -81,6 +81,9 @@ async function runCommand(): Promise<void> {
 
 await runCommand().catch((error) => {
   // A URL that was passed in place of a file name appears in the message.
-  console.error(`error: ${error.message.replace(/:\/\/\S*@/g, "://")}`);
+  const message = error.message
+    .replace(/:\/\/\S*@/g, "://")
+    .replace(/(:\/\/[^\s/?#]*[/?#])(?!\*{3})[^\s']+/g, "$1***");
+  console.error(`error: ${message}`);
   process.exitCode = 1;
 });

@@ -210,7 +210,11 @@ export class BridgeState {
 
   #storeCheckpoint(checkpoint: StoredCheckpoint): void {
     const stored: StoredCheckpoint = { ...checkpoint, releasesBytes: this.#releasesBytes };
-    fs.writeFileSync(`${this.#checkpointPath}.tmp`, JSON.stringify(stored), { flush: true });
-    fs.renameSync(`${this.#checkpointPath}.tmp`, this.#checkpointPath);
+    // A rename onto a symbolic link would replace the link.
+    const path = fs.existsSync(this.#checkpointPath)
+      ? fs.realpathSync(this.#checkpointPath)
+      : this.#checkpointPath;
+    fs.writeFileSync(`${path}.tmp`, JSON.stringify(stored), { flush: true });
+    fs.renameSync(`${path}.tmp`, path);
   }
 }

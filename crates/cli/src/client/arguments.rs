@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Read},
+    io::Read,
     path::{Path, PathBuf},
 };
 
@@ -14,7 +14,7 @@ use tiercert_client::{Client, Endpoints, Genesis, Options};
 use tiercert_config::{VALIDATOR_COUNTS, read_client_genesis, read_json};
 use tiercert_types::MAX_PAYLOAD_BYTES;
 
-use crate::exit::BadInput;
+use crate::{exit::BadInput, stdio::lock_stdin};
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
@@ -47,10 +47,16 @@ impl ConnectionArguments {
         }
         let mut urls = Vec::new();
         for list in &self.endpoints {
-            // Splitting within a password would turn its parts into hosts, which messages name.
-            if list.split(',').skip(1).any(|url| url.contains('@') && !url.contains("://")) {
+            // Splitting within a password or a path would turn its parts into hosts, which messages name.
+            let has_path = |url: &str| {
+                url.split_once("://").is_some_and(|(_, rest)| rest.trim_end_matches('/').contains('/'))
+            };
+            let is_ambiguous = |(previous, url): (&str, &str)| {
+                !url.contains("://") && (url.contains('@') || has_path(previous))
+            };
+            if list.split(',').zip(list.split(',').skip(1)).any(is_ambiguous) {
                 return Err(BadInput::wrap(anyhow!(
-                    "--endpoint is ambiguous: write a comma in a password as %2C, and give each URL its scheme"
+                    "--endpoint is ambiguous: write a comma in a password or a path as %2C, and give each URL its scheme"
                 )));
             }
             urls.extend(list.split(',').map(str::to_owned));
@@ -126,7 +132,7 @@ impl PayloadArguments {
 pub fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
     let (mut bytes, limit) = (Vec::new(), max_bytes as u64 + 1);
     if path == "-" {
-        io::stdin().take(limit).read_to_end(&mut bytes)
+        lock_stdin().take(limit).read_to_end(&mut bytes)
     } else {
         File::open(path).and_then(|file| file.take(limit).read_to_end(&mut bytes))
     }

@@ -1,8 +1,8 @@
 //! `tiercert submit`.
 
 use std::{
-    io::{self, Write},
-    time::Duration,
+    io::Write,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, anyhow};
@@ -13,7 +13,10 @@ use tiercert_client::{Error, Level, TransactionProof, create_transaction};
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 
 use super::arguments::{ConnectionArguments, PayloadArguments};
-use crate::output::{print_json, print_line};
+use crate::{
+    output::{print_json, print_line},
+    stdio::{lock_stderr, write_stdout},
+};
 
 #[derive(Args)]
 #[command(mut_group("payload_source", |group| group.required(true)))]
@@ -61,13 +64,19 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (id, expires_at_ms) = (transaction.compute_id(), transaction.expires_at_ms);
     let identity = json!({ "id": id, "expires_at_ms": expires_at_ms });
     if arguments.json {
-        writeln!(io::stderr(), "{identity}")?;
+        writeln!(lock_stderr(), "{identity}")?;
     } else {
         // A closed pipe must not become exit status 0 here, because nothing has been sent yet.
-        writeln!(io::stdout(), "id {id}\nexpires_at_ms {expires_at_ms}")
+        write_stdout(&format!("id {id}\nexpires_at_ms {expires_at_ms}\n"))
             .context("the transaction was not sent")?;
     }
+    let is_before_expiry =
+        || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() < Duration::from_millis(expires_at_ms);
     let describe_failure = |error| match error {
+        Error::NeverIncluded { .. } if is_before_expiry() => anyhow!(
+            "{error}\nThe local clock is at least {} ms behind the chain. Correct it, and submit with a new expiry",
+            client.get_clock_lag().as_millis()
+        ),
         Error::NeverIncluded { .. } => {
             anyhow!("{error}\nThat is verified, so it is safe to submit with a new expiry")
         }

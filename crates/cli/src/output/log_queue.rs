@@ -10,6 +10,8 @@ use std::{
 
 use anyhow::Context;
 
+use crate::stdio::lock_stderr;
+
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 const POISONED: &str = "no holder of the queue panics";
@@ -37,7 +39,7 @@ impl Write for LogSink {
         let mut guard = lock_queue();
         let Some(queue) = guard.as_mut() else {
             drop(guard);
-            return io::stderr().write_all(line).map(|()| line.len());
+            return lock_stderr().write_all(line).map(|()| line.len());
         };
         if queue.byte_count < MAX_QUEUED_BYTES {
             queue.byte_count += line.len();
@@ -61,7 +63,7 @@ fn write_lines() {
         let Some(line) = guard.as_mut().and_then(|queue| queue.lines.pop_front()) else { continue };
         drop(guard);
         // A failure of standard error can be reported nowhere.
-        let _ = io::stderr().write_all(&line);
+        let _ = lock_stderr().write_all(&line);
         let dropped_count = lock_queue().as_mut().map_or(0, |queue| {
             queue.byte_count -= line.len();
             if queue.lines.is_empty() { std::mem::take(&mut queue.dropped_count) } else { 0 }

@@ -116,3 +116,28 @@ fn no_command_prints_the_password_of_a_url() {
         assert!(!(output.stdout + &output.stderr).contains("hunter2"), "{arguments}: {}", output.stderr);
     }
 }
+
+#[test]
+fn no_command_prints_the_path_of_a_url() {
+    let (workspace, [endpoint]) = Workspace::start_cluster(&build_chain(1), [Behavior::Honest]);
+    let url = format!("{}/v3/hunter2{}", endpoint.url, "0".repeat(400));
+    workspace.write_file("urls.json", json!({ "validators": [url] }).to_string());
+    let connection = format!("--genesis genesis.json --endpoint {url} --log-level trace");
+    for (arguments, code) in [
+        (format!("status --all {connection}"), 1),
+        (format!("watch --timeout-ms 300 {connection}"), 1),
+        (format!("submit --text a --no-wait {connection}"), 1),
+        (format!("status --endpoint {}?key=hunter2", endpoint.url), 2),
+        (format!("status --endpoint {}/a@hunter2", endpoint.url), 2),
+        (format!("status --endpoint {}/a,hunter2:x", endpoint.url), 2),
+        (format!("status {url}"), 2),
+        (format!("status {}", url.replace("http://", "")), 2),
+        ("status --cluster urls.json".into(), 2),
+        (format!("watch --genesis={url} --endpoint {url}"), 2),
+    ] {
+        let output = workspace.run_command(&arguments).expect_code(code);
+        assert!(!(output.stdout + &output.stderr).contains("hunter2"), "{arguments}: {}", output.stderr);
+    }
+    let requests = endpoint.state.requests.lock();
+    assert!(!requests.is_empty() && requests.iter().all(|(_, path, _)| path.starts_with("/v3/hunter2")));
+}

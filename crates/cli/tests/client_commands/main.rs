@@ -4,6 +4,7 @@ mod genesis;
 mod input;
 mod live;
 mod mock;
+mod streams;
 mod verify;
 
 use std::{

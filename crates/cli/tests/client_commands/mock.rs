@@ -244,3 +244,10 @@ fn a_closed_pipe_does_not_hide_a_failed_endpoint() {
         }
     }
 }
+
+#[test]
+fn submit_names_a_local_clock_that_is_behind_the_chain() {
+    let (workspace, _endpoints) = Workspace::start_cluster(&build_chain(1), [Behavior::ClaimingExpiry]);
+    workspace.run_command("submit --cluster . --text a").expect_error(1, "The local clock is at least");
+    workspace.run_command("submit --cluster . --text a --expires-at-ms 1").expect_error(1, "safe to submit");
+}

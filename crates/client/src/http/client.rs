@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tiercert_crypto::Verifier;
 use tiercert_types::{Finality, Genesis, GenesisCoverage, Hash, Level, TransactionProof};
 
-use super::{Endpoints, Error, Failure, Options, Served, timing::Timing};
+use super::{Endpoints, Error, Failure, Options, Served, clock::ChainClock, timing::Timing};
 use crate::{CachingVerifier, Height};
 
 /// A verifying client of one chain. Clones are cheap, and share the certificate cache and the connections.
@@ -14,6 +14,7 @@ pub struct Client {
     genesis: Arc<Genesis>,
     pub(super) coverage: GenesisCoverage,
     verifier: Arc<CachingVerifier>,
+    clock: Arc<ChainClock>,
     pub(super) endpoints: Endpoints,
 }
 
@@ -33,7 +34,7 @@ impl Client {
         let coverage = genesis.check_chain_id().expect("Verifier::new has checked chain_id");
         let endpoints = Endpoints::from_pools(urls, options, Timing::new(&genesis), Arc::default())?
             .with_chain_id(genesis.chain_id);
-        Ok(Self { genesis, coverage, verifier, endpoints })
+        Ok(Self { genesis, coverage, verifier, clock: Arc::default(), endpoints })
     }
 
     /// Returns a client for other `urls` that shares this one's certificate cache and connections.
@@ -62,8 +63,14 @@ impl Client {
     }
 
     /// Returns a lifetime for [`create_transaction`](super::create_transaction): 60 s, or up to 115 s on a slow chain.
+    /// It adds [`Self::get_clock_lag`], so that a transaction does not expire because the local clock is slow.
     pub fn get_default_lifetime(&self) -> Duration {
-        self.endpoints.timing.get_default_lifetime()
+        self.endpoints.timing.get_default_lifetime() + self.get_clock_lag()
+    }
+
+    /// Returns by how much the local clock is behind at least, according to the blocks that this client has verified.
+    pub fn get_clock_lag(&self) -> Duration {
+        self.clock.get_local_lag()
     }
 
     /// Returns the endpoints, for their URLs and their status.
@@ -115,6 +122,10 @@ impl Client {
             return Err(Failure::Invalid(format!("expected height {expected}, received height {height}")));
         }
         self.get_verifier().verify_finality(&finality, level).map_err(Failure::from_invalid)?;
+        if self.coverage != GenesisCoverage::Unchecked {
+            self.clock
+                .record_slot_time(Duration::from_millis(self.genesis.get_slot_time_ms(finality.header.slot)));
+        }
         Ok(finality)
     }
 

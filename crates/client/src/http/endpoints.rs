@@ -99,7 +99,8 @@ impl Endpoints {
     ) -> Result<Self, Error> {
         let list: Arc<[Endpoint]> = urls
             .into_iter()
-            .map(|url| Endpoint::new(url.as_ref(), &pools, &options))
+            .enumerate()
+            .map(|(index, url)| Endpoint::new(url.as_ref(), index, &pools, &options))
             .collect::<Result<_, _>>()?;
         if list.is_empty() {
             return Err(Error::NoEndpoint);
@@ -142,7 +143,7 @@ impl Endpoints {
         self.list.len()
     }
 
-    /// Returns an endpoint's URL without credentials. Panics if `endpoint_index` is out of range.
+    /// Returns an endpoint's URL without its credentials and its path. Panics if `endpoint_index` is out of range.
     pub fn get_url(&self, endpoint_index: usize) -> &str {
         &self.list[endpoint_index].display_url
     }
@@ -154,7 +155,8 @@ impl Endpoints {
 
     /// Returns the unverified status of one endpoint. Panics if `endpoint_index` is out of range.
     pub async fn get_endpoint_status(&self, endpoint_index: usize) -> Result<Status, Failure> {
-        let status: Status = self.fetch_path(endpoint_index, "/v1/status").await?;
+        let redact_failure = |failure| self.list[endpoint_index].path_filter.redact_failure(failure);
+        let status: Status = self.fetch_path(endpoint_index, "/v1/status").await.map_err(redact_failure)?;
         if let Some((actual, expected)) = status.chain_id.zip(self.chain_id) {
             check_same_chain(&actual, &expected)?;
         }
@@ -270,6 +272,7 @@ impl Endpoints {
     }
 
     pub(super) fn create_error(&self, endpoint_index: usize, failure: Failure) -> EndpointError {
+        let failure = self.list[endpoint_index].path_filter.redact_failure(failure);
         EndpointError { endpoint_index, url: self.get_url(endpoint_index).to_owned(), failure }
     }
 

@@ -2,6 +2,7 @@
 
 mod block;
 mod client;
+mod clock;
 mod endpoints;
 mod error;
 mod event_stream;
@@ -10,6 +11,7 @@ mod lag;
 mod liveness;
 mod options;
 mod outcome;
+mod redaction;
 mod submit;
 mod timing;
 mod transport;

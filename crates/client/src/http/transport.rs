@@ -22,7 +22,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Error, Failure, Options};
+use super::{
+    Error, Failure, Options,
+    redaction::{PathFilter, redact_invalid_url, redact_url},
+};
 
 /// The limit for every response and event but a block. A proof takes under 8 KiB with 4,000 validators.
 pub(super) const MAX_RESPONSE_BYTES: usize = 64 * 1024;
@@ -94,18 +97,6 @@ fn is_loopback(url: &Url) -> bool {
     host == "localhost" || address.is_ok_and(|address| address.is_loopback() || address.is_unspecified())
 }
 
-/// Omits all that may be a password. A parser cannot tell where that is, since the URL is malformed.
-fn redact_invalid_url(text: &str) -> String {
-    let scheme =
-        ["http://", "https://"].into_iter().find(|scheme| text.starts_with(scheme)).unwrap_or_default();
-    let rest = &text[scheme.len()..];
-    match (rest.rsplit_once('@'), rest.split_once(':')) {
-        (Some((_, host)), _) => format!("{scheme}***@{host}"),
-        (None, Some((host, _))) => format!("{scheme}{host}:***"),
-        (None, None) => text.to_owned(),
-    }
-}
-
 /// Returns the basic authentication of `url`, if it has credentials.
 fn build_headers(url: &Url) -> HeaderMap {
     if url.username().is_empty() && url.password().is_none() {
@@ -120,7 +111,9 @@ fn build_headers(url: &Url) -> HeaderMap {
 
 pub(super) struct Endpoint {
     /// The base URL, without credentials or a trailing slash.
+    base_url: String,
     pub(super) display_url: String,
+    pub(super) path_filter: PathFilter,
     /// The credentials. In a URL, they would reach the logs of the connection pool unless they are UTF-8.
     headers: HeaderMap,
     pool: reqwest::Client,
@@ -128,7 +121,7 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
-    pub(super) fn new(text: &str, pools: &Pools, options: &Options) -> Result<Self, Error> {
+    pub(super) fn new(text: &str, index: usize, pools: &Pools, options: &Options) -> Result<Self, Error> {
         let create_error = |reason: String| Error::InvalidEndpoint { url: redact_invalid_url(text), reason };
         let prefix = if text.contains("://") { "" } else { "http://" };
         let mut url = Url::parse(&format!("{prefix}{}", text.trim()))
@@ -144,17 +137,24 @@ impl Endpoint {
         let headers = build_headers(&url);
         // Both calls succeed for every http or https URL.
         let _ = (url.set_username(""), url.set_password(None));
-        let display_url = url.as_str().trim_end_matches('/').to_owned();
-        let liveness = pools.liveness_by_url.lock().entry(display_url.clone()).or_default().clone();
-        Ok(Self { display_url, headers, pool, liveness })
+        let base_url = url.as_str().trim_end_matches('/').to_owned();
+        let liveness = pools.liveness_by_url.lock().entry(base_url.clone()).or_default().clone();
+        Ok(Self {
+            base_url,
+            display_url: redact_url(&url, index),
+            path_filter: PathFilter::new(&url),
+            headers,
+            pool,
+            liveness,
+        })
     }
 
     pub(super) fn get(&self, path: &str) -> RequestBuilder {
-        self.pool.get(format!("{}{path}", self.display_url)).headers(self.headers.clone())
+        self.pool.get(format!("{}{path}", self.base_url)).headers(self.headers.clone())
     }
 
     pub(super) fn post(&self, path: &str) -> RequestBuilder {
-        self.pool.post(format!("{}{path}", self.display_url)).headers(self.headers.clone())
+        self.pool.post(format!("{}{path}", self.base_url)).headers(self.headers.clone())
     }
 }
 

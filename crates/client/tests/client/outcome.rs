@@ -297,3 +297,15 @@ async fn a_fast_endpoint_that_refuses_part_of_a_batch_is_not_left_for_a_slow_one
     assert_eq!(get_outcome(&client, "absent").await.unwrap(), Outcome::NeverIncluded { height: 101 });
     assert!(start.elapsed() < block_delay, "the search waited for the slow endpoint: {:?}", start.elapsed());
 }
+
+#[tokio::test]
+async fn the_default_lifetime_compensates_a_slow_local_clock() {
+    let chain_time_ms = create_transaction("", Duration::from_secs(600)).expires_at_ms;
+    let chain = MockChain::new(TestChain::new(4, 1), [(1, vec![])]);
+    let chain = chain.edit_genesis(|genesis| genesis.genesis_time_ms = chain_time_ms);
+    let (client, _endpoints) = start_endpoints(&chain, [Behavior::ClaimingExpiry], get_options());
+    let create_payment = || create_transaction("payment", client.get_default_lifetime());
+    assert!(matches!(client.submit(&create_payment()).await, Err(Error::NeverIncluded { height: 1 })));
+    let lifetime_ms = create_payment().expires_at_ms.saturating_sub(chain_time_ms);
+    assert!((60_000..120_000).contains(&lifetime_ms), "{lifetime_ms}");
+}

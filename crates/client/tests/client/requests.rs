@@ -113,7 +113,7 @@ async fn http2_is_spoken_only_on_request() {
 fn endpoint_urls_are_validated_and_shown_without_credentials() {
     let endpoints =
         Endpoints::new(["127.0.0.1:1", "http://user:secret@[::1]:2/prefix/"], get_options()).unwrap();
-    assert_eq!([endpoints.get_url(0), endpoints.get_url(1)], ["http://127.0.0.1:1", "http://[::1]:2/prefix"]);
+    assert_eq!([endpoints.get_url(0), endpoints.get_url(1)], ["http://127.0.0.1:1", "http://[::1]:2/***#1"]);
     for url in ["", "ftp://127.0.0.1", "http://127.0.0.1:99999", "http://127.0.0.1/?a=b"] {
         assert!(matches!(Endpoints::new([url], get_options()), Err(Error::InvalidEndpoint { .. })), "{url}");
     }

@@ -219,6 +219,7 @@ fn refuses_each_invalid_setting_by_name() {
     let original = fs::read_to_string(&config_path).unwrap();
     for (old, new, expected) in [
         ("data_dir =", "data_directory =", "unknown field `data_directory`"),
+        ("data_dir =", "data_dir = \"\" #", "data_dir must not be empty"),
         ("# max_streams", "max_stream", "unknown field `max_stream`"),
         ("# max_streams =", "max_streams = 0 #", "api.limits.max_streams is 0"),
         ("index = 1", "index = 4", "index is 4, but must be from 0 to 3"),

@@ -35,7 +35,7 @@ impl Ifma {
             is_x86_feature_detected!("avx512f")
                 && is_x86_feature_detected!("avx512ifma")
                 && is_vector_arithmetic_enabled()
-                && std::env::var_os("TIERCERT_AVX2_ONLY").is_none()
+                && std::env::var_os("TIERCERT_AVX2_ONLY").is_none_or(|value| value.is_empty())
         });
         IS_ENABLED.then_some(Self(()))
     }

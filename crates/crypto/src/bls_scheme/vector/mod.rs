@@ -18,7 +18,8 @@ pub const MODULUS: [u64; 6] = [
 /// `TIERCERT_DISABLE_IFMA` disables all vector arithmetic, that with AVX2 too. It is unset by default, as it only costs
 /// time. Set it to run on `blst` alone.
 pub fn is_vector_arithmetic_enabled() -> bool {
-    static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TIERCERT_DISABLE_IFMA").is_none());
+    static IS_ENABLED: LazyLock<bool> =
+        LazyLock::new(|| std::env::var_os("TIERCERT_DISABLE_IFMA").is_none_or(|value| value.is_empty()));
     *IS_ENABLED
 }
 
