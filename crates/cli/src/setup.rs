@@ -6,8 +6,9 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_config::{
-    AddressChange, CONFIG_FILE, ChainSettings, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE,
+    AddressChange, CONFIG_FILE, ChainSettings, EntryLabels, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE,
 };
+use tiercert_dkg::RegionMargin;
 use tiercert_types::Parameters;
 
 use crate::output::{print_json, print_line};
@@ -23,6 +24,12 @@ pub struct KeygenArguments {
     /// The address at which the other validators reach this one.
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
+    /// The operator's name, which the other operators see in a change of the validator set.
+    #[arg(long)]
+    name: Option<String>,
+    /// Keep the keys in DIR, and only replace roster-entry.toml.
+    #[arg(long)]
+    keep_keys: bool,
     /// Print the roster entry as JSON.
     #[arg(long)]
     json: bool,
@@ -111,7 +118,13 @@ struct Operator {
 }
 
 pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
-    let entry = tiercert_config::generate_keys(&arguments.dir, &arguments.region, &arguments.address)?;
+    let name = arguments.name.as_deref().unwrap_or_default();
+    let labels = EntryLabels { name, region: &arguments.region, address: &arguments.address };
+    let entry = if arguments.keep_keys {
+        tiercert_config::rewrite_roster_entry(&arguments.dir, labels)?
+    } else {
+        tiercert_config::generate_keys(&arguments.dir, labels)?
+    };
     if arguments.json {
         return print_json(&entry);
     }
@@ -135,6 +148,9 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
     }
     let (genesis, shares) = tiercert_config::create_genesis(roster, settings, None)?;
     let share_directory = tiercert_config::write_dealing(&arguments.out, &genesis, shares)?;
+    let margins =
+        RegionMargin::compute_all(genesis.validators.iter().map(|validator| validator.region.as_str()));
+    margins.iter().filter_map(RegionMargin::format_warning).for_each(|warning| tracing::warn!("{warning}"));
     let (genesis_path, validator_count) = (arguments.out.join(GENESIS_FILE), genesis.validators.len());
     let entries = genesis.validators.iter().zip(roster_paths).enumerate();
     let operators = entries.map(|(index, (validator, roster_path))| Operator {

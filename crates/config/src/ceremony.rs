@@ -38,12 +38,12 @@ pub fn create_genesis(
     assert!(seed.is_none() || settings.development, "a seeded dealing requires a development genesis");
     let ChainSettings { genesis_time_ms, block_interval_ms, share_width, development, parameters } = settings;
     let validator_count = roster.len();
-    let validators = roster.into_iter().zip(0..).map(|(entry, index)| GenesisValidator {
+    let validators = roster.iter().zip(0..).map(|(entry, index)| GenesisValidator {
         index,
-        region: entry.region,
-        address: entry.address,
+        region: entry.region.clone(),
+        address: entry.address.clone(),
         vote_key: entry.vote_key,
-        proof_of_possession: Some(entry.proof_of_possession),
+        proof_of_possession: entry.proof_of_possession,
         transport_key: Some(entry.transport_key),
         share_keys: Vec::new(),
         initial_host: None,
@@ -67,6 +67,7 @@ pub fn create_genesis(
         .and_then(|()| check_spellings(&genesis.validators))
         .and_then(|()| check_possession(&genesis))
         .and_then(|()| check_public_keys(&genesis))
+        .and_then(|()| check_signatures(&roster))
         .map_err(Error::Invalid)?;
     disable_core_dumps();
     let dealing = match seed {
@@ -79,6 +80,12 @@ pub fn create_genesis(
     }
     genesis.chain_id = genesis.compute_chain_id();
     Ok((genesis, dealing.share_secrets))
+}
+
+fn check_signatures(roster: &[RosterEntry]) -> Check {
+    roster.iter().enumerate().try_for_each(|(index, entry)| {
+        entry.verify_signature().map_err(|cause| format!("validator {index}: {cause}"))
+    })
 }
 
 fn check_spellings(validators: &[GenesisValidator]) -> Check {

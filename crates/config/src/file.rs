@@ -13,14 +13,17 @@ use crate::{Error, Result};
 
 /// The largest valid genesis has about 55 MB.
 const MAX_JSON_BYTES: u64 = 64 << 20;
-/// The largest valid roster has about 3 MB.
-const MAX_TOML_BYTES: u64 = 4 << 20;
-/// The parser allocates up to 1 KB for two tokens. The largest valid roster has about 150,000.
-const MAX_TOML_TOKEN_COUNT: usize = 250_000;
+const TOML_LIMITS: TomlLimits = TomlLimits { max_bytes: 4 << 20, max_token_count: 250_000 };
 /// The largest share has about 20 KB.
 pub(crate) const MAX_SECRET_BYTES: u64 = 256 << 10;
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const SECRET_MODE: u32 = 0o600;
+
+pub(crate) struct TomlLimits {
+    pub max_bytes: u64,
+    /// The parser allocates up to 1 KB for two tokens.
+    pub max_token_count: usize,
+}
 
 /// Returns the content of a UTF-8 file of at most `max_bytes`, without a leading byte order mark.
 ///
@@ -50,9 +53,16 @@ pub fn read_text(path: &Path, max_bytes: u64) -> Result<String> {
 
 /// Returns the content of a TOML file whose parsing takes bounded memory.
 pub fn read_toml_text(path: &Path) -> Result<String> {
-    let text = read_text(path, MAX_TOML_BYTES)?;
-    if toml_parser::Source::new(&text).lex().nth(MAX_TOML_TOKEN_COUNT).is_some() {
-        let cause = format!("the file exceeds the limit of {MAX_TOML_TOKEN_COUNT} TOML tokens");
+    read_toml_text_within(path, TOML_LIMITS)
+}
+
+fn read_toml_text_within(
+    path: &Path,
+    TomlLimits { max_bytes, max_token_count }: TomlLimits,
+) -> Result<String> {
+    let text = read_text(path, max_bytes)?;
+    if toml_parser::Source::new(&text).lex().nth(max_token_count).is_some() {
+        let cause = format!("the file exceeds the limit of {max_token_count} TOML tokens");
         return Err(Error::reject_file(path, cause));
     }
     Ok(text)
@@ -60,7 +70,11 @@ pub fn read_toml_text(path: &Path) -> Result<String> {
 
 /// Reads a TOML file. An error names the line and the key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_toml_text(path)?;
+    read_toml_within(path, TOML_LIMITS)
+}
+
+pub(crate) fn read_toml_within<T: DeserializeOwned>(path: &Path, limits: TomlLimits) -> Result<T> {
+    let text = read_toml_text_within(path, limits)?;
     toml::from_str(&text).map_err(|error| Error::reject_file(path, error.to_string().trim_end()))
 }
 

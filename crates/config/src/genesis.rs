@@ -6,7 +6,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::Deserialize;
 use tiercert_crypto::{find_invalid_keys, verify_possession};
 use tiercert_types::{
-    Genesis, GenesisCoverage, GenesisValidator, get_threshold,
+    Genesis, GenesisCoverage, GenesisValidator, TransportKey, get_threshold,
     rules::{
         Check, check_location, check_parameters, check_range, check_region_count, check_set_size,
         check_unique,
@@ -89,15 +89,20 @@ pub(crate) fn check_possession(genesis: &Genesis) -> Check {
 /// Checks that each transport key and share key is a point of prime order, as every generated key is.
 pub(crate) fn check_public_keys(genesis: &Genesis) -> Check {
     for GenesisValidator { index, transport_key, .. } in &genesis.validators {
-        let point = transport_key.and_then(|key| CompressedEdwardsY(key.0).decompress());
-        if !point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order()) {
-            return Err(format!("the transport_key of validator {index} is not an Ed25519 public key"));
-        }
+        check_transport_key(*index as usize, transport_key.as_ref())?;
     }
     let share_keys =
         Vec::from_iter(genesis.validators.iter().map(|validator| validator.share_keys.as_slice()));
     find_invalid_keys(&share_keys)
         .map_or(Ok(()), |index| Err(format!("the share_keys of validator {index} are not BLS public keys")))
+}
+
+pub(crate) fn check_transport_key(index: usize, key: Option<&TransportKey>) -> Check {
+    let point = key.and_then(|key| CompressedEdwardsY(key.0).decompress());
+    if !point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order()) {
+        return Err(format!("the transport_key of validator {index} is not an Ed25519 public key"));
+    }
+    Ok(())
 }
 
 fn check_version(version: u32) -> Check {

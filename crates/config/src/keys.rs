@@ -8,7 +8,6 @@ use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_crypto::{MAX_SHARE_WIDTH, ShareSecret, TransportSecret, VoteSecret, run_and_erase_stack};
 use tiercert_types::Hash;
-use tiercert_types::rules::check_location;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -61,20 +60,50 @@ pub(crate) fn disable_core_dumps() {
     }
 }
 
-/// Writes new keys and their public roster entry to `directory`. Fails if any of the files exists.
-pub fn generate_keys(directory: &Path, region: &str, address: &str) -> Result<RosterEntry> {
-    check_location(region, address).and_then(|()| check_new_address(address)).map_err(Error::Invalid)?;
+/// The fields of a roster entry that its operator chooses.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryLabels<'a> {
+    /// It may be empty.
+    pub name: &'a str,
+    pub region: &'a str,
+    pub address: &'a str,
+}
+
+impl EntryLabels<'_> {
+    fn to_entry(self) -> Result<RosterEntry> {
+        let [name, region, address] = [self.name, self.region, self.address].map(String::from);
+        let entry = RosterEntry { name, region, address, ..RosterEntry::default() };
+        entry.check_labels().and_then(|()| check_new_address(self.address)).map_err(Error::Invalid)?;
+        Ok(entry)
+    }
+}
+
+/// Writes new keys and their signed roster entry to `directory`. Fails if any of the files exists.
+pub fn generate_keys(directory: &Path, labels: EntryLabels<'_>) -> Result<RosterEntry> {
+    let entry = labels.to_entry()?;
     for name in [VOTE_KEY_FILE, TRANSPORT_KEY_FILE, ROSTER_ENTRY_FILE] {
         check_absent(&directory.join(name))?;
     }
     let entry = run_and_erase_stack(|| {
         let keys = Keys::generate();
-        keys.write(directory).map(|()| keys.create_roster_entry(region, address))
+        keys.write(directory).map(|()| keys.sign_entry(entry))
     })?;
-    let text =
-        toml::to_string(&Roster { validators: vec![entry.clone()] }).expect("an entry holds only strings");
-    create_file(&directory.join(ROSTER_ENTRY_FILE), &text, PUBLIC_MODE)?;
+    create_file(&directory.join(ROSTER_ENTRY_FILE), &encode_entry(&entry), PUBLIC_MODE)?;
     Ok(entry)
+}
+
+/// Replaces the roster entry in `directory` by a signed one for the keys there.
+pub fn rewrite_roster_entry(directory: &Path, labels: EntryLabels<'_>) -> Result<RosterEntry> {
+    let entry = labels.to_entry()?;
+    let [vote_path, transport_path] = [VOTE_KEY_FILE, TRANSPORT_KEY_FILE].map(|name| directory.join(name));
+    let entry =
+        run_and_erase_stack(|| Keys::read(&vote_path, &transport_path).map(|keys| keys.sign_entry(entry)))?;
+    replace_file(&directory.join(ROSTER_ENTRY_FILE), &encode_entry(&entry), PUBLIC_MODE)?;
+    Ok(entry)
+}
+
+fn encode_entry(entry: &RosterEntry) -> String {
+    toml::to_string(&Roster { validators: vec![entry.clone()] }).expect("an entry holds only strings")
 }
 
 impl Keys {
@@ -88,14 +117,22 @@ impl Keys {
         Self { vote_secret: VoteSecret::from_seed(seed), transport_secret: TransportSecret::from_seed(seed) }
     }
 
+    /// Returns an unsigned entry, which suffices for a genesis.
     pub fn create_roster_entry(&self, region: &str, address: &str) -> RosterEntry {
         RosterEntry {
             region: region.to_owned(),
             address: address.to_owned(),
             vote_key: self.vote_secret.get_public_key(),
-            proof_of_possession: self.vote_secret.prove_possession(),
+            proof_of_possession: Some(self.vote_secret.prove_possession()),
             transport_key: self.transport_secret.get_public_key(),
+            ..RosterEntry::default()
         }
+    }
+
+    /// Completes `entry` with these keys, their proofs and the signature.
+    pub fn sign_entry(&self, entry: RosterEntry) -> RosterEntry {
+        RosterEntry { transport_key: self.transport_secret.get_public_key(), ..entry }
+            .sign_with(&self.vote_secret)
     }
 
     /// Creates the two key files in `directory`.

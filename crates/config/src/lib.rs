@@ -7,6 +7,7 @@
 
 mod address;
 mod ceremony;
+mod change;
 mod error;
 mod file;
 mod genesis;
@@ -19,16 +20,18 @@ mod vote_log;
 
 pub use address::{AddressChange, change_address};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
+pub use change::{ChangeRequest, create_change, read_change, write_change};
 pub use error::{Error, Result};
 pub use file::{
     read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,
 };
 pub use genesis::{GENESIS_FILE, read_client_genesis, read_genesis};
-pub use keys::{Keys, ROSTER_ENTRY_FILE, generate_keys};
+pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
-pub use roster::{RosterEntry, read_roster};
+pub use roster::read_roster;
 pub use setup::{
     InitOptions, Initialization, ValidatorSetup, initialize_validator, install_validator, load_validator,
 };
+pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;
 pub use vote_log::{mark_log_current, mark_log_restored};

@@ -1,23 +1,19 @@
-//! The public entries that operators send to the dealer.
+//! The public entries that operators send to the dealer, or to the proposer of a change.
 
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tiercert_types::{PublicKey, Signature, TransportKey};
+use tiercert_dkg::RosterEntry;
 
-use crate::{Result, read_toml};
+use crate::{
+    Result,
+    file::{TomlLimits, read_toml_within},
+};
 
-/// The public description of one validator. The concatenation of entry files is a roster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RosterEntry {
-    pub region: String,
-    pub address: String,
-    pub vote_key: PublicKey,
-    pub proof_of_possession: Signature,
-    pub transport_key: TransportKey,
-}
+/// The largest valid roster has about 5.5 MB and 260,000 tokens.
+const ROSTER_LIMITS: TomlLimits = TomlLimits { max_bytes: 8 << 20, max_token_count: 300_000 };
 
+/// The concatenation of entry files is a roster.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Roster {
@@ -26,6 +22,9 @@ pub(crate) struct Roster {
 
 /// Returns the entries of the roster files at `paths`, in order.
 pub fn read_roster(paths: &[PathBuf]) -> Result<Vec<RosterEntry>> {
-    let rosters = paths.iter().map(|path| read_toml::<Roster>(path)).collect::<Result<Vec<_>>>()?;
+    let rosters = paths
+        .iter()
+        .map(|path| read_toml_within::<Roster>(path, ROSTER_LIMITS))
+        .collect::<Result<Vec<_>>>()?;
     Ok(rosters.into_iter().flat_map(|roster| roster.validators).collect())
 }

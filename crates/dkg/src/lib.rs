@@ -25,6 +25,7 @@ mod session;
 mod spool;
 mod status;
 mod submission;
+mod summary;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -39,3 +40,4 @@ pub use roster::RosterEntry;
 pub use spool::Spool;
 pub use status::{CeremonyStatus, ChangeStatus, Fault, PartyStatus, ProposalStatus};
 pub use submission::Submission;
+pub use summary::{ChangeSummary, Difference, MemberSummary, RegionMargin};

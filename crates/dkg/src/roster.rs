@@ -61,7 +61,7 @@ impl RosterEntry {
             (None, None, None) => Ok(()),
             (Some(key), Some(proof), Some(signature)) => {
                 if !verify_digest(&self.vote_key, &self.compute_digest(), signature) {
-                    Err("the signature does not match the entry, which must not be edited after `keygen`"
+                    Err("the signature does not match the entry: change it only with `keygen --keep-keys`"
                         .into())
                 } else if !verify_encryption_key(&self.vote_key, key, proof) {
                     Err("the encryption_proof does not verify against the encryption_key".into())

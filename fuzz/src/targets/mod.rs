@@ -1,6 +1,7 @@
 //! One module per target. `fuzz/run` takes the names of the targets from the files.
 
 mod application;
+mod ceremony;
 mod config;
 mod datagram;
 mod log;
@@ -19,8 +20,9 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 8] = [
+pub const TARGETS: [(&str, Constructor); 9] = [
     ("application", || Box::new(application::ApplicationTarget::new())),
+    ("ceremony", || Box::new(ceremony::CeremonyTarget::new())),
     ("config", || Box::new(config::ConfigTarget::new())),
     ("datagram", || Box::new(datagram::DatagramTarget)),
     ("log", || Box::new(log::LogTarget)),

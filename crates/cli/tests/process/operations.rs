@@ -254,13 +254,16 @@ fn a_file_that_is_costly_to_parse_exits_with_status_2_under_an_address_space_lim
         String::from_iter((0..line_count).map(|index| format!("k{index}{suffix}=1\n")))
     };
     let (dotted_suffix, path) = (".a".repeat(70), workspace.get_path("input"));
-    for (text, expected) in [
-        (create_lines(400_000, &dotted_suffix), "exceeds the limit of 4194304 bytes"),
-        (create_lines(27_000, &dotted_suffix), "exceeds the limit of 250000 TOML tokens"),
-        (create_lines(1700, &dotted_suffix), "unknown field"),
+    for (arguments, max_bytes, max_token_count, max_line_count) in [
+        ("node --config input", 4 << 20, 250_000, 1700),
+        ("genesis --roster input --out dealer", 8 << 20, 300_000, 2060),
     ] {
-        fs::write(&path, text).unwrap();
-        for arguments in ["node --config input", "genesis --roster input --out dealer"] {
+        for (line_count, expected) in [
+            (400_000, &*format!("exceeds the limit of {max_bytes} bytes")),
+            (27_000, &format!("exceeds the limit of {max_token_count} TOML tokens")),
+            (max_line_count, "unknown field"),
+        ] {
+            fs::write(&path, create_lines(line_count, &dotted_suffix)).unwrap();
             let mut shell = Command::new("sh");
             shell.args(["-c", &format!("ulimit -v 1000000 && exec \"$0\" {arguments}"), EXECUTABLE]);
             workspace.spawn_command(shell).assert_exit(2, expected);

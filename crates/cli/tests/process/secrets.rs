@@ -21,7 +21,7 @@ use nix::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::process::Signal;
 use serde_json::Value;
-use tiercert_config::{generate_keys, read_genesis, read_json};
+use tiercert_config::{EntryLabels, generate_keys, read_genesis, read_json};
 use tiercert_devnet::PortRange;
 use tiercert_types::Hash;
 
@@ -152,7 +152,11 @@ fn interpolate_polynomial(values: &[Scalar]) -> Vec<Scalar> {
 /// Generates the keys of one validator per port in the directories `0`, `1`..., and returns the roster files.
 fn generate_roster(workspace: &Workspace, ports: impl Iterator<Item = u16>) -> String {
     let generate_entry = |(index, port): (usize, u16)| {
-        generate_keys(&workspace.get_path(&index.to_string()), "a", &format!("127.0.0.1:{port}")).unwrap();
+        generate_keys(
+            &workspace.get_path(&index.to_string()),
+            EntryLabels { name: "", region: "a", address: &format!("127.0.0.1:{port}") },
+        )
+        .unwrap();
         format!("{index}/roster-entry.toml ")
     };
     ports.enumerate().map(generate_entry).collect()

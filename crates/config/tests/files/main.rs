@@ -1,6 +1,7 @@
 //! The setup of a network through files, and the refusal of each wrong file.
 
 mod address;
+mod change;
 mod genesis;
 mod limits;
 mod links;
@@ -14,8 +15,8 @@ use std::{
 
 use tempfile::TempDir;
 use tiercert_config::{
-    ChainSettings, InitOptions, ROSTER_ENTRY_FILE, Result, create_genesis, generate_keys, read_roster,
-    write_dealing,
+    ChainSettings, EntryLabels, InitOptions, ROSTER_ENTRY_FILE, Result, create_genesis, generate_keys,
+    read_roster, write_dealing,
 };
 use tiercert_types::Parameters;
 
@@ -26,8 +27,11 @@ impl Ceremony {
     fn new() -> Self {
         let ceremony = Self(TempDir::new().unwrap());
         for index in 0..4 {
-            generate_keys(&ceremony.get_path(&index.to_string()), "a", &format!("host-{index}:9000"))
-                .unwrap();
+            generate_keys(
+                &ceremony.get_path(&index.to_string()),
+                EntryLabels { name: "", region: "a", address: &format!("host-{index}:9000") },
+            )
+            .unwrap();
         }
         ceremony.deal("dealer");
         ceremony

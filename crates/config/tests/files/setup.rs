@@ -2,8 +2,8 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use serde_json::json;
 use tiercert_config::{
-    InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current, mark_log_restored,
-    read_genesis,
+    EntryLabels, InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current,
+    mark_log_restored, read_genesis,
 };
 use tiercert_types::{Bitmap, ByteArray, DurableState, Record, SavedCertificate, ValidatorIndex};
 
@@ -54,7 +54,10 @@ fn secrets_have_mode_0600_and_are_never_overwritten() {
     }
     let transport_key = fs::read(ceremony.get_path("0/transport.key")).unwrap();
     fs::remove_file(ceremony.get_path("0/vote.key")).unwrap();
-    assert_refused(generate_keys(&ceremony.get_path("0"), "a", "host:1"), "transport.key already exists");
+    assert_refused(
+        generate_keys(&ceremony.get_path("0"), EntryLabels { name: "", region: "a", address: "host:1" }),
+        "transport.key already exists",
+    );
     assert!(!ceremony.get_path("0/vote.key").exists());
     assert_eq!(fs::read(ceremony.get_path("0/transport.key")).unwrap(), transport_key);
 }

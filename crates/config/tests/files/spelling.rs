@@ -1,6 +1,6 @@
 use serde_json::json;
 use tiercert_config::{
-    change_address, create_genesis, generate_keys, load_validator, read_genesis, read_roster,
+    EntryLabels, change_address, create_genesis, generate_keys, load_validator, read_genesis, read_roster,
 };
 
 use crate::{Ceremony, assert_refused, create_settings, edit_json, setup::initialize_one};
@@ -11,7 +11,13 @@ fn every_command_refuses_a_malformed_or_multicast_host() {
     let hosts = "127.0.0.010 127.0.1 127.0.0.256 127.0.0.1. 2130706433 0x7f.1 0X7F000001 224.0.0.1 \
                  255.255.255.255 0.0.0.1 [ff02::1] [::ffff:224.0.0.1] [::ffff:0.0.0.0] a..example";
     for address in hosts.split(' ').map(|host| format!("{host}:9600")) {
-        assert_refused(generate_keys(&ceremony.get_path("new"), "a", &address), "standard notation");
+        assert_refused(
+            generate_keys(
+                &ceremony.get_path("new"),
+                EntryLabels { name: "", region: "a", address: &address },
+            ),
+            "standard notation",
+        );
         assert_refused(change_address(&config_path, 2, &address, None), "standard notation");
         let mut roster = read_roster(&ceremony.get_entry_paths()).unwrap();
         roster[2].address = address;
@@ -40,7 +46,9 @@ fn two_spellings_of_one_region_are_refused() {
     let ceremony = Ceremony::new();
     let deal_with_regions = |regions: [&str; 2]| {
         let mut roster = read_roster(&ceremony.get_entry_paths()).unwrap();
-        [roster[0].region, roster[3].region] = regions.map(String::from);
+        for (entry, region) in roster.iter_mut().zip(regions) {
+            *entry = tiercert_config::Keys::generate().create_roster_entry(region, &entry.address);
+        }
         create_genesis(roster, create_settings(), None)
     };
     for regions in [["Europe", "europe"], ["us-east", "US_east"], ["SÃO PAULO", "são-paulo"]] {

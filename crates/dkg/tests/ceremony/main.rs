@@ -5,6 +5,7 @@ mod attestations;
 mod changes;
 mod dealers;
 mod masks;
+mod mutants;
 mod restarts;
 mod system_data;
 mod validation;
