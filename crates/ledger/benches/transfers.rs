@@ -65,11 +65,25 @@ impl Wallets {
     }
 }
 
+/// Returns a file of the ledger's process in /proc.
+fn read_ledger_file(node: &TestNode, name: &str) -> String {
+    let pid = fs::read_to_string(node.options.results_directory.with_file_name("pid")).unwrap();
+    fs::read_to_string(format!("/proc/{}/{name}", pid.trim())).unwrap()
+}
+
+/// Returns the CPU time of the ledger and of this process. /proc counts it in units of 10 ms.
+fn read_cpu_times_us(node: &TestNode) -> [u64; 2] {
+    [read_ledger_file(node, "stat"), fs::read_to_string("/proc/self/stat").unwrap()].map(|stat| {
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap() * 10_000).sum()
+    })
+}
+
 /// With `is_checked`, each block's transfers pass CheckTx while the previous block executes, and are then rechecked.
 fn measure_blocks(node: &TestNode, wallets: &mut Wallets, block_size: usize, is_checked: bool) {
     let transactions = wallets.sign_transfers(&node.options.chain_id, BLOCK_COUNT * block_size);
     let (first_height, start_time, mut durations) =
         (node.wait_until_executed().app_height + 1, Instant::now(), Vec::new());
+    let start_cpu_us = read_cpu_times_us(node);
     for (index, block) in transactions.chunks(block_size).chain([&[][..]]).enumerate() {
         let (sender, outcomes) = mpsc::channel();
         for transaction in block.iter().filter(|_| is_checked) {
@@ -88,6 +102,9 @@ fn measure_blocks(node: &TestNode, wallets: &mut Wallets, block_size: usize, is_
         node.store_block(block);
     }
     let rate = transactions.len() as f64 / start_time.elapsed().as_secs_f64();
+    let [ledger_us, node_us] = [0, 1].map(|index| {
+        (read_cpu_times_us(node)[index] - start_cpu_us[index]) as f64 / transactions.len() as f64
+    });
     for app_height in (first_height..).take(BLOCK_COUNT) {
         let results = node.application.read_results(app_height).unwrap().results;
         assert_eq!(results.iter().filter(|result| result.code == SUCCESS_CODE).count(), block_size);
@@ -100,7 +117,8 @@ fn measure_blocks(node: &TestNode, wallets: &mut Wallets, block_size: usize, is_
         "no checks".into()
     };
     println!(
-        "blocks of {block_size}, {checks}: {rate:.0} transfers/s; a block takes {median:.1?}, at most {max:.1?}"
+        "blocks of {block_size}, {checks}: {rate:.0} transfers/s; a block takes {median:.1?}, at most {max:.1?}; \
+         CPU for a transfer: ledger {ledger_us:.0} µs, node {node_us:.1} µs"
     );
 }
 
@@ -125,8 +143,7 @@ fn main() {
     measure_blocks(&node, &mut wallets, SMALL_BLOCK_SIZE, false);
     measure_blocks(&node, &mut wallets, PEAK_BLOCK_SIZE, false);
     measure_blocks(&node, &mut wallets, PEAK_BLOCK_SIZE, true);
-    let pid = fs::read_to_string(directory.path().join("pid")).unwrap();
-    let process_status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+    let process_status = read_ledger_file(&node, "status");
     println!(
         "peak memory: {}",
         process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim()

@@ -23,10 +23,11 @@ use tiercert_types::ByteArray;
 
 use crate::{
     genesis::GenesisState,
+    signature_cache::SignatureCache,
     snapshot::{ChunkOutcome, Manifest, Restoration, SNAPSHOT_FORMAT},
     state::{Overlay, State},
     store::Store,
-    transfer::{Rejection, Transfer, encode_value},
+    transfer::{Rejection, encode_value},
     tree::{Accounts, Tree},
 };
 
@@ -36,6 +37,8 @@ const PROOF_TYPE: &str = "tiercert-ledger/v1/account";
 const CODESPACE: &str = "ledger";
 /// Every transaction costs the same, so `max_block_gas` is a number of transfers.
 const TRANSFER_GAS: i64 = 1;
+/// A smaller batch stays on its connection's thread. In the thread pool it would wait for the signatures of a block.
+const MIN_CHECKS_PER_THREAD: usize = 32;
 
 /// What the consensus and snapshot connections have begun, and a crash may lose.
 #[derive(Default)]
@@ -53,13 +56,20 @@ pub struct Ledger {
     /// The committed state as the base, with the transfers that CheckTx has accepted since. `None` before the first block.
     check_state: Mutex<Option<Overlay>>,
     uncommitted: Mutex<Uncommitted>,
+    signatures: SignatureCache,
 }
 
 impl Ledger {
     /// The ledger takes a snapshot at the multiples of `snapshot_interval`, unless the previous one is still unfinished.
     pub fn open(store: Store, snapshot_interval: NonZeroU64) -> anyhow::Result<Self> {
         let check_state = Mutex::new(store.load_state(u64::MAX)?.map(Overlay::new));
-        Ok(Self { store: Arc::new(store), snapshot_interval, check_state, uncommitted: Mutex::default() })
+        Ok(Self {
+            store: Arc::new(store),
+            snapshot_interval,
+            check_state,
+            uncommitted: Mutex::default(),
+            signatures: SignatureCache::default(),
+        })
     }
 
     /// Answers the `requests` of one connection in order. Other connections may call it concurrently.
@@ -145,13 +155,11 @@ impl Ledger {
         let Some(overlay) = check_state.as_mut() else {
             return vec![build_check_response(Err(Rejection::NotStarted)); requests.len()];
         };
-        let decode_request = |request: &abci::RequestCheckTx| match request.r#type() {
-            abci::CheckTxType::New => Transfer::verify(&request.tx, &overlay.base.chain_id),
-            abci::CheckTxType::Recheck => {
-                Transfer::decode_unverified(&request.tx).map(|(transfer, _)| transfer)
-            }
+        let verify_request = |request: &abci::RequestCheckTx| {
+            self.signatures.verify_and_cache_transfer(&request.tx, &overlay.base.chain_id)
         };
-        let transfers: Vec<_> = requests.par_iter().map(decode_request).collect();
+        let transfers: Vec<_> =
+            requests.par_iter().with_min_len(MIN_CHECKS_PER_THREAD).map(verify_request).collect();
         let outcomes = transfers.into_iter().map(|transfer| {
             // A refused transfer reaches no block, so it must not use up its nonce here.
             overlay.check_transfer(&transfer?)?;
@@ -196,8 +204,11 @@ impl Ledger {
         );
 
         // The signatures take most of the time, and do not depend on the order.
-        let transfers: Vec<_> =
-            request.txs.par_iter().map(|payload| Transfer::verify(payload, &chain_id)).collect();
+        let transfers: Vec<_> = request
+            .txs
+            .par_iter()
+            .map(|payload| self.signatures.verify_transfer(payload, &chain_id))
+            .collect();
         let tx_results = transfers
             .into_iter()
             .map(|transfer| overlay.apply_transfer(&transfer?))

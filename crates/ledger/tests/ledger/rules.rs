@@ -47,6 +47,9 @@ fn only_a_signed_and_funded_transfer_with_the_next_nonce_succeeds() {
         payload[index] ^= 1;
         payload
     }));
+    // Neither a check of the original nor one of its own makes an altered payload pass as cached.
+    assert_eq!(ledger.check_payload(valid), 3);
+    assert!(altered.iter().all(|payload| ledger.check_payload(payload.clone()) == 2));
     assert_eq!(ledger.execute_block(&altered), [2; 144]);
 }
 
