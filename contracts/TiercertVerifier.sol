@@ -5,6 +5,7 @@ pragma solidity ^0.8.30;
 /// @notice Needs the BLS12-381 precompiles of EIP-2537 (Prague or later). Without them, deployment reverts.
 /// @dev Points have the uncompressed encoding of EIP-2537, with each 48-byte field element padded to 64 bytes.
 /// The contract is stateless after deployment: a caller that acts on a proof must itself prevent replays.
+/// It accepts every epoch that has its group key. A new group key needs a new deployment.
 contract TiercertVerifier {
     struct Header {
         uint64 epoch;
@@ -19,7 +20,6 @@ contract TiercertVerifier {
     }
 
     error InvalidGroupKey();
-    error UnsupportedEpoch(uint64 epoch);
     error InvalidSignature();
     error InvalidAuditPath();
     /// @notice The call had too little gas to decide. It says nothing about the arguments.
@@ -75,7 +75,6 @@ contract TiercertVerifier {
     /// @notice Returns the hash of a block that is final at level full, and reverts for any other header.
     /// @param signature The finality object's `full.signature`, a G1 point of 128 bytes.
     function verifyFinality(Header calldata header, bytes calldata signature) public view returns (bytes32 blockHash) {
-        if (header.epoch != 0) revert UnsupportedEpoch(header.epoch);
         if (signature.length != 128) revert InvalidSignature();
         blockHash = computeBlockHash(header);
         bytes memory point =

@@ -22,6 +22,16 @@ export function sleep(delayMs: number, signal?: AbortSignal): Promise<void> {
   });
 }
 
+/** Returns the result of `work`, unless `signal` aborts first. `work` continues in either case. */
+export function rejectOnAbort<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal?.reason);
+    if (signal?.aborted) abort();
+    signal?.addEventListener("abort", abort);
+    work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
+  });
+}
+
 /** Aborts with `parent`, or when a timeout passes. Call `close` to release the timer and the connection. */
 export class Attempt {
   readonly #controller = new AbortController();

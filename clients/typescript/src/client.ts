@@ -7,7 +7,7 @@ import {
   normalizeHash,
   normalizeHeader,
 } from "./encoding.js";
-import type { FailoverListener, Served } from "./endpoints.js";
+import { type FailoverListener, isPruned, type Served } from "./endpoints.js";
 import { type FollowOptions, followChain } from "./follow.js";
 import { Progress } from "./http.js";
 import { OutcomeSearch } from "./outcome.js";
@@ -122,7 +122,7 @@ export class Client {
         transactions: await this.#reader.fetchTransactions(endpoint, header, { signal, progress }),
       }),
       timeoutMs,
-      { hedgeMs: timing.downloadHedgeMs },
+      { hedgeMs: timing.downloadHedgeMs, isPermanent: (errors) => errors.every(isPruned) },
     );
     endpoints.recordDownload(endpoint, value.startMs);
     return { value: value.transactions, endpoint };
@@ -131,6 +131,7 @@ export class Client {
   /**
    * Yields verified finality objects at consecutive heights, and retries until `signal` aborts. It throws if a
    * certified block has an unexpected parent: either `parentHash` is wrong, or more than f validators are faulty.
+   * It throws a `PrunedError` if every endpoint has pruned the next height.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<Served<Finality>, never> {
     return followChain(this.#reader, options, "each");

@@ -3,7 +3,7 @@
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Finality, Header, Transaction, TransactionProof } from "./types.js";
+import type { Aggregate, Finality, Header, Transaction, TransactionProof } from "./types.js";
 
 /** The data is malformed, or does not prove what it claims. */
 export class VerificationError extends Error {
@@ -69,13 +69,17 @@ export function normalizeHeader(header: Header): Header {
   };
 }
 
+function normalizeHex(text: string): string {
+  return bytesToHex(decodeHex("a certificate", text));
+}
+
+export function normalizeAggregate({ signers, signature }: Aggregate): Aggregate {
+  return { signers: normalizeHex(signers), signature: normalizeHex(signature) };
+}
+
 /** Returns a copy of a verified `finality` with only the fields that verification reads, in lowercase hex. */
 export function normalizeFinality({ header, preliminary, full, saved }: Finality): Finality {
-  const normalizeHex = (text: string) => bytesToHex(decodeHex("a certificate", text));
-  const normalizeAggregate = ({ signers, signature }: Finality["preliminary"]) => ({
-    signers: normalizeHex(signers),
-    signature: normalizeHex(signature),
-  });
+  const epoch = saved?.epoch ?? header.epoch;
   return {
     header: normalizeHeader(header),
     block_hash: computeBlockHash(header),
@@ -83,7 +87,9 @@ export function normalizeFinality({ header, preliminary, full, saved }: Finality
     ...(full && {
       full: { contributors: normalizeHex(full.contributors), signature: normalizeHex(full.signature) },
     }),
-    ...(saved && { saved: { height: saved.height, ...normalizeAggregate(saved) } }),
+    ...(saved && {
+      saved: { ...(epoch !== header.epoch && { epoch }), height: saved.height, ...normalizeAggregate(saved) },
+    }),
   };
 }
 

@@ -1,7 +1,7 @@
 // A list of endpoints, and the failover rule of single requests.
 
 import { Attempt, sleep, TimeoutError } from "./attempt.js";
-import { Endpoint } from "./http.js";
+import { ApiError, Endpoint, getErrorCode } from "./http.js";
 import { Liveness } from "./liveness.js";
 import type { Timing } from "./timing.js";
 
@@ -31,10 +31,37 @@ export interface RequestOptions {
   signal?: AbortSignal;
 }
 
+/** Every endpoint claims to have pruned a block that the operation needs. */
+export class PrunedError extends AggregateError {
+  override name = "PrunedError";
+  constructor(
+    errors: unknown[],
+    readonly earliestHeight: number,
+  ) {
+    super(
+      errors,
+      `pruned: no endpoint has the blocks below height ${earliestHeight}; add an archive as an endpoint`,
+    );
+  }
+}
+
+export function isPruned(error: unknown): boolean {
+  return getErrorCode(error) === "pruned";
+}
+
+/** Returns the lowest retained height of the endpoints that have answered `pruned`, if any has. */
+export function findEarliestHeight(errors: unknown[]): number | undefined {
+  const heights = errors.flatMap((error) => (error instanceof ApiError ? (error.earliestHeight ?? []) : []));
+  return heights.length > 0 ? Math.min(...heights) : undefined;
+}
+
 export function combineErrors(errors: Map<Endpoint, unknown>): AggregateError {
+  const causes = [...errors.values()];
+  const earliestHeight = findEarliestHeight(causes);
+  if (earliestHeight !== undefined && causes.every(isPruned)) return new PrunedError(causes, earliestHeight);
   const details = [...errors].slice(0, MAX_LISTED_ERRORS).map(([{ url }, error]) => `; ${url}: ${error}`);
   if (errors.size > details.length) details.push(`; and ${errors.size - details.length} more`);
-  return new AggregateError(errors.values(), `no endpoint gave a verified answer${details.join("")}`);
+  return new AggregateError(causes, `no endpoint gave a verified answer${details.join("")}`);
 }
 
 /** An endpoint answers no probe or stays behind, whereas `substitute` does not. */

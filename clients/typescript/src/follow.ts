@@ -5,7 +5,7 @@
 
 import { Attempt, sleep } from "./attempt.js";
 import { check, computeBlockHash, normalizeFinality, normalizeHash } from "./encoding.js";
-import { RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import { combineErrors, isPruned, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import type { Endpoint } from "./http.js";
 import { LagMonitor } from "./lag.js";
 import type { Reader } from "./reader.js";
@@ -41,14 +41,13 @@ function checkParent(header: Header, expected: string, subject: string): void {
 }
 
 /** With the coverage "last", parent hashes authenticate the other headers, and nothing else of their objects. */
-async function checkSegment(
+function checkSegment(
   reader: Reader,
   segment: Finality[],
   coverage: Coverage,
   level: Level,
   firstHeight: number | undefined,
 ) {
-  await reader.verifier.loadKeys();
   if (coverage === "each") reader.verifier.verifyFinalities(segment, level);
   else reader.verifier.verifyFinality(segment.at(-1) as Finality, level);
   for (const [index, { header }] of segment.entries()) {
@@ -59,13 +58,14 @@ async function checkSegment(
   }
 }
 
-/** Ends only when `signal` aborts. */
+/** Ends only when `signal` aborts, or every endpoint has pruned the next height. */
 async function* readConsecutive(reader: Reader, options: FollowOptions, coverage: Coverage) {
   const { level = "full", signal } = options;
   const { endpoints, timing, genesis } = reader;
   const lagMonitor = new LagMonitor(reader, level);
   // Every endpoint gets a turn before any gets a second one. Otherwise two faulty ones could alternate for good.
   const visited = new Set<Endpoint>();
+  const prunedErrors = new Map<Endpoint, unknown>();
   let nextHeight = options.fromHeight;
   for (let endpoint = endpoints.getPreferred(); !signal?.aborted; await sleep(RETRY_DELAY_MS)) {
     const attempt = new Attempt(signal);
@@ -96,7 +96,9 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         const segments = coverage === "each" ? splitIntoBatches(events) : [events];
         for (let segment = segments.shift(); segment; segment = segments.shift()) {
           try {
-            await checkSegment(reader, segment, coverage, level, nextHeight);
+            const certified = coverage === "each" ? segment : segment.slice(-1);
+            await reader.epochLoader.loadEpochs(endpoint, certified, attempt.signal);
+            checkSegment(reader, segment, coverage, level, nextHeight);
           } catch (error) {
             if (coverage === "last" || segment.length === 1) throw error;
             // The objects before the invalid one are still delivered.
@@ -108,6 +110,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
             slotTimeMs = reader.getSlotTimeMs(finality.header);
             lagMs = Math.max(0, lagMs - (slotTimeMs - previousMs));
             nextHeight = finality.header.height + 1;
+            prunedErrors.clear();
             yield {
               value: coverage === "each" ? normalizeFinality(finality) : finality,
               endpoint: endpoint.url,
@@ -121,7 +124,9 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         lagMonitor.checkDelivery((events.at(-1) as Finality).header, waitMs, others, attempt.signal);
       }
     } catch (error) {
+      if (isPruned(error)) prunedErrors.set(endpoint, error);
       if (!signal?.aborted) endpoint = endpoints.leaveEndpoint(endpoint, error, visited);
+      if (prunedErrors.size > others.length) throw combineErrors(prunedErrors);
     } finally {
       attempt.close();
     }

@@ -22,6 +22,8 @@ export class ApiError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    /** With the code `pruned`, the lowest height that the endpoint retains. */
+    readonly earliestHeight?: number,
   ) {
     super(`${code}${code === "expired" ? " (the endpoint's claim, unverified)" : ""}: ${message}`);
   }
@@ -47,8 +49,10 @@ function redactPath(text: string, basePath: string): string {
 
 function parseRefusal(text: string, status: number, basePath: string): ApiError {
   try {
-    const { code, message } = JSON.parse(text).error;
-    return new ApiError(sanitizeText(code), redactPath(sanitizeText(message), basePath));
+    const { code, message, earliest_height } = JSON.parse(text).error;
+    const earliestHeight =
+      code === "pruned" && Number.isSafeInteger(earliest_height) ? earliest_height : undefined;
+    return new ApiError(sanitizeText(code), redactPath(sanitizeText(message), basePath), earliestHeight);
   } catch {
     return new ApiError(`http_${status}`, "the response is not an API error");
   }

@@ -1,6 +1,6 @@
 export { Client, type ClientOptions } from "./client.js";
 export { computeBlockHash, computeTransactionId, VerificationError } from "./encoding.js";
-export type { Served } from "./endpoints.js";
+export { PrunedError, type Served } from "./endpoints.js";
 export { encodeFinalityArguments, encodeGroupKey, encodeTransactionArguments } from "./evm.js";
 export type { FollowOptions } from "./follow.js";
 export { checkChainId, type GenesisCoverage } from "./genesis.js";

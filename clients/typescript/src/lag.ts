@@ -66,7 +66,7 @@ export class LagMonitor {
     const options = { signal, timeoutMs: this.reader.timing.streamOpenTimeoutMs };
     const finality = await endpoint.fetchJson<Finality>(`/v1/finality/latest?level=${this.level}`, options);
     if (!(finality.header.height >= minHeight)) return;
-    const { height } = (await this.reader.checkFinality(finality, this.level)).header;
+    const { height } = (await this.reader.checkFinality(endpoint, finality, this.level, signal)).header;
     if (!signal.aborted && height > (this.#highest?.height ?? 0)) this.#highest = { height, endpoint };
   }
 }

@@ -5,7 +5,7 @@
 
 import { Attempt, sleep } from "./attempt.js";
 import { buildAuditPath, computeBlockHash } from "./encoding.js";
-import { combineErrors, RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import { combineErrors, findEarliestHeight, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import { ApiError, type Endpoint, getErrorCode, Progress } from "./http.js";
 import { orderCandidates } from "./liveness.js";
 import {
@@ -205,15 +205,22 @@ export class OutcomeSearch {
     }
   }
 
-  /** Bisects, given that `upper` is past the expiry. */
+  /** Bisects the retained heights, given that `upper` is past the expiry. */
   async #findFirstHeaderPastExpiry(upper: Header): Promise<Header> {
     // Each height uses at least one slot, so no height below `lower` can be the answer.
     const lateMs = this.reader.getSlotTimeMs(upper) - this.expiresAtMs;
     let lower = Math.max(1, upper.height - Math.ceil(lateMs / this.reader.genesis.block_interval_ms));
     while (lower < upper.height) {
-      const { header } = (await this.#getFinality(Math.floor((lower + upper.height) / 2))).value;
-      if (this.#isPastExpiry(header)) upper = header;
-      else lower = header.height + 1;
+      const height = Math.floor((lower + upper.height) / 2);
+      try {
+        const { header } = (await this.#getFinality(height)).value;
+        if (this.#isPastExpiry(header)) upper = header;
+        else lower = height + 1;
+      } catch (error) {
+        const earliestHeight = error instanceof AggregateError ? findEarliestHeight(error.errors) : undefined;
+        if (earliestHeight === undefined) throw error;
+        lower = Math.max(height + 1, earliestHeight);
+      }
     }
     return upper;
   }

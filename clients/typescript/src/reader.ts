@@ -12,6 +12,7 @@ import {
   normalizeProof,
 } from "./encoding.js";
 import { Endpoints, type FailoverListener } from "./endpoints.js";
+import { EpochLoader } from "./epochs.js";
 import {
   ApiError,
   type Endpoint,
@@ -76,6 +77,7 @@ export class Reader {
   /** A copy, so that the caller cannot change the schedule after its check. */
   readonly genesis: Genesis;
   readonly verifier: Verifier;
+  readonly epochLoader: EpochLoader;
   readonly timing: Timing;
   readonly endpoints: Endpoints;
   /** Without it, each proof of one block would block the thread for a pairing check, while other requests time out. */
@@ -88,6 +90,7 @@ export class Reader {
     this.timing = computeTiming(genesis, options);
     this.endpoints = new Endpoints(urls, this.timing, options.onFailover);
     this.verifier = new Verifier(genesis);
+    this.epochLoader = new EpochLoader(this.verifier);
     raiseConnectTimeout(this.timing.connectTimeoutMs);
   }
 
@@ -116,9 +119,18 @@ export class Reader {
     }
   }
 
-  async checkFinality(finality: Finality, level: Level): Promise<Finality> {
-    await this.verifier.loadKeys();
-    const [cache, key] = [this.#verifiedFinalities, JSON.stringify([level, finality])];
+  async checkFinality(
+    endpoint: Endpoint,
+    finality: Finality,
+    level: Level,
+    signal?: AbortSignal,
+  ): Promise<Finality> {
+    await this.epochLoader.loadEpochs(endpoint, [finality], signal);
+    // A handover invalidates the heights beyond it, so the key has the latest epoch.
+    const [cache, key] = [
+      this.#verifiedFinalities,
+      JSON.stringify([this.verifier.latestEpoch, level, finality]),
+    ];
     if (!cache.has(key)) {
       this.verifier.verifyFinality(finality, level);
       this.#recordSlotTime(finality.header);
@@ -128,16 +140,30 @@ export class Reader {
     return structuredClone(cache.get(key) as Finality);
   }
 
-  async checkProof(proof: TransactionProof, id: string, level: Level): Promise<TransactionProof> {
+  async checkProof(
+    endpoint: Endpoint,
+    proof: TransactionProof,
+    id: string,
+    level: Level,
+    signal?: AbortSignal,
+  ): Promise<TransactionProof> {
     checkProofId(proof, id);
-    const certifiedProof = { ...proof, finality: await this.checkFinality(proof.finality, level) };
+    const certifiedProof = {
+      ...proof,
+      finality: await this.checkFinality(endpoint, proof.finality, level, signal),
+    };
     checkAuditPath(certifiedProof);
     return normalizeProof(certifiedProof);
   }
 
   async fetchFinality(endpoint: Endpoint, height: number | "latest", level: Level, signal?: AbortSignal) {
     const path = `/v1/finality/${height}?level=${level}`;
-    const finality = await this.checkFinality(await endpoint.fetchJson(path, { signal }), level);
+    const finality = await this.checkFinality(
+      endpoint,
+      await endpoint.fetchJson(path, { signal }),
+      level,
+      signal,
+    );
     const actual = finality.header.height;
     check(height === "latest" || actual === height, `expected height ${height}, received height ${actual}`);
     return finality;
@@ -145,7 +171,7 @@ export class Reader {
 
   async fetchProof(endpoint: Endpoint, id: string, level: Level, signal?: AbortSignal) {
     const path = `/v1/transactions/${id}?level=${level}`;
-    return this.checkProof(await endpoint.fetchJson(path, { signal }), id, level);
+    return this.checkProof(endpoint, await endpoint.fetchJson(path, { signal }), id, level, signal);
   }
 
   /** The caller must authenticate the header, and then call `checkBlock`. */

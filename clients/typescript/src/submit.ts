@@ -1,7 +1,7 @@
 // Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
 
 import { computeTransactionId, decodeHex, normalizeHash } from "./encoding.js";
-import type { Served } from "./endpoints.js";
+import { PrunedError, type Served } from "./endpoints.js";
 import { type Endpoint, getErrorCode } from "./http.js";
 import { OutcomeSearch, UncheckedGenesisError } from "./outcome.js";
 import type { Reader } from "./reader.js";
@@ -68,13 +68,11 @@ export async function submitTransaction(
     throw new RangeError(
       `too_large: the payload has ${byteCount} bytes, and the limit is ${MAX_PAYLOAD_BYTES}`,
     );
-  const submit = async (
-    endpoint: Endpoint,
-    signal: AbortSignal,
-  ): Promise<Served<Outcome> | UncheckedGenesisError> => {
+  // It returns an error that no retry cures.
+  const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome> | Error> => {
     try {
       const answer = await postTransaction(reader, endpoint, transaction, level, signal);
-      const proof = await reader.checkProof(answer, id, level);
+      const proof = await reader.checkProof(endpoint, answer, id, level, signal);
       return { value: { ...proof, outcome: "included" }, endpoint: endpoint.url };
     } catch (error) {
       // Validators forget an id soon after its expiry, but the blocks remain, and they are served without a quorum.
@@ -82,13 +80,15 @@ export async function submitTransaction(
       const search = new OutcomeSearch(reader, id, transaction.expires_at_ms, level, signal);
       const outcome = await search
         .getOutcomeIfExpired()
-        .catch((cause) => (cause instanceof UncheckedGenesisError ? cause : undefined));
+        .catch((cause) =>
+          cause instanceof UncheckedGenesisError || cause instanceof PrunedError ? cause : undefined,
+        );
       if (!outcome) throw error;
       return outcome;
     }
   };
   const result = (await reader.endpoints.retryAny(submit, timeoutMs, { isPermanent })).value;
-  if (result instanceof UncheckedGenesisError) throw result;
+  if (result instanceof Error) throw result;
   const { value, endpoint } = result;
   if (value.outcome !== "included") {
     throw new NeverIncludedError(

@@ -44,10 +44,45 @@ export interface FinalHeader {
   block_hash: string;
 }
 
+export interface Aggregate {
+  signers: string;
+  signature: string;
+}
+
+/** `epoch` is that of the signers, if it differs from the header's. */
+export interface SavedCertificate extends Aggregate {
+  epoch?: number;
+  height: number;
+}
+
 export interface Finality extends FinalHeader {
-  preliminary: { signers: string; signature: string };
+  preliminary: Aggregate;
   full?: { contributors: string; signature: string };
-  saved?: { height: number; signers: string; signature: string };
+  saved?: SavedCertificate;
+}
+
+/** The other inputs of the last block's `metadata_hash`. */
+export interface RegularHandover {
+  kind: "regular";
+  protocol_hash: string;
+  execution_hashes: string[];
+}
+
+/** The signatures with which t operators have ended an epoch. */
+export interface ForcedHandover {
+  kind: "forced";
+  reports_hash: string;
+  approvals: Aggregate;
+}
+
+/** The keys of `epoch`. `finality` is that of the last block of the previous epoch. */
+export interface EpochProof {
+  epoch: number;
+  group_key: string;
+  vote_keys: string[];
+  validator_data_hash: string;
+  finality: Finality;
+  handover: RegularHandover | ForcedHandover;
 }
 
 export interface Transaction {

@@ -1,7 +1,7 @@
 // Offline verification. Each method returns the level that is proved, or throws a VerificationError.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { sleep } from "./attempt.js";
+import { equalBytes } from "@noble/curves/utils.js";
 import {
   check,
   checkAuditPath,
@@ -15,35 +15,57 @@ import {
   VerificationError,
 } from "./encoding.js";
 import { checkChainId, type GenesisCoverage } from "./genesis.js";
-import {
-  decodeKey,
-  decodeSignature,
-  decodeTrustedKey,
-  type Equation,
-  type PublicKey,
-  verifyEquations,
-} from "./pairing.js";
-import type { Finality, Genesis, Level, Transaction, TransactionProof } from "./types.js";
+import { checkCommitment, computeEpochHash, encodeForceMessage, normalizeEpochProof } from "./handover.js";
+import { decodeKey, decodeSignature, type Equation, type PublicKey, verifyEquations } from "./pairing.js";
+import type {
+  Aggregate,
+  EpochProof,
+  Finality,
+  Genesis,
+  Header,
+  Level,
+  SavedCertificate,
+  Transaction,
+  TransactionProof,
+} from "./types.js";
+import { ValidatorSet } from "./validator-set.js";
 
 export const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
-const MAX_BLOCKING_MS = 100;
+/** Bounds the memory of decoded keys. One finality object needs those of two epochs at most. */
+const MAX_DECODED_EPOCH_COUNT = 8;
 const LEVELS: Level[] = ["preliminary", "full", "saved"];
 
-const { G2, shortSignatures } = bls12_381;
+const { shortSignatures } = bls12_381;
 
-type Claim = Equation & { level: Level };
+type Claim = Equation & { name: string };
 
-function buildClaim(level: Level, text: string, message: Uint8Array, dst: string, key: PublicKey): Claim {
-  const signature = decodeSignature(`${level}.signature`, text);
-  check(!key.is0(), `${level}.signature is invalid`);
-  return { level, signature, message: shortSignatures.hash(message, dst), key };
+function buildClaim(name: string, text: string, message: Uint8Array, dst: string, key: PublicKey): Claim {
+  const signature = decodeSignature(`${name}.signature`, text);
+  check(!key.is0(), `${name}.signature is invalid`);
+  return { name, signature, message: shortSignatures.hash(message, dst), key };
+}
+
+function buildAggregateClaim(
+  name: string,
+  aggregate: Aggregate,
+  message: Uint8Array,
+  set: ValidatorSet,
+  minCount: number,
+): Claim {
+  const signers = set.decodeQuorum(`${name}.signers`, aggregate?.signers, minCount);
+  return buildClaim(name, aggregate.signature, message, VOTE_DST, set.addVoteKeys(signers));
+}
+
+function buildThresholdClaim({ full }: Finality, message: Uint8Array, groupKey: PublicKey): Claim {
+  check(full, "the full certificate is missing");
+  return buildClaim("full", full.signature, message, GROUP_DST, groupKey);
 }
 
 function checkClaims(claims: Claim[]): void {
   if (verifyEquations(claims)) return;
   const invalid = claims.find((claim) => !verifyEquations([claim]));
-  throw new VerificationError(`${invalid?.level}.signature is invalid`);
+  throw new VerificationError(`${invalid?.name}.signature is invalid`);
 }
 
 function checkLevel(level: Level, least: Level): Level {
@@ -52,7 +74,7 @@ function checkLevel(level: Level, least: Level): Level {
   return level;
 }
 
-/** Verifies the header and the threshold signature alone, and ignores the other parts. */
+/** Verifies the header and the threshold signature alone, in every epoch that has its group key. */
 export class GroupVerifier {
   protected readonly chainId: Uint8Array;
   readonly #groupKey: PublicKey;
@@ -63,7 +85,7 @@ export class GroupVerifier {
   }
 
   verifyFinality(finality: Finality, least: Level = "full"): Level {
-    checkClaims([this.buildThresholdClaim(finality, this.checkHeader(finality))]);
+    checkClaims([buildThresholdClaim(finality, this.checkHeader(finality), this.#groupKey)]);
     return checkLevel("full", least);
   }
 
@@ -88,26 +110,22 @@ export class GroupVerifier {
       blockHash === normalizeHash("block_hash", finality.block_hash),
       "the header does not match block_hash",
     );
-    check(finality.header.epoch === 0, `epoch ${finality.header.epoch} is not supported`);
     return encodeCommitMessage(this.chainId, finality.header);
-  }
-
-  protected buildThresholdClaim({ full }: Finality, message: Uint8Array): Claim {
-    check(full, "the full certificate is missing");
-    return buildClaim("full", full.signature, message, GROUP_DST, this.#groupKey);
   }
 }
 
-/** Verifies every part that is present. Vote keys are decoded on first use, so keep the instance. */
+/**
+ * Verifies every part that is present, against the genesis and the epochs that `addEpoch` has installed. Vote keys are
+ * decoded on first use, so keep the instance.
+ */
 export class Verifier extends GroupVerifier {
   /** The part of the genesis that has been checked against its `chain_id`. */
   readonly genesisCoverage: GenesisCoverage;
-  readonly #encodedKeys: string[];
-  /** Element i is the sum of the first i vote keys. */
-  readonly #prefixSums: PublicKey[] = [G2.Point.ZERO];
-  readonly #faultBound: number;
-  readonly #threshold: number;
-  #keyLoading: Promise<void> | undefined;
+  readonly #genesisSet: ValidatorSet;
+  /** Element i is the verified handover from epoch i. */
+  readonly #epochProofs: EpochProof[] = [];
+  /** By epoch. The least recently used comes first. */
+  readonly #decodedSets = new Map<number, ValidatorSet>();
 
   /** Throws if `genesis` is malformed, or does not match its `chain_id`. */
   constructor(genesis: Genesis) {
@@ -118,40 +136,112 @@ export class Verifier extends GroupVerifier {
       validators?.length > 0 && validators.every((validator, index) => validator.index === index),
       "validators must not be empty, and must be in index order",
     );
-    this.#encodedKeys = validators.map(({ vote_key }) => vote_key);
-    const distinctKeys = new Set(this.#encodedKeys.map((key) => decodeHex("vote_key", key, 96).join()));
-    check(distinctKeys.size === validators.length, "two validators have the same vote_key");
-    this.#faultBound = Math.floor((validators.length - 1) / 3);
-    this.#threshold = validators.length - this.#faultBound;
-    check(threshold === this.#threshold, `threshold is ${threshold}, expected ${this.#threshold}`);
+    this.#genesisSet = new ValidatorSet(
+      group_key,
+      validators.map(({ vote_key }) => vote_key),
+    );
+    const expected = this.#genesisSet.threshold;
+    check(threshold === expected, `threshold is ${threshold}, expected ${expected}`);
     this.genesisCoverage = checkChainId(genesis);
   }
 
+  get latestEpoch(): number {
+    return this.#epochProofs.length;
+  }
+
+  /** Returns the verified proofs of all epochs, with which another verifier reaches `latestEpoch`. */
+  getEpochProofs(): EpochProof[] {
+    return structuredClone(this.#epochProofs);
+  }
+
   /**
-   * Decodes the vote keys without blocking the event loop. Otherwise the first verification does it, which takes
-   * seconds with thousands of validators, and lets the timeouts of concurrent requests pass.
+   * Decodes the vote keys of `epoch` without blocking the event loop. Otherwise the first verification does it, which
+   * takes seconds with thousands of validators, and lets the timeouts of concurrent requests pass.
    */
-  loadKeys(): Promise<void> {
-    this.#keyLoading ??= this.#decodeKeys();
-    return this.#keyLoading;
+  loadKeys(epoch = this.latestEpoch): Promise<void> {
+    return this.#getValidatorSet(epoch).loadKeys();
   }
 
-  async #decodeKeys(): Promise<void> {
-    let startMs = performance.now();
-    for (const index of this.#encodedKeys.keys()) {
-      this.#getPrefixSum(index + 1);
-      if (performance.now() - startMs < MAX_BLOCKING_MS) continue;
-      await sleep(0);
-      startMs = performance.now();
+  /**
+   * Verifies the handover to `proof.epoch`, and installs its keys. That takes the signatures of t vote keys of the
+   * previous epoch, which must be known. Adding the same handover again has no effect.
+   */
+  addEpoch(proof: EpochProof): void {
+    this.checkHeader(proof?.finality);
+    const { handover, epoch } = proof;
+    const finality = { ...proof.finality, saved: undefined };
+    const previousEpoch = finality.header.epoch;
+    check(epoch === previousEpoch + 1, `a block of epoch ${previousEpoch} can install only the next epoch`);
+    const previous = this.#getValidatorSet(previousEpoch);
+    let level: Level = "full";
+    if (handover?.kind === "regular") {
+      checkCommitment(proof, handover);
+    } else {
+      check(handover?.kind === "forced", "handover.kind must be regular or forced");
+      const message = encodeForceMessage(this.chainId, proof, handover);
+      checkClaims([
+        buildAggregateClaim("approvals", handover.approvals, message, previous, previous.threshold),
+      ]);
+      if (!decodeKey("group_key", proof.group_key).equals(previous.groupKey)) {
+        this.#checkKeyReplacement(previousEpoch);
+        // The previous group secret may be lost.
+        [finality.full, level] = [undefined, "preliminary"];
+      }
     }
+    this.verifyFinality(finality, level);
+    this.#insertProof(normalizeEpochProof({ ...proof, finality }));
   }
 
-  #getPrefixSum(keyCount: number): PublicKey {
-    for (let index = this.#prefixSums.length - 1; index < keyCount; index++) {
-      const key = decodeTrustedKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
-      this.#prefixSums.push(key.add(this.#getPrefixSum(index)));
+  /**
+   * The vote keys of `epoch` alone may replace the group key only if the chain id or a full certificate covers them.
+   * Otherwise whoever supplies a compact genesis could forge level full.
+   */
+  #checkKeyReplacement(epoch: number): void {
+    const hasRegularHandover = this.#epochProofs
+      .slice(0, epoch)
+      .some(({ handover }) => handover.kind === "regular");
+    check(
+      this.genesisCoverage === "complete" || hasRegularHandover,
+      "a forced handover replaces the group key, which only the complete genesis can verify",
+    );
+  }
+
+  #insertProof(proof: EpochProof): void {
+    const known = this.#epochProofs[proof.epoch - 1];
+    if (known) {
+      check(
+        known.finality.block_hash === proof.finality.block_hash &&
+          equalBytes(computeEpochHash(known), computeEpochHash(proof)),
+        `another handover to epoch ${proof.epoch} has been verified: more than f validators are faulty`,
+      );
+      return;
     }
-    return this.#prefixSums[keyCount] as PublicKey;
+    this.#loadValidatorSet(proof);
+    this.#epochProofs.push(proof);
+  }
+
+  #getValidatorSet(epoch: number): ValidatorSet {
+    if (epoch === 0) return this.#genesisSet;
+    const proof = this.#epochProofs[epoch - 1];
+    check(
+      proof,
+      `the validators of epoch ${epoch} are unknown: the proof of each handover up to it is required`,
+    );
+    return this.#loadValidatorSet(proof);
+  }
+
+  #loadValidatorSet({ epoch, group_key, vote_keys }: EpochProof): ValidatorSet {
+    const sets = this.#decodedSets;
+    const set = sets.get(epoch) ?? new ValidatorSet(group_key, vote_keys);
+    sets.delete(epoch);
+    if (sets.size === MAX_DECODED_EPOCH_COUNT) sets.delete(sets.keys().next().value as number);
+    sets.set(epoch, set);
+    return set;
+  }
+
+  /** Returns 0 for the epoch before the genesis. */
+  #getLastHeight(epoch: number): number {
+    return epoch < 0 ? 0 : (this.#epochProofs[epoch]?.finality.header.height ?? Infinity);
   }
 
   override verifyFinality(finality: Finality, least: Level = "full"): Level {
@@ -162,56 +252,40 @@ export class Verifier extends GroupVerifier {
   verifyFinalities(finalities: Finality[], least: Level = "full"): Level[] {
     const claims = finalities.map((finality) => this.#buildClaims(finality, least));
     checkClaims(claims.flat());
-    return claims.map((claims) => (claims.at(-1) as Claim).level);
+    return claims.map((claims) => LEVELS[claims.length - 1] as Level);
   }
 
   /** Checks everything but the signature equations. */
   #buildClaims(finality: Finality, least: Level): Claim[] {
     const message = this.checkHeader(finality);
     const { header, preliminary, full, saved } = finality;
+    const { epoch, height } = header;
+    const set = this.#getValidatorSet(epoch);
+    check(
+      height > this.#getLastHeight(epoch - 1) && height <= this.#getLastHeight(epoch),
+      `height ${height} is outside epoch ${epoch}`,
+    );
     check(preliminary, "the preliminary certificate is missing");
     const level = checkLevel(saved != null ? "saved" : full != null ? "full" : "preliminary", least);
-    const claims = [this.#buildAggregateClaim("preliminary", preliminary, message, this.#threshold)];
+    const claims = [buildAggregateClaim("preliminary", preliminary, message, set, set.threshold)];
     if (level !== "preliminary") {
-      claims.push(this.buildThresholdClaim(finality, message));
-      this.#decodeQuorum("full.contributors", full?.contributors ?? "", this.#threshold);
+      claims.push(buildThresholdClaim(finality, message, set.groupKey));
+      set.decodeQuorum("full.contributors", full?.contributors ?? "", set.threshold);
     }
-    if (saved != null) {
-      const storeMessage = encodeStoreMessage(this.chainId, header.epoch, saved.height);
-      check(saved.height >= header.height, `saved.height is below the block's height ${header.height}`);
-      claims.push(this.#buildAggregateClaim("saved", saved, storeMessage, this.#faultBound + 1));
-    }
+    if (saved != null) claims.push(this.#buildSavedClaim(saved, header));
     return claims;
   }
 
-  #decodeQuorum(name: string, text: string, minCount: number): number[] {
-    const validatorCount = this.#encodedKeys.length;
-    const indices = [...decodeHex(name, text, Math.ceil(validatorCount / 8))].flatMap((byte, offset) =>
-      [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * offset + bit),
-    );
+  #buildSavedClaim(saved: SavedCertificate, header: Header): Claim {
+    const [epoch, height] = [saved.epoch ?? header.epoch, saved.height];
+    const message = encodeStoreMessage(this.chainId, epoch, height);
+    check(height >= header.height, `saved.height is below the block's height ${header.height}`);
+    const set = this.#getValidatorSet(epoch);
+    // A new set casts its first store votes for the last block of the previous epoch.
     check(
-      indices.every((index) => index < validatorCount),
-      `${name} names a validator that does not exist`,
+      height >= this.#getLastHeight(epoch - 1) && height <= this.#getLastHeight(epoch),
+      `saved.height ${height} is outside epoch ${epoch}`,
     );
-    check(
-      indices.length >= minCount,
-      `${name} has ${indices.length} validators, but ${minCount} are required`,
-    );
-    return indices;
-  }
-
-  #buildAggregateClaim(
-    level: Level,
-    aggregate: Finality["preliminary"],
-    message: Uint8Array,
-    minCount: number,
-  ): Claim {
-    const signers = this.#decodeQuorum(`${level}.signers`, aggregate.signers, minCount);
-    let sum = G2.Point.ZERO;
-    for (const [position, index] of signers.entries()) {
-      if (signers[position - 1] !== index - 1) sum = sum.subtract(this.#getPrefixSum(index));
-      if (signers[position + 1] !== index + 1) sum = sum.add(this.#getPrefixSum(index + 1));
-    }
-    return buildClaim(level, aggregate.signature, message, VOTE_DST, sum);
+    return buildAggregateClaim("saved", saved, message, set, set.faultBound + 1);
   }
 }

@@ -1,9 +1,11 @@
 //! A verifier that verifies each distinct finality object once.
 //!
-//! The cache key covers every field of the object, so a hit never vouches for unverified bytes.
+//! The cache key covers every field of the object, so a hit never vouches for unverified bytes. It also covers the
+//! latest epoch, because a handover invalidates the heights beyond it.
 
 use std::{
     collections::{HashMap, VecDeque},
+    ops::Deref,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -38,6 +40,14 @@ pub struct CachingVerifier {
     verifier: Verifier,
     entries: Mutex<Entries>,
     miss_count: AtomicU64,
+}
+
+impl Deref for CachingVerifier {
+    type Target = Verifier;
+
+    fn deref(&self) -> &Verifier {
+        &self.verifier
+    }
 }
 
 impl CachingVerifier {
@@ -86,7 +96,7 @@ impl CachingVerifier {
 
     fn get_entry(&self, finality: &Finality) -> Entry {
         let Finality { header, block_hash, preliminary, full, saved } = finality;
-        let encoded = borsh::to_vec(&(header, block_hash, preliminary, full, saved));
+        let encoded = borsh::to_vec(&(self.get_latest_epoch(), header, block_hash, preliminary, full, saved));
         let key = Hash::compute(&[&encoded.expect("encoding into memory cannot fail")]);
         let Entries { by_key, insertion_order } = &mut *self.entries.lock();
         let entry = by_key.entry(key).or_insert_with(|| {

@@ -36,7 +36,7 @@ pub use cache::{CachingVerifier, ProofError};
 pub use http::*;
 pub use tiercert_crypto::{GroupVerifier, Verifier, VerifyError};
 pub use tiercert_types::{
-    Finality, Genesis, GenesisCoverage, Hash, Header, Level, Transaction, TransactionProof,
+    Epoch, EpochProof, Finality, Genesis, GenesisCoverage, Hash, Header, Level, Transaction, TransactionProof,
 };
 
 /// The position of a block in the chain. The first block has height 1.

@@ -25,7 +25,8 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tiercert_crypto::testing::TestChain;
 use tiercert_types::{
-    FinalBlock, Finality, Genesis, Hash, Level, Slot, Transaction, TransactionProof, merkle,
+    Epoch, EpochProof, EpochStart, FinalBlock, Finality, Genesis, Hash, Level, Slot, Transaction,
+    TransactionProof, merkle,
 };
 use tokio::{sync::oneshot, time::sleep};
 
@@ -35,8 +36,15 @@ use crate::Height;
 pub const GENESIS_TIME_MS: u64 = 8_000_000_000_000;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
+pub struct MockEpoch {
+    pub keys: TestChain,
+    pub proof: EpochProof,
+}
+
 pub struct MockChain {
     pub keys: TestChain,
+    /// From epoch 1.
+    pub epochs: Vec<MockEpoch>,
     blocks: Vec<(FinalBlock, Finality)>,
 }
 
@@ -68,7 +76,7 @@ impl MockChain {
             let finality = keys.build_finality(&block);
             blocks.push((block, finality));
         }
-        Arc::new(Self { keys, blocks })
+        Arc::new(Self { keys, epochs: Vec::new(), blocks })
     }
 
     /// Returns the finality object of `height`, at exactly `level`.
@@ -77,6 +85,10 @@ impl MockChain {
         finality.full.take_if(|_| level < Level::Full);
         finality.saved.take_if(|_| level < Level::Saved);
         finality
+    }
+
+    pub fn get_transactions(&self, height: Height) -> Vec<Transaction> {
+        self.blocks[height as usize - 1].0.block.get_transactions()
     }
 
     pub fn find_proof(&self, id: &Hash, level: Level) -> Option<TransactionProof> {
@@ -113,6 +125,10 @@ pub enum Behavior {
     Delayed(Duration),
     /// Likewise, but only requests for a block.
     DelayingBlocks(Duration),
+    /// Likewise, but only requests for an epoch.
+    DelayingEpochs(Duration),
+    /// Like `ClaimingExpiry`, and answers 410 for the heights below this one.
+    Pruned(Height),
     /// Sends each MiB of a response after this delay.
     Throttled(Duration),
     /// Sends one event after each delay.
@@ -206,9 +222,22 @@ async fn handle_request(
     {
         sleep(delay).await;
     }
+    if let Behavior::DelayingEpochs(delay) = behavior
+        && uri.path().starts_with("/v1/epochs/")
+    {
+        sleep(delay).await;
+    }
     let is_other_chain = serde_json::from_slice::<Value>(&body)
         .is_ok_and(|body| body.get("chain_id").is_some_and(|id| *id != json!(chain.keys.genesis.chain_id)));
     let segments: Vec<&str> = uri.path().split('/').skip(2).collect();
+    if let (&Behavior::Pruned(earliest_height), ["finality" | "blocks", key]) = (&behavior, &segments[..])
+        && parse_height(query.get("from_height").map_or(key, String::as_str))
+            .is_some_and(|height| height < earliest_height)
+    {
+        let mut body = build_error("pruned");
+        body["error"]["earliest_height"] = json!(earliest_height);
+        return (StatusCode::GONE, Json(body)).into_response();
+    }
     let value = match (&behavior, &segments[..]) {
         (Behavior::Silent, _) => future::pending().await,
         (Behavior::Refusing(status, code), _) => return refuse_request(*status, code),
@@ -224,8 +253,8 @@ async fn handle_request(
             let chunk = Ok::<_, Infallible>(Bytes::from(vec![b' '; 4096]));
             return Body::from_stream(stream::repeat(chunk)).into_response();
         }
-        (Behavior::HidingProofs | Behavior::ClaimingExpiry, ["transactions", _]) => None,
-        (Behavior::ClaimingExpiry, ["transactions"]) => return refuse_request(400, "expired"),
+        (Behavior::HidingProofs | Behavior::ClaimingExpiry | Behavior::Pruned(_), ["transactions", _]) => None,
+        (Behavior::ClaimingExpiry | Behavior::Pruned(_), ["transactions"]) => return refuse_request(400, "expired"),
         (Behavior::IgnoringChainId, ["transactions"]) if query.contains_key("chain_id") => {
             let error = json!({ "error": { "code": "invalid_request", "message": "unknown field `chain_id`" } });
             return (StatusCode::BAD_REQUEST, Json(error)).into_response();
@@ -255,6 +284,7 @@ async fn handle_request(
             let block = &chain.blocks[height as usize - 1].0.block;
             json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
         }),
+        (_, ["epochs", epoch]) => chain.epochs.get(epoch.parse::<usize>().unwrap() - 1).map(|epoch| json!(epoch.proof)),
         (_, ["genesis"]) => Some(json!(chain.keys.genesis)),
         (_, ["status"]) => Some(json!({
             "index": 0, "version": "mock", "state": "ready", "voting": true,
@@ -307,6 +337,40 @@ async fn build_event(state: Arc<MockState>, level: Level, height: Height) -> Opt
 pub fn build_chain(block_count: Height) -> Arc<MockChain> {
     let build_content = |height| (height, (0..3).map(|index| build_transaction(height, index)).collect());
     MockChain::new(TestChain::new(4, 1), (1..=block_count).map(build_content))
+}
+
+/// Returns a chain of four epochs with three blocks each. Epoch 1 grows the set from 4 to 7, a forced handover starts
+/// epoch 2, and epoch 3 has a new group key. Block `h` holds `build_transaction(h, 0)`. The saved certificate of an
+/// epoch's last block is of the next epoch.
+pub fn build_epoch_chain() -> Arc<MockChain> {
+    const FORCED_EPOCH: Epoch = Epoch(2);
+    let mut first = TestChain::new(4, 1);
+    first.edit_genesis(|genesis| genesis.genesis_time_ms = GENESIS_TIME_MS);
+    let grown = first.create_successor(7);
+    let mut forced = grown.clone();
+    forced.epoch = FORCED_EPOCH;
+    let key_sets = [&first, &grown, &forced, &forced.create_successor_with_new_key(4)];
+    let mut chain = MockChain { keys: first.clone(), epochs: Vec::new(), blocks: Vec::new() };
+    for height in 1..=12 {
+        let (keys, transactions) = (key_sets[(height as usize - 1) / 3], [build_transaction(height, 0)]);
+        let next = key_sets.get(height as usize / 3).filter(|next| next.epoch != keys.epoch);
+        let parent = chain.blocks.last().map(|(block, _)| block);
+        let block = match next.filter(|next| next.epoch != FORCED_EPOCH) {
+            Some(next) => keys.build_last_block(parent, height, &transactions, next),
+            None => keys.build_final_block(parent, height, &transactions),
+        };
+        let mut finality = keys.build_finality(&block);
+        if let Some(&next) = next {
+            let start = match next.epoch {
+                FORCED_EPOCH => keys.force_handover(&block, next, keys.genesis.threshold),
+                _ => EpochStart::new(next.get_epoch_info(), &block),
+            };
+            finality.saved = Some(next.certify_saved(finality.header.get_height()));
+            chain.epochs.push(MockEpoch { keys: next.clone(), proof: start.to_proof() });
+        }
+        chain.blocks.push((block, finality));
+    }
+    Arc::new(chain)
 }
 
 /// Returns a transaction that expires 1 s after the time of `slot` in a [`MockChain`].

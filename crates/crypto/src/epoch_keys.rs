@@ -2,7 +2,7 @@
 
 use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
-use tiercert_types::{Epoch, Hash, PublicKey, Signature};
+use tiercert_types::{Bitmap, Epoch, Hash, PublicKey, Signature};
 
 use crate::{
     Claim, Error,
@@ -49,13 +49,21 @@ impl EpochKeys {
                 key: self.group_key,
                 message: self.hasher.hash_statement(Domain::Group, statement),
             },
-            Claim::Aggregate(statement, aggregate) => Equation {
-                signature,
-                key: Some(G2Affine::from(self.vote_keys.add_keys(&aggregate.signers)?))
-                    .filter(|key| (!key.is_identity()).into())?,
-                message: self.hasher.hash_statement(Domain::Vote, statement),
-            },
+            Claim::Aggregate(statement, aggregate) => {
+                let message = self.hasher.hash_statement(Domain::Vote, statement);
+                self.build_vote_equation(&aggregate.signers, message, signature)?
+            }
         })
+    }
+
+    pub fn build_vote_equation(
+        &self,
+        signers: &Bitmap,
+        message: G1Affine,
+        signature: G1Affine,
+    ) -> Option<Equation> {
+        let key = G2Affine::from(self.vote_keys.add_keys(signers)?);
+        bool::from(!key.is_identity()).then_some(Equation { signature, message, key })
     }
 
     /// Returns `None` if a claim is malformed. `decode` rejects the identity and points outside the subgroup.

@@ -28,8 +28,22 @@ pub enum Error {
 pub enum VerifyError {
     #[error("block_hash is not the hash of the header")]
     BlockHashMismatch,
-    #[error("header.epoch is {0}, but only epoch 0 is supported")]
-    UnsupportedEpoch(u64),
+    #[error("the validators of epoch {0} are unknown: the proof of each handover up to it is required")]
+    UnknownEpoch(u64),
+    #[error("height {height} is outside epoch {epoch}")]
+    HeightOutsideEpoch { height: u64, epoch: u64 },
+    #[error("a block of epoch {header_epoch} cannot install epoch {epoch}")]
+    NonConsecutiveEpoch { epoch: u64, header_epoch: u64 },
+    #[error("the metadata_hash of the last block does not commit to the next epoch")]
+    UncommittedEpoch,
+    #[error("the approvals of the forced handover are not the signatures of t validators")]
+    InvalidApprovals,
+    #[error("a forced handover replaces the group key, which only the complete genesis can verify")]
+    ReplacementRequiresCompleteGenesis,
+    #[error("the next epoch has invalid keys: {0}")]
+    InvalidEpochKeys(Error),
+    #[error("another handover to epoch {0} has been verified: more than f validators are faulty")]
+    ConflictingEpoch(u64),
     #[error("the proof has level {actual}, but at least level {least} is required")]
     InsufficientLevel { actual: Level, least: Level },
     #[error("the proof has a saved certificate but no full certificate")]

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use blstrs::{G1Affine, Scalar};
 use tiercert_types::{
-    Aggregate, Bitmap, BitmapIndex, Block, Epoch, EpochInfo, FinalBlock, Finality, FullCertificate, Genesis,
-    GenesisValidator, Hash, Header, Height, Parameters, SavedCertificate, Signature, Statement, Transaction,
-    ValidatorIndex, get_threshold,
+    Aggregate, Bitmap, BitmapIndex, Block, BlockKind, Commitments, Epoch, EpochInfo, EpochStart, FinalBlock,
+    Finality, FullCertificate, Genesis, GenesisValidator, HandoverEvidence, Hash, Header, Height, Parameters,
+    SavedCertificate, Signature, Statement, Transaction, ValidatorIndex, encode_forced_handover,
+    get_threshold,
 };
 
 use crate::{
@@ -20,7 +21,9 @@ use crate::{
 /// The secrets are indexed by validator. To change a field that the chain id covers, use [`Self::edit_genesis`].
 #[derive(Clone)]
 pub struct TestChain {
+    /// After epoch 0, it holds that epoch's validators and group key under the original chain id.
     pub genesis: Arc<Genesis>,
+    pub epoch: Epoch,
     pub vote_secrets: Vec<VoteSecret>,
     pub transport_secrets: Vec<TransportSecret>,
     pub share_secrets: Vec<ShareSecret>,
@@ -73,7 +76,14 @@ impl TestChain {
         let group_secret =
             values.zip(coefficients).map(|(value, weight)| value.expose_scalar() * weight).sum();
         let share_secrets = dealing.share_secrets;
-        Self { genesis: Arc::new(genesis), vote_secrets, transport_secrets, share_secrets, group_secret }
+        Self {
+            genesis: Arc::new(genesis),
+            epoch: Epoch::ZERO,
+            vote_secrets,
+            transport_secrets,
+            share_secrets,
+            group_secret,
+        }
     }
 
     pub fn hash_seed(seed: u64) -> Hash {
@@ -87,11 +97,32 @@ impl TestChain {
         genesis.chain_id = genesis.compute_chain_id();
     }
 
+    /// Returns the next epoch, with new validators and the same group key. Its shares do not belong to that key.
+    pub fn create_successor(&self, validator_count: usize) -> Self {
+        let mut next = self.create_successor_with_new_key(validator_count);
+        Arc::make_mut(&mut next.genesis).group_key = self.genesis.group_key;
+        Self { group_secret: self.group_secret, ..next }
+    }
+
+    /// Returns the next epoch, with new validators and a new group key.
+    pub fn create_successor_with_new_key(&self, validator_count: usize) -> Self {
+        let epoch = Epoch(self.epoch.0 + 1);
+        let mut next = Self::from_seed(validator_count, self.genesis.share_width, u64::MAX - epoch.0);
+        let Genesis { threshold, group_key, validators, .. } = Genesis::clone(&next.genesis);
+        next.genesis =
+            Arc::new(Genesis { threshold, group_key, validators, ..Genesis::clone(&self.genesis) });
+        Self { epoch, ..next }
+    }
+
+    pub fn get_epoch_info(&self) -> Arc<EpochInfo> {
+        Arc::new(EpochInfo { epoch: self.epoch, ..EpochInfo::from(&*self.genesis) })
+    }
+
     pub fn get_scheme(&self, index: ValidatorIndex) -> BlsScheme {
         let vote_secret = self.vote_secrets[index].clone();
         let share_secret = self.share_secrets[index].clone();
         let transport_secret = &self.transport_secrets[index];
-        let info = Arc::new(EpochInfo::from(&*self.genesis));
+        let info = self.get_epoch_info();
         BlsScheme::new(self.genesis.chain_id, info, index, vote_secret, share_secret, transport_secret)
             .expect("the secrets match the genesis")
     }
@@ -102,7 +133,7 @@ impl TestChain {
     }
 
     fn hash_statement(&self, domain: Domain, statement: &Statement) -> G1Affine {
-        hash_message(domain, &statement.encode(&self.genesis.chain_id, Epoch::ZERO))
+        hash_message(domain, &statement.encode(&self.genesis.chain_id, self.epoch))
     }
 
     pub fn sign_aggregate(
@@ -110,13 +141,18 @@ impl TestChain {
         statement: &Statement,
         signers: impl IntoIterator<Item = impl BitmapIndex>,
     ) -> Aggregate {
+        self.sign_point(self.hash_statement(Domain::Vote, statement), signers)
+    }
+
+    fn sign_point(
+        &self,
+        message: G1Affine,
+        signers: impl IntoIterator<Item = impl BitmapIndex>,
+    ) -> Aggregate {
         let signers = Bitmap::from_indices(self.genesis.validators.len(), signers);
         let secret: Scalar =
             signers.iter_validators().map(|index| self.vote_secrets[index].0.expose_scalar()).sum();
-        Aggregate {
-            signers,
-            signature: encode_signature(self.hash_statement(Domain::Vote, statement) * secret),
-        }
+        Aggregate { signers, signature: encode_signature(message * secret) }
     }
 
     pub fn sign_share(&self, statement: &Statement, index: ValidatorIndex) -> Share {
@@ -144,17 +180,61 @@ impl TestChain {
         slot: u64,
         transactions: &[Transaction],
     ) -> FinalBlock {
+        self.build_block(parent, slot, transactions, BlockKind::Regular)
+    }
+
+    /// Like [`Self::build_final_block`], for the block that ends this epoch and installs `next`.
+    pub fn build_last_block(
+        &self,
+        parent: Option<&FinalBlock>,
+        slot: u64,
+        transactions: &[Transaction],
+        next: &Self,
+    ) -> FinalBlock {
+        let next_epoch_hash = next.get_epoch_info().compute_hash();
+        self.build_block(parent, slot, transactions, BlockKind::Last { next_epoch_hash })
+    }
+
+    /// Ends this epoch at `last`, with the approvals of the first `approval_count` validators.
+    pub fn force_handover(&self, last: &FinalBlock, next: &Self, approval_count: usize) -> EpochStart {
+        let (info, reports_hash) = (next.get_epoch_info(), Hash::compute(&[b"reports"]));
+        let message = encode_forced_handover(
+            &self.genesis.chain_id,
+            &last.block.header,
+            &info.compute_hash(),
+            &reports_hash,
+        );
+        let approvals =
+            self.sign_point(hash_message(Domain::Vote, &message), ValidatorIndex::iter_all(approval_count));
+        EpochStart {
+            handover: HandoverEvidence::Forced { reports_hash, approvals },
+            ..EpochStart::new(info, last)
+        }
+    }
+
+    fn build_block(
+        &self,
+        parent: Option<&FinalBlock>,
+        slot: u64,
+        transactions: &[Transaction],
+        kind: BlockKind,
+    ) -> FinalBlock {
+        let metadata = match (self.epoch, kind) {
+            (Epoch::ZERO, BlockKind::Regular) => Default::default(),
+            _ => Commitments::new(kind, &[]).encode_metadata(&()),
+        };
         let height = parent.map_or(1, |parent| parent.block.header.height + 1);
         let parent_hash = parent.map_or(self.genesis.chain_id, |parent| parent.block.hash);
-        let header = Header { height, view: height, slot, parent_hash, ..Header::default() };
-        self.certify_block(Block::seal(header, Default::default(), transactions))
+        let header =
+            Header { epoch: self.epoch.0, height, view: height, slot, parent_hash, ..Header::default() };
+        self.certify_block(Block::seal(header, metadata, transactions))
     }
 
     /// Returns the store votes of the first f+1 validators for `height`.
     pub fn certify_saved(&self, height: Height) -> SavedCertificate {
         let signers = ValidatorIndex::iter_all(self.genesis.get_fault_bound() + 1);
         let Aggregate { signers, signature } = self.sign_aggregate(&Statement::Store { height }, signers);
-        SavedCertificate { epoch: Epoch::ZERO, height: height.0, signers, signature }
+        SavedCertificate { epoch: self.epoch, height: height.0, signers, signature }
     }
 
     /// Returns the finality object of `block` at level saved.

@@ -1,28 +1,28 @@
 //! Offline verification of finality objects and transaction proofs, on `blst` alone.
 
-use std::slice;
+mod epochs;
+mod handover;
 
-use blstrs::{G1Affine, G2Affine};
+use blstrs::G2Affine;
+use parking_lot::Mutex;
 use tiercert_types::{
-    Aggregate, Bitmap, Epoch, Finality, Genesis, Hash, Level, PublicKey, Statement, TransactionProof,
-    get_fault_bound, get_threshold, merkle,
+    Aggregate, Bitmap, Epoch, Finality, Genesis, GenesisCoverage, Hash, Level, PublicKey, SavedCertificate,
+    Statement, TransactionProof, get_fault_bound, get_threshold, merkle,
 };
 
+use self::epochs::{EpochTable, KnownEpoch};
 use crate::{
     Claim, Error, VerifyError,
     curve::{decode_key, decode_signature},
     epoch_keys::EpochKeys,
     equation::{Equation, verify_equations},
-    message::{Domain, StatementHasher},
+    message::{Domain, hash_message},
 };
 
 /// Checks the header against `block_hash`, and returns the commit statement.
 fn check_header(finality: &Finality) -> Result<Statement, VerifyError> {
     if finality.header.compute_hash() != finality.block_hash {
         return Err(VerifyError::BlockHashMismatch);
-    }
-    if finality.header.get_epoch() != Epoch::ZERO {
-        return Err(VerifyError::UnsupportedEpoch(finality.header.epoch));
     }
     Ok(Statement::Commit { height: finality.header.get_height(), block_hash: finality.block_hash })
 }
@@ -40,21 +40,17 @@ fn check_audit_path(proof: &TransactionProof) -> Result<(), VerifyError> {
     .ok_or(VerifyError::InvalidAuditPath(proof.index))
 }
 
-/// Verifies the threshold signature alone, with no knowledge of the validators.
+/// Verifies the threshold signature alone, with no knowledge of the validators. It accepts every epoch that has
+/// its group key.
 pub struct GroupVerifier {
-    hasher: StatementHasher,
+    chain_id: Hash,
     group_key: G2Affine,
 }
 
 impl GroupVerifier {
     pub fn new(group_key: PublicKey, chain_id: Hash) -> Result<Self, Error> {
         let group_key = decode_key(&group_key).ok_or(Error::InvalidGroupKey)?;
-        Ok(Self { hasher: StatementHasher::new(chain_id, Epoch::ZERO), group_key })
-    }
-
-    fn build_equation(&self, statement: &Statement, signature: G1Affine) -> Equation {
-        let message = self.hasher.hash_statement(Domain::Group, statement);
-        Equation { signature, message, key: self.group_key }
+        Ok(Self { chain_id, group_key })
     }
 
     /// Verifies the header and `full.signature`, and ignores the other parts. The result is always level full.
@@ -66,8 +62,10 @@ impl GroupVerifier {
         let Some(full) = &finality.full else {
             return Err(VerifyError::InsufficientLevel { actual: Level::Preliminary, least: Level::Full });
         };
+        let message =
+            hash_message(Domain::Group, &statement.encode(&self.chain_id, finality.header.get_epoch()));
         match decode_signature(&full.signature) {
-            Some(signature) if verify_equations(&[self.build_equation(&statement, signature)]) => {
+            Some(signature) if verify_equations(&[Equation { signature, message, key: self.group_key }]) => {
                 Ok(Level::Full)
             }
             _ => Err(VerifyError::InvalidSignature(Level::Full)),
@@ -80,12 +78,40 @@ impl GroupVerifier {
     }
 }
 
-/// Verifies every level against a genesis.
+fn check_quorum(keys: &EpochKeys, level: Level, signers: &Bitmap) -> Result<(), VerifyError> {
+    let (validator_count, count) = (keys.vote_keys.get_count(), signers.count());
+    if !signers.is_valid_for(validator_count) {
+        return Err(VerifyError::InvalidBitmap { level, validator_count });
+    }
+    let required = match level {
+        Level::Preliminary | Level::Full => get_threshold(validator_count),
+        Level::Saved => get_fault_bound(validator_count) + 1,
+    };
+    if count < required { Err(VerifyError::TooFewSigners { level, count, required }) } else { Ok(()) }
+}
+
+/// Checks all of one certificate but its equation.
+fn build_equation(
+    keys: &EpochKeys,
+    level: Level,
+    signers: &Bitmap,
+    claim: &Claim<'_>,
+) -> Result<Equation, VerifyError> {
+    check_quorum(keys, level, signers)?;
+    let equation =
+        decode_signature(&claim.get_signature()).and_then(|signature| keys.build_equation(claim, signature));
+    equation.ok_or(VerifyError::InvalidSignature(level))
+}
+
+/// Verifies every level against a genesis, and against the epochs that [`Self::add_epoch`] has installed.
 ///
 /// The genesis is the root of trust: [`crate::verify_possession`] checks its vote keys once, when it is made.
 /// They are decoded on first use, so keep a verifier for repeated calls.
 pub struct Verifier {
-    keys: EpochKeys,
+    chain_id: Hash,
+    /// False if the chain id does not cover the vote keys of the genesis.
+    are_root_keys_checked: bool,
+    epochs: Mutex<EpochTable>,
 }
 
 impl Verifier {
@@ -110,59 +136,77 @@ impl Verifier {
         }
         let vote_keys = validators.iter().map(|validator| validator.vote_key).collect();
         let keys = EpochKeys::new(genesis.chain_id, Epoch::ZERO, &genesis.group_key, vote_keys)?;
-        genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))?;
-        Ok(Self { keys })
+        let coverage = genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))?;
+        let epochs = Mutex::new(EpochTable::new(genesis.chain_id, Epoch::ZERO, 1, keys));
+        Ok(Self {
+            chain_id: genesis.chain_id,
+            are_root_keys_checked: coverage == GenesisCoverage::Complete,
+            epochs,
+        })
     }
 
     /// Whether all `claims` hold in epoch 0.
     pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
-        self.keys.verify_claims(claims)
+        self.get_epoch(Epoch::ZERO).is_ok_and(|epoch| epoch.keys.verify_claims(claims))
     }
 
-    fn check_quorum(&self, level: Level, signers: &Bitmap) -> Result<(), VerifyError> {
-        let (validator_count, count) = (self.keys.vote_keys.get_count(), signers.count());
-        if !signers.is_valid_for(validator_count) {
-            return Err(VerifyError::InvalidBitmap { level, validator_count });
-        }
-        let required = match level {
-            Level::Preliminary | Level::Full => get_threshold(validator_count),
-            Level::Saved => get_fault_bound(validator_count) + 1,
-        };
-        if count < required { Err(VerifyError::TooFewSigners { level, count, required }) } else { Ok(()) }
+    fn get_epoch(&self, epoch: Epoch) -> Result<KnownEpoch, VerifyError> {
+        self.epochs.lock().get_epoch(epoch)
+    }
+
+    pub fn get_validator_count(&self, epoch: Epoch) -> Result<usize, VerifyError> {
+        Ok(self.get_epoch(epoch)?.keys.vote_keys.get_count())
     }
 
     /// Verifies every part that is present, and returns the level that they prove, which is at least `least`.
     pub fn verify_finality(&self, finality: &Finality, least: Level) -> Result<Level, VerifyError> {
-        let commit = check_header(finality)?;
-        self.check_quorum(Level::Preliminary, &finality.preliminary.signers)?;
-        let mut claims = vec![Claim::Aggregate(&commit, &finality.preliminary)];
-        if let Some(full) = &finality.full {
-            self.check_quorum(Level::Full, &full.contributors)?;
-            claims.push(Claim::Group(&commit, &full.signature));
+        let Finality { header, preliminary, .. } = finality;
+        let (commit, height) = (check_header(finality)?, header.height);
+        let KnownEpoch { keys, heights } = self.get_epoch(header.get_epoch())?;
+        if !heights.contains(&height) {
+            return Err(VerifyError::HeightOutsideEpoch { height, epoch: header.epoch });
         }
-        let (store, store_votes);
+        let claim = Claim::Aggregate(&commit, preliminary);
+        let mut equations = vec![build_equation(&keys, Level::Preliminary, &preliminary.signers, &claim)?];
+        if let Some(full) = &finality.full {
+            let claim = Claim::Group(&commit, &full.signature);
+            equations.push(build_equation(&keys, Level::Full, &full.contributors, &claim)?);
+        }
         if let Some(saved) = &finality.saved {
-            let height = finality.header.height;
             if finality.full.is_none() {
                 return Err(VerifyError::SavedWithoutFull);
             }
             if saved.height < height {
                 return Err(VerifyError::SavedBelowHeight { saved_height: saved.height, height });
             }
-            self.check_quorum(Level::Saved, &saved.signers)?;
-            store = Statement::Store { height: saved.get_height() };
-            store_votes = Aggregate { signers: saved.signers.clone(), signature: saved.signature };
-            claims.push(Claim::Aggregate(&store, &store_votes));
+            equations.push(self.build_saved_equation(saved)?);
         }
-        let actual = Level::ALL[claims.len() - 1];
+        let actual = Level::ALL[equations.len() - 1];
         if actual < least {
             return Err(VerifyError::InsufficientLevel { actual, least });
         }
-        if self.verify_claims(&claims) {
+        if verify_equations(&equations) {
             return Ok(actual);
         }
-        let invalid_index = claims.iter().position(|claim| !self.verify_claims(slice::from_ref(claim)));
+        let invalid_index = equations.iter().position(|&equation| !verify_equations(&[equation]));
         Err(VerifyError::InvalidSignature(invalid_index.map_or(actual, |index| Level::ALL[index])))
+    }
+
+    /// Verifies that every block up to `saved.height` is saved.
+    pub fn verify_saved(&self, saved: &SavedCertificate) -> Result<(), VerifyError> {
+        let is_valid = verify_equations(&[self.build_saved_equation(saved)?]);
+        is_valid.then_some(()).ok_or(VerifyError::InvalidSignature(Level::Saved))
+    }
+
+    fn build_saved_equation(&self, saved: &SavedCertificate) -> Result<Equation, VerifyError> {
+        let KnownEpoch { keys, heights } = self.get_epoch(saved.epoch)?;
+        // A new set casts its first store votes for the last block of the previous epoch.
+        if !(heights.start() - 1..=*heights.end()).contains(&saved.height) {
+            return Err(VerifyError::HeightOutsideEpoch { height: saved.height, epoch: saved.epoch.0 });
+        }
+        let statement = Statement::Store { height: saved.get_height() };
+        let votes = Aggregate { signers: saved.signers.clone(), signature: saved.signature };
+        build_equation(&keys, Level::Saved, &saved.signers, &Claim::Aggregate(&statement, &votes))
     }
 
     pub fn verify_transaction(&self, proof: &TransactionProof, least: Level) -> Result<Level, VerifyError> {

@@ -134,6 +134,13 @@ pub struct Finality {
     pub saved: Option<SavedCertificate>,
 }
 
+impl Finality {
+    /// Returns the latest epoch whose keys a verifier of this object needs.
+    pub fn get_latest_epoch(&self) -> Epoch {
+        self.saved.iter().map(|saved| saved.epoch).fold(self.header.get_epoch(), Epoch::max)
+    }
+}
+
 /// At least f+1 store votes. It covers every block up to `height`.
 #[derive(Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(as = SavedCertificate))]

@@ -98,7 +98,7 @@ export async function assertForgeriesRejected(
     full: { contributors: "", signature: proof.finality.preliminary.signature },
   });
   const forgeries: [argumentIndex: number, value: unknown, error: string][] = [
-    [0, { ...header, epoch: 1 }, "UnsupportedEpoch"],
+    [0, { ...header, epoch: 1 }, "InvalidSignature"],
     [0, { ...header, height: header.height + 1n }, "InvalidSignature"],
     [0, { ...header, view_: header.view_ + 1n }, "InvalidSignature"],
     [0, { ...header, slot: header.slot + 1n }, "InvalidSignature"],

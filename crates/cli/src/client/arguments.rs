@@ -36,6 +36,10 @@ impl ConnectionArguments {
         self.cluster.as_ref().map(|path| if path.is_dir() { path.join("cluster.json") } else { path.clone() })
     }
 
+    pub fn has_endpoints(&self) -> bool {
+        self.cluster.is_some() || !self.endpoints.is_empty()
+    }
+
     pub fn read_urls(&self) -> anyhow::Result<Vec<String>> {
         #[derive(Deserialize)]
         struct ClusterFile {

@@ -1,15 +1,15 @@
-//! The input of `tiercert verify`, read with bounded memory.
+//! The input of `tiercert verify`, which the other commands print. It is read with bounded memory.
 
-use std::path::Path;
+use std::{cmp::Reverse, path::Path, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, value::RawValue};
-use tiercert_client::{MAX_BLOCK_JSON_BYTES, Transaction};
+use tiercert_client::{EpochProof, MAX_BLOCK_JSON_BYTES, Transaction};
 
 use super::arguments::read_input;
 
-/// The limit for all but `transactions`. A proof has under 8 KiB, and a `Value` takes up to 60 times its text.
+/// The limit for all but `transactions` and `epochs`. A proof has under 8 KiB, and a `Value` takes up to 60 times its text.
 const MAX_PROOF_BYTES: usize = 1 << 20;
 /// Large enough for a line of `watch --json --transactions`.
 const MAX_INPUT_BYTES: usize = MAX_BLOCK_JSON_BYTES.next_multiple_of(1 << 20);
@@ -24,6 +24,47 @@ pub struct Document {
     pub proof: Proof,
     /// The block's body, as `watch --transactions` adds it.
     pub transactions: Option<Vec<Transaction>>,
+    pub epochs: Vec<EpochProof>,
+}
+
+/// A proof with the handovers that lead to its epoch, so that it verifies offline against the genesis.
+#[derive(Serialize)]
+pub struct WithEpochs<T> {
+    #[serde(flatten)]
+    pub proof: T,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub epochs: Vec<Arc<EpochProof>>,
+}
+
+/// Reads a sequence of responses of `GET /v1/epochs/{epoch}`.
+pub fn read_epoch_proofs(path: &Path) -> anyhow::Result<Vec<EpochProof>> {
+    let bytes = read_input(path, MAX_INPUT_BYTES)?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    let proofs = serde_json::Deserializer::from_str(&text).into_iter().map(|json| parse_epoch_proof(json?));
+    proofs.collect::<anyhow::Result<_>>().with_context(|| format!("{}: invalid epoch proof", path.display()))
+}
+
+/// serde buffers `handover` like a `Value`, so each proof has the same limit.
+fn parse_epoch_proof(json: &RawValue) -> anyhow::Result<EpochProof> {
+    ensure!(json.get().len() <= MAX_PROOF_BYTES, "it exceeds the limit of {MAX_PROOF_BYTES} bytes");
+    Ok(serde_json::from_str(json.get())?)
+}
+
+/// An element of `epochs`.
+#[derive(Deserialize)]
+#[serde(try_from = "Box<RawValue>")]
+struct BoundedEpochProof(EpochProof);
+
+impl TryFrom<Box<RawValue>> for BoundedEpochProof {
+    type Error = anyhow::Error;
+
+    fn try_from(json: Box<RawValue>) -> anyhow::Result<Self> {
+        parse_epoch_proof(&json).map(Self)
+    }
+}
+
+fn parse_field<T: DeserializeOwned>(name: &str, json: Option<&RawValue>) -> anyhow::Result<Option<T>> {
+    json.map(|json| serde_json::from_str(json.get())).transpose().with_context(|| format!("invalid {name:?}"))
 }
 
 impl Document {
@@ -32,31 +73,36 @@ impl Document {
     }
 
     fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
-        #[derive(Deserialize)]
-        struct Body<'a> {
+        #[derive(Default, Deserialize)]
+        struct LargeFields<'a> {
             #[serde(borrow)]
             transactions: Option<&'a RawValue>,
+            #[serde(borrow)]
+            epochs: Option<&'a RawValue>,
         }
         // A byte order mark selects the encoding: redirection in Windows PowerShell writes UTF-16.
         let text = encoding_rs::UTF_8.decode(bytes).0;
         let is_object = text.trim_start().starts_with('{');
-        let body = if is_object {
-            serde_json::from_str::<Body>(&text).context("invalid JSON")?.transactions
+        let fields = if is_object {
+            serde_json::from_str(&text).context("invalid JSON")?
         } else {
-            None
+            LargeFields::default()
         };
-        let body = body.map_or("", RawValue::get);
+        let mut field_texts =
+            Vec::from_iter([fields.transactions, fields.epochs].into_iter().flatten().map(RawValue::get));
         ensure!(
-            text.len() - body.len() <= MAX_PROOF_BYTES,
-            "the proof exceeds the limit of {MAX_PROOF_BYTES} bytes, not counting \"transactions\""
+            text.len() - field_texts.iter().map(|field| field.len()).sum::<usize>() <= MAX_PROOF_BYTES,
+            "the proof exceeds the limit of {MAX_PROOF_BYTES} bytes, not counting \"transactions\" and \"epochs\""
         );
-        let (proof_text, transactions) = if body.is_empty() {
-            (text.to_string(), None)
-        } else {
-            let start = body.as_ptr().addr() - text.as_ptr().addr();
-            let transactions = serde_json::from_str(body).context("invalid \"transactions\"")?;
-            ([&text[..start], "null", &text[start + body.len()..]].concat(), Some(transactions))
-        };
+        let transactions = parse_field("transactions", fields.transactions)?;
+        let epochs: Vec<BoundedEpochProof> = parse_field("epochs", fields.epochs)?.unwrap_or_default();
+        let epochs = epochs.into_iter().map(|BoundedEpochProof(proof)| proof).collect();
+        let mut proof_text = text.to_string();
+        field_texts.sort_by_key(|field| Reverse(field.as_ptr()));
+        for field in field_texts {
+            let start = field.as_ptr().addr() - text.as_ptr().addr();
+            proof_text.replace_range(start..start + field.len(), "null");
+        }
         let value: Value = serde_json::from_str(&proof_text).context("invalid JSON")?;
         let proof = match (value.get("header"), value.get("finality")) {
             (Some(_), None) => Proof::Finality(proof_text),
@@ -65,6 +111,6 @@ impl Document {
                 "expected a finality object (with \"header\") or a transaction proof (with \"finality\")"
             ),
         };
-        Ok(Self { proof, transactions })
+        Ok(Self { proof, transactions, epochs })
     }
 }

@@ -35,7 +35,7 @@ pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
             ClientCommand::Watch(arguments) => watch::run_command(arguments).await,
             ClientCommand::Outcome(arguments) => outcome::run_command(arguments).await,
             ClientCommand::Status(arguments) => status::run_command(arguments).await,
-            ClientCommand::Verify(arguments) => verify::run_command(arguments),
+            ClientCommand::Verify(arguments) => verify::run_command(arguments).await,
             ClientCommand::CompactGenesis(arguments) => compact_genesis::run_command(arguments).await,
         }
     });

@@ -4,7 +4,10 @@ use clap::Args;
 use tiercert_client::{Hash, Level, Outcome};
 use tiercert_types::compute_transaction_id;
 
-use super::arguments::{ConnectionArguments, PayloadArguments};
+use super::{
+    arguments::{ConnectionArguments, PayloadArguments},
+    document::WithEpochs,
+};
 use crate::output::{print_json, print_line};
 
 #[derive(Args)]
@@ -38,7 +41,13 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let outcome = client.get_outcome(&id, arguments.expires_at_ms, arguments.level).await?;
     if arguments.json {
-        return print_json(&outcome);
+        let epochs = match &outcome {
+            Outcome::Included { proof } => {
+                client.get_verifier().get_epoch_proofs(proof.finality.get_latest_epoch())
+            }
+            _ => Vec::new(),
+        };
+        return print_json(&WithEpochs { proof: outcome, epochs });
     }
     print_line(match outcome {
         Outcome::Included { proof } => {

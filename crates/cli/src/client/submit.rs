@@ -12,7 +12,10 @@ use serde_json::json;
 use tiercert_client::{Error, Level, TransactionProof, create_transaction};
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 
-use super::arguments::{ConnectionArguments, PayloadArguments};
+use super::{
+    arguments::{ConnectionArguments, PayloadArguments},
+    document::WithEpochs,
+};
 use crate::{
     output::{print_json, print_line},
     stdio::{lock_stderr, write_stdout},
@@ -100,7 +103,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         client.submit_and_wait(&transaction, arguments.level, timeout).await.map_err(describe_failure)?;
     let (proof, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));
     if arguments.json {
-        return print_json(&Output { proof, expires_at_ms, endpoint });
+        let epochs = client.get_verifier().get_epoch_proofs(proof.finality.get_latest_epoch());
+        return print_json(&WithEpochs { proof: Output { proof, expires_at_ms, endpoint }, epochs });
     }
     let height = proof.finality.header.height;
     print_line(format!("{} at height {height}, index {}, served by {endpoint}", arguments.level, proof.index))

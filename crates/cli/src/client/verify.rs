@@ -7,14 +7,14 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_client::{
-    Finality, GroupVerifier, Hash, Height, Level, TransactionProof, VerifiedBlock, Verifier, VerifyError,
+    Client, EpochProof, Finality, GroupVerifier, Hash, Height, Level, Options, TransactionProof,
+    VerifiedBlock, Verifier, VerifyError,
 };
-use tiercert_config::read_client_genesis;
 use tiercert_types::{PublicKey, compute_transaction_id};
 
 use super::{
-    arguments::PayloadArguments,
-    document::{Document, Proof},
+    arguments::{ConnectionArguments, PayloadArguments},
+    document::{Document, Proof, read_epoch_proofs},
 };
 use crate::{
     exit::BadInput,
@@ -23,20 +23,23 @@ use crate::{
 
 #[derive(Args)]
 #[command(mut_group("payload_source", |group| group.requires("expires_at_ms")))]
+#[command(mut_arg("genesis", |argument| argument.required_unless_present_any(["group_key", "cluster"])))]
+#[command(mut_arg("endpoints", |argument| argument.required_unless_present("proof")))]
 pub struct Arguments {
     /// A finality object or a transaction proof, or "-" for standard input. The limit is 1 MiB, or 81 MiB
     /// with the "transactions" of `watch`.
     #[arg(value_name = "PROOF.json")]
     proof: PathBuf,
-    /// The genesis to verify against.
-    #[arg(long, value_name = "FILE", required_unless_present = "group_key")]
-    #[arg(conflicts_with_all = ["group_key", "chain_id"])]
-    genesis: Option<PathBuf>,
+    /// Responses of GET /v1/epochs/EPOCH, for a proof that does not include the handovers up to its epoch.
+    /// With an endpoint, missing ones are downloaded.
+    #[arg(long, value_name = "FILE")]
+    epochs: Vec<PathBuf>,
     /// Replaces the genesis, with --chain-id. Only the threshold signature is then checked.
     #[arg(long, value_name = "HEX", requires = "chain_id")]
+    #[arg(conflicts_with_all = ["genesis", "epochs", "endpoints", "cluster"])]
     group_key: Option<PublicKey>,
     /// The chain id that goes with --group-key.
-    #[arg(long, value_name = "HEX", requires = "group_key")]
+    #[arg(long, value_name = "HEX", requires = "group_key", conflicts_with_all = ["genesis", "cluster"])]
     chain_id: Option<Hash>,
     /// The least level accepted: preliminary, full or saved.
     #[arg(long, default_value_t)]
@@ -49,10 +52,13 @@ pub struct Arguments {
     /// Print the verdict as JSON, also for an invalid proof.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
 }
 
 enum TrustRoot {
-    Genesis(Box<Verifier>),
+    /// The client downloads missing epochs.
+    Genesis(Box<Verifier>, Option<Box<Client>>),
     GroupKey(Box<GroupVerifier>),
 }
 
@@ -64,20 +70,47 @@ impl TrustRoot {
                 GroupVerifier::new(group_key, chain_id).context("invalid --group-key")?.into(),
             ));
         }
-        let genesis = read_client_genesis(arguments.genesis.as_ref().context("--genesis is required")?)?;
-        Ok(Self::Genesis(Verifier::new(&genesis).context("invalid --genesis")?.into()))
+        let connection = &arguments.connection;
+        let genesis = connection.read_genesis()?;
+        let verifier = Verifier::new(&genesis).context("invalid --genesis")?;
+        let client = match connection.has_endpoints() {
+            true => Some(Client::new(genesis, connection.read_urls()?, Options::default())?.into()),
+            false => None,
+        };
+        Ok(Self::Genesis(verifier.into(), client))
+    }
+
+    /// Installs `proofs`, and then downloads the epochs that `finality` still needs.
+    async fn add_epochs(&self, mut proofs: Vec<EpochProof>, finality: &Finality) -> anyhow::Result<()> {
+        let Self::Genesis(verifier, client) = self else { return Ok(()) };
+        let add_epoch =
+            |proof: &EpochProof| verifier.add_epoch(proof).with_context(|| format!("epoch {}", proof.epoch));
+        proofs.sort_by_key(|proof| proof.epoch);
+        proofs.iter().try_for_each(add_epoch)?;
+        let epoch = finality.get_latest_epoch();
+        if epoch <= verifier.get_latest_epoch() {
+            return Ok(());
+        }
+        let client = client.as_ref().with_context(|| {
+            format!("the handovers up to its epoch {epoch} are missing: pass --epochs FILE or --endpoint URL")
+        })?;
+        client
+            .load_epochs(epoch)
+            .await
+            .with_context(|| format!("cannot download the handovers up to its epoch {epoch}"))?;
+        client.get_verifier().get_epoch_proofs(epoch).iter().try_for_each(|proof| add_epoch(proof))
     }
 
     fn verify_finality(&self, finality: &Finality, least: Level) -> Result<Level, VerifyError> {
         match self {
-            Self::Genesis(verifier) => verifier.verify_finality(finality, least),
+            Self::Genesis(verifier, _) => verifier.verify_finality(finality, least),
             Self::GroupKey(verifier) => verifier.verify_finality(finality, least),
         }
     }
 
     fn verify_transaction(&self, proof: &TransactionProof, least: Level) -> Result<Level, VerifyError> {
         match self {
-            Self::Genesis(verifier) => verifier.verify_transaction(proof, least),
+            Self::Genesis(verifier, _) => verifier.verify_transaction(proof, least),
             Self::GroupKey(verifier) => verifier.verify_transaction(proof, least),
         }
     }
@@ -93,7 +126,7 @@ struct Verdict {
     id: Option<Hash>,
 }
 
-fn verify_document(
+async fn verify_document(
     document: Document,
     root: &TrustRoot,
     least: Level,
@@ -106,6 +139,7 @@ fn verify_document(
                 "a payload was given, but a finality object proves no transaction"
             );
             let finality: Finality = serde_json::from_str(&text)?;
+            root.add_epochs(document.epochs, &finality).await?;
             (root.verify_finality(&finality, least)?, finality, None)
         }
         Proof::Transaction(text) => {
@@ -113,6 +147,7 @@ fn verify_document(
             if let Some(expected) = expected_id.filter(|&expected| expected != proof.id) {
                 bail!("it is for transaction {}, but the payload and expiry have id {expected}", proof.id);
             }
+            root.add_epochs(document.epochs, &proof.finality).await?;
             (root.verify_transaction(&proof, least)?, proof.finality, Some(proof.id))
         }
     };
@@ -123,12 +158,15 @@ fn verify_document(
     Ok(Verdict { valid: true, level, height: finality.header.height, block_hash: finality.block_hash, id })
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let root = TrustRoot::load(&arguments).map_err(BadInput::wrap)?;
     let expected_id = (arguments.payload.read_payload()?.zip(arguments.expires_at_ms))
         .map(|(payload, expires_at_ms)| compute_transaction_id(&payload, expires_at_ms));
-    let document = Document::read(&arguments.proof).map_err(BadInput::wrap)?;
-    match verify_document(document, &root, arguments.level, expected_id) {
+    let mut document = Document::read(&arguments.proof).map_err(BadInput::wrap)?;
+    for path in &arguments.epochs {
+        document.epochs.extend(read_epoch_proofs(path).map_err(BadInput::wrap)?);
+    }
+    match verify_document(document, &root, arguments.level, expected_id).await {
         Ok(verdict) if arguments.json => print_json(&verdict),
         Ok(Verdict { level, height, block_hash, id, .. }) => {
             let prefix = id.map(|id| format!("transaction {id} in ")).unwrap_or_default();

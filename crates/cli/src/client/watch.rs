@@ -10,11 +10,11 @@ use clap::{Args, value_parser};
 use futures::future::select_all;
 use serde::Serialize;
 use tiercert_client::{
-    Client, EndpointError, Error, Failure, Finality, FollowEvent, Follower, GenesisCoverage, Height, Level,
-    Served, Start, Transaction, VerifiedBlock,
+    Client, EndpointError, Epoch, Error, Failure, Finality, FollowEvent, Follower, GenesisCoverage, Height,
+    Level, Served, Start, Transaction, VerifiedBlock,
 };
 
-use super::arguments::ConnectionArguments;
+use super::{arguments::ConnectionArguments, document::WithEpochs};
 use crate::output::{print_json, print_line};
 
 const BLOCK_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -39,7 +39,8 @@ pub struct Arguments {
     /// Exit with status 1 if there is nothing to print for this long. The default is to keep waiting.
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..))]
     timeout_ms: Option<u64>,
-    /// Print each finality object as a line of JSON, which `verify` accepts.
+    /// Print each finality object as a line of JSON, which `verify` accepts. The first line of each epoch has
+    /// the proofs of the handovers up to it.
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -50,13 +51,21 @@ struct Subscription {
     level: Level,
     follower: Follower,
     printed_count: u64,
+    /// The latest epoch that the previous line needed.
+    printed_epoch: Epoch,
     /// Each endpoint's latest failure since the last block.
     errors: BTreeMap<usize, EndpointError>,
 }
 
 impl Subscription {
     fn new(client: &Client, level: Level, start: Start) -> Self {
-        Self { level, follower: client.follow(level, start), printed_count: 0, errors: BTreeMap::new() }
+        Self {
+            level,
+            follower: client.follow(level, start),
+            printed_count: 0,
+            printed_epoch: Epoch::ZERO,
+            errors: BTreeMap::new(),
+        }
     }
 
     /// Cancel-safe. Fails if every endpoint serves invalid data, since no retry cures a wrong genesis.
@@ -125,11 +134,16 @@ async fn print_next(
     } else {
         None
     };
-    print_block(client, subscription.level, &finality, block.as_ref(), arguments.json)?;
+    if arguments.json {
+        print_block_json(client, subscription, &finality, block.as_ref())?;
+    } else {
+        print_block_text(client, subscription.level, &finality.value, block.as_ref())?;
+    }
     Ok(Some(finality.value.header.height))
 }
 
-/// Retries until an endpoint serves the body that the certified header commits to, unless all serve another.
+/// Retries until an endpoint serves the body that the certified header commits to, unless all serve another
+/// or have pruned it.
 async fn fetch_block(client: &Client, finality: &Finality) -> anyhow::Result<VerifiedBlock> {
     loop {
         match client.get_block(finality).await {
@@ -137,6 +151,7 @@ async fn fetch_block(client: &Client, finality: &Finality) -> anyhow::Result<Ver
             Err(Error::Endpoints(errors)) if errors.iter().all(is_invalid) => {
                 return Err(Error::Endpoints(errors).into());
             }
+            Err(error @ Error::Pruned { .. }) => return Err(error.into()),
             Err(error) => tracing::warn!("cannot fetch block {}: {error}", finality.header.height),
         }
         tokio::time::sleep(BLOCK_RETRY_DELAY).await;
@@ -157,19 +172,31 @@ struct Output<'a> {
     endpoint: &'a str,
 }
 
-fn print_block(
+fn print_block_json(
     client: &Client,
-    level: Level,
+    subscription: &mut Subscription,
     served: &Served<Finality>,
     block: Option<&VerifiedBlock>,
-    is_json: bool,
 ) -> anyhow::Result<()> {
-    let (finality, header) = (&served.value, &served.value.header);
-    if is_json {
-        let endpoint = client.get_endpoints().get_url(served.endpoint_index);
-        let transactions = block.map(|block| &block.transactions[..]);
-        return print_json(&Output { level, finality, transactions, endpoint });
-    }
+    let (finality, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));
+    let transactions = block.map(|block| &block.transactions[..]);
+    // The keys of 1,000 validators take 200 KB for each epoch, which is too much for every line.
+    let epoch = finality.get_latest_epoch();
+    let is_new_epoch = std::mem::replace(&mut subscription.printed_epoch, epoch) < epoch;
+    let epochs = if is_new_epoch { client.get_verifier().get_epoch_proofs(epoch) } else { Vec::new() };
+    print_json(&WithEpochs {
+        proof: Output { level: subscription.level, finality, transactions, endpoint },
+        epochs,
+    })
+}
+
+fn print_block_text(
+    client: &Client,
+    level: Level,
+    finality: &Finality,
+    block: Option<&VerifiedBlock>,
+) -> anyhow::Result<()> {
+    let header = &finality.header;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i128;
     let delay_ms = now_ms - i128::from(client.get_genesis().get_slot_time_ms(header.slot));
     let delay = match client.get_genesis_coverage() {
@@ -182,7 +209,7 @@ fn print_block(
         finality.block_hash,
         header.transaction_count,
         finality.preliminary.signers.count(),
-        client.get_genesis().validators.len(),
+        client.get_verifier().get_validator_count(header.get_epoch())?,
     ))?;
     for (id, transaction) in
         block.iter().flat_map(|block| block.transaction_ids.iter().zip(&block.transactions))

@@ -1,5 +1,6 @@
 //! `submit`, `watch`, `outcome`, `status` and `verify`, against the test vectors, mock endpoints and a devnet.
 
+mod epochs;
 mod genesis;
 mod input;
 mod live;

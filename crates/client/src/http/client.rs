@@ -93,7 +93,7 @@ impl Client {
         let path = &format!("/v1/transactions/{id}?level={level}");
         self.endpoints
             .request_any(|index| async move {
-                self.check_proof(self.endpoints.fetch_path(index, path).await?, id, level)
+                self.check_proof(index, self.endpoints.fetch_path(index, path).await?, id, level).await
             })
             .await
     }
@@ -106,8 +106,9 @@ impl Client {
         level: Level,
     ) -> Result<Finality, Failure> {
         let segment = height.map_or("latest".to_owned(), |height| height.to_string());
-        let finality =
+        let finality: Finality =
             self.endpoints.fetch_path(index, &format!("/v1/finality/{segment}?level={level}")).await?;
+        self.fetch_epochs(index, finality.get_latest_epoch()).await?;
         self.check_finality(finality, height, level)
     }
 
@@ -129,12 +130,14 @@ impl Client {
         Ok(finality)
     }
 
-    pub(super) fn check_proof(
+    pub(super) async fn check_proof(
         &self,
+        index: usize,
         proof: TransactionProof,
         id: &Hash,
         level: Level,
     ) -> Result<TransactionProof, Failure> {
+        self.fetch_epochs(index, proof.finality.get_latest_epoch()).await?;
         self.get_verifier().verify_inclusion(&proof, id, level).map_err(Failure::from_invalid)?;
         Ok(proof)
     }

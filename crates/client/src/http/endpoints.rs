@@ -222,7 +222,7 @@ impl Endpoints {
                 latest_index = index;
             }
             if attempts.is_empty() {
-                return Err(Error::Endpoints(errors));
+                return Err(Error::from_endpoint_errors(errors));
             }
             let add_backoff = |delay: Duration| delay.saturating_add(start - Instant::now());
             let substitute_delay = add_backoff(probe_delay);

@@ -24,6 +24,8 @@ pub enum Failure {
     /// An error response, or an `error` event. `code` is one of the API's, or `http_<status>`.
     #[error("{code}{}: {message}", if code == "expired" { " (the endpoint's claim, unverified)" } else { "" })]
     Refused { code: String, message: String },
+    #[error("pruned: the endpoint has no block below height {earliest_height}")]
+    Pruned { earliest_height: Height },
     /// The response is malformed, too large, or fails verification.
     #[error("invalid response: {0}")]
     Invalid(String),
@@ -39,6 +41,7 @@ impl Failure {
     pub fn get_code(&self) -> Option<&str> {
         match self {
             Self::Refused { code, .. } => Some(code),
+            Self::Pruned { .. } => Some("pruned"),
             _ => None,
         }
     }
@@ -57,8 +60,12 @@ impl Failure {
         struct Detail {
             code: String,
             message: String,
+            earliest_height: Option<Height>,
         }
         let Body { error } = serde_json::from_slice(body)?;
+        if let Some(earliest_height) = error.earliest_height.filter(|_| error.code == "pruned") {
+            return Ok(Self::Pruned { earliest_height });
+        }
         Ok(Self::Refused { code: sanitize_text(&error.code), message: sanitize_text(&error.message) })
     }
 }
@@ -97,6 +104,11 @@ pub enum Error {
     /// The most recent failure of each endpoint.
     #[error("every endpoint failed{}", format_errors(.0))]
     Endpoints(Vec<EndpointError>),
+    /// Every endpoint claims to have pruned a block that the operation needs.
+    #[error(
+        "pruned: no endpoint has the blocks below height {earliest_height}; add an archive as an endpoint"
+    )]
+    Pruned { earliest_height: Height },
     /// The timeout of the whole operation passed. It holds the most recent failure of each endpoint.
     #[error("no verified proof within the timeout{}", format_errors(.0))]
     Timeout(Vec<EndpointError>),
@@ -113,6 +125,34 @@ pub enum Error {
     /// Either the checkpoint to resume from is wrong, or more than f validators are faulty.
     #[error("the certified block at height {height} has parent_hash {actual}, expected {expected}")]
     ParentMismatch { height: Height, expected: Hash, actual: Hash },
+}
+
+impl Error {
+    /// `errors` holds the most recent failure of each endpoint.
+    pub(super) fn from_endpoint_errors(errors: Vec<EndpointError>) -> Self {
+        let is_pruned = |error: &EndpointError| matches!(error.failure, Failure::Pruned { .. });
+        match find_earliest_height(&errors) {
+            Some(earliest_height) if errors.iter().all(is_pruned) => Self::Pruned { earliest_height },
+            _ => Self::Endpoints(errors),
+        }
+    }
+
+    /// Returns the lowest retained height of the endpoints that have answered `pruned`, if any has.
+    pub(super) fn get_earliest_height(&self) -> Option<Height> {
+        match self {
+            Self::Pruned { earliest_height } => Some(*earliest_height),
+            Self::Endpoints(errors) => find_earliest_height(errors),
+            _ => None,
+        }
+    }
+}
+
+fn find_earliest_height(errors: &[EndpointError]) -> Option<Height> {
+    let get_height = |error: &EndpointError| match error.failure {
+        Failure::Pruned { earliest_height } => Some(earliest_height),
+        _ => None,
+    };
+    errors.iter().filter_map(get_height).min()
 }
 
 /// Lists the errors, and counts consecutive endpoints with the same failure instead of repeating it.

@@ -27,6 +27,8 @@ pub(super) struct EventStream {
     /// The number of bytes of `buffer` that have been parsed.
     offset: usize,
     event: Event,
+    /// The object that `peek_finality` has returned, until `consume_finality`.
+    peeked: Option<Finality>,
 }
 
 impl EventStream {
@@ -37,11 +39,30 @@ impl EventStream {
     ) -> Result<Self, Failure> {
         let request = send_request(request.header("accept", "text/event-stream"));
         let response = timeout(open_timeout, request).await.or(Err(Failure::Timeout))??;
-        Ok(Self { response, heartbeat_timeout, buffer: Vec::new(), offset: 0, event: Event::default() })
+        Ok(Self {
+            response,
+            heartbeat_timeout,
+            buffer: Vec::new(),
+            offset: 0,
+            event: Event::default(),
+            peeked: None,
+        })
     }
 
-    /// Returns the next finality object, unverified.
-    pub(super) async fn read_finality(&mut self) -> Result<Finality, Failure> {
+    /// Returns the first finality object that has not been consumed, unverified. Cancel-safe.
+    pub(super) async fn peek_finality(&mut self) -> Result<Finality, Failure> {
+        let finality = match self.peeked.take() {
+            Some(finality) => finality,
+            None => self.read_finality().await?,
+        };
+        Ok(self.peeked.insert(finality).clone())
+    }
+
+    pub(super) fn consume_finality(&mut self) {
+        self.peeked = None;
+    }
+
+    async fn read_finality(&mut self) -> Result<Finality, Failure> {
         loop {
             while let Some(Event { name, data }) = self.parse_event() {
                 match &name[..] {

@@ -4,7 +4,7 @@
 //! its parent, whatever the endpoints do.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     future,
     pin::pin,
     sync::atomic::Ordering,
@@ -54,7 +54,7 @@ pub enum FollowEvent {
 pub struct Follower(BoxStream<'static, Result<FollowEvent, Error>>);
 
 impl Follower {
-    /// Cancel-safe. The only error is [`Error::ParentMismatch`].
+    /// Cancel-safe. The only errors are [`Error::ParentMismatch`] and [`Error::Pruned`].
     pub async fn next_event(&mut self) -> Result<FollowEvent, Error> {
         self.0.next().await.expect("the stream is endless")
     }
@@ -89,6 +89,7 @@ impl Client {
             stream: None,
             endpoint_ahead: None,
             failure_count: 0,
+            earliest_heights: HashMap::new(),
             visited_indices: HashSet::new(),
             lag_monitor: LagMonitor::new(self.clone(), level),
         };
@@ -114,6 +115,8 @@ struct Cursor {
     endpoint_ahead: Option<(usize, Instant)>,
     /// Failures since the last delivered object.
     failure_count: usize,
+    /// By index, the earliest height of each endpoint that has pruned `next_height`.
+    earliest_heights: HashMap<usize, Height>,
     /// Every endpoint gets a turn before any gets a second one. Otherwise two faulty ones could alternate for good.
     visited_indices: HashSet<usize>,
     lag_monitor: LagMonitor,
@@ -122,6 +125,11 @@ struct Cursor {
 impl Cursor {
     async fn advance(&mut self) -> Result<FollowEvent, Error> {
         let endpoint_count = self.client.endpoints.get_count();
+        if self.earliest_heights.len() == endpoint_count
+            && let Some(earliest_height) = self.earliest_heights.drain().map(|(_, height)| height).min()
+        {
+            return Err(Error::Pruned { earliest_height });
+        }
         if self.failure_count > 0 && self.failure_count.is_multiple_of(endpoint_count) {
             sleep(RECONNECT_DELAY).await;
         }
@@ -154,6 +162,9 @@ impl Cursor {
     }
 
     fn fail_over(&mut self, failure: Failure, next_index: usize) -> FollowEvent {
+        if let Failure::Pruned { earliest_height } = failure {
+            self.earliest_heights.insert(self.endpoint_index, earliest_height);
+        }
         let error = self.client.endpoints.create_error(self.endpoint_index, failure);
         let endpoint_count = self.client.endpoints.get_count();
         self.visited_indices.insert(self.endpoint_index);
@@ -187,7 +198,9 @@ impl Cursor {
                 stream.insert(EventStream::open(request, open_timeout, heartbeat_timeout).await?)
             }
         };
-        let (finality, arrival_time) = (stream.read_finality().await?, Instant::now());
+        let (finality, arrival_time) = (stream.peek_finality().await?, Instant::now());
+        self.client.fetch_epochs(self.endpoint_index, finality.get_latest_epoch()).await?;
+        stream.consume_finality();
         Ok((self.client.check_finality(finality, height, self.level)?, arrival_time))
     }
 
@@ -258,6 +271,7 @@ impl Cursor {
         self.next_height = Some(header.height + 1);
         (self.parent_hash, self.parent_slot) = (Some(finality.block_hash), Some(header.slot));
         self.failure_count = 0;
+        self.earliest_heights.clear();
         Ok(())
     }
 }

@@ -4,6 +4,8 @@ mod block;
 mod client;
 mod clock;
 mod endpoints;
+mod epoch_download;
+mod epochs;
 mod error;
 mod event_stream;
 mod follow;

@@ -212,7 +212,7 @@ impl Client {
         self.fetch_finality(index, Some(height), level).await.or(Err(refusal))
     }
 
-    /// Bisects for the lowest header later than `time_ms`, given that `upper` is later.
+    /// Bisects for the lowest retained header later than `time_ms`, given that `upper` is later.
     async fn find_first_header_after(
         &self,
         time_ms: u64,
@@ -223,8 +223,14 @@ impl Client {
         let slot_count = upper.slot.saturating_sub(self.get_genesis().get_slot_at(time_ms));
         let mut lower = upper.height.saturating_sub(slot_count).max(1);
         while lower < upper.height {
-            let header =
-                self.get_finality_with_retries(lower.midpoint(upper.height), level).await?.value.header;
+            let height = lower.midpoint(upper.height);
+            let header = match self.get_finality_with_retries(height, level).await {
+                Ok(served) => served.value.header,
+                Err(error) => {
+                    lower = error.get_earliest_height().ok_or(error)?.max(height + 1);
+                    continue;
+                }
+            };
             if self.get_slot_time_ms(&header) > time_ms {
                 upper = header;
             } else {

@@ -76,7 +76,10 @@ impl Client {
             {
                 match self.find_expired_proof(&expected, transaction.expires_at_ms, Level::Full).await {
                     Ok(Some(proof)) => Ok(Served { value: expected, endpoint_index: proof.endpoint_index }),
-                    Err(error @ (Error::NeverIncluded { .. } | Error::UncheckedGenesis)) => Err(error),
+                    Err(
+                        error
+                        @ (Error::NeverIncluded { .. } | Error::UncheckedGenesis | Error::Pruned { .. }),
+                    ) => Err(error),
                     _ => Err(Error::Endpoints(errors)),
                 }
             }
@@ -158,8 +161,12 @@ impl Client {
         self.endpoints
             .request_with_hedging(hedge_delay, &AtomicUsize::new(0), retry_policy, |index| async move {
                 let start = Instant::now();
-                let proof = self.post_transaction(index, transaction, Some(level)).await;
-                (proof.and_then(|proof| self.check_proof(proof, id, level)))
+                let proof = self
+                    .post_transaction(index, transaction, Some(level))
+                    .await
+                    .inspect_err(report_failure)?;
+                self.check_proof(index, proof, id, level)
+                    .await
                     .inspect(|_| *self.endpoints.proof_latency.lock() = start.elapsed())
                     .inspect_err(report_failure)
             })

@@ -4,7 +4,10 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     pin::pin,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -24,6 +27,7 @@ use tokio::{
 
 use super::{
     Error, Failure, Options,
+    epoch_download::EpochDownload,
     redaction::{PathFilter, redact_invalid_url, redact_url},
 };
 
@@ -60,6 +64,7 @@ pub(super) struct Pools {
     /// By `(is_loopback, is_https)`, created on demand: loading root certificates is slow.
     clients: Mutex<HashMap<(bool, bool), reqwest::Client>>,
     liveness_by_url: Mutex<HashMap<String, watch::Sender<Liveness>>>,
+    epoch_downloads_by_url: Mutex<HashMap<String, Arc<EpochDownload>>>,
 }
 
 impl Pools {
@@ -118,6 +123,7 @@ pub(super) struct Endpoint {
     headers: HeaderMap,
     pool: reqwest::Client,
     pub(super) liveness: watch::Sender<Liveness>,
+    pub(super) epoch_download: Arc<EpochDownload>,
 }
 
 impl Endpoint {
@@ -139,6 +145,7 @@ impl Endpoint {
         let _ = (url.set_username(""), url.set_password(None));
         let base_url = url.as_str().trim_end_matches('/').to_owned();
         let liveness = pools.liveness_by_url.lock().entry(base_url.clone()).or_default().clone();
+        let epoch_download = pools.epoch_downloads_by_url.lock().entry(base_url.clone()).or_default().clone();
         Ok(Self {
             base_url,
             display_url: redact_url(&url, index),
@@ -146,6 +153,7 @@ impl Endpoint {
             headers,
             pool,
             liveness,
+            epoch_download,
         })
     }
 

@@ -1,8 +1,6 @@
 //! The contract's gas test reads certificates of 10 and 1,000 validators from a file. This test keeps that file
 //! equal to what the real dealing produces. Run it with `UPDATE_FIXTURES=1` to rewrite the file.
 
-use std::{env, fs};
-
 use serde_json::{Value, json};
 use tiercert_client::{
     Level, Verifier,
@@ -10,7 +8,7 @@ use tiercert_client::{
 };
 use tiercert_crypto::testing::TestChain;
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/client/certificates.json");
+use crate::assert_fixture;
 
 fn build_case(validator_count: usize) -> Value {
     let transactions: Vec<_> = (0..500).map(|index| build_transaction(1, index)).collect();
@@ -28,9 +26,5 @@ fn build_case(validator_count: usize) -> Value {
 
 #[test]
 fn the_contract_fixture_holds_real_certificates() {
-    let expected = json!([10, 1000].map(build_case));
-    if env::var_os("UPDATE_FIXTURES").is_some() {
-        fs::write(PATH, format!("{expected:#}\n")).unwrap();
-    }
-    assert_eq!(serde_json::from_slice::<Value>(&fs::read(PATH).unwrap()).unwrap(), expected);
+    assert_fixture("tests/client/certificates.json", &json!([10, 1000].map(build_case)));
 }

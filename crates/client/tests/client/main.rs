@@ -3,16 +3,19 @@
 mod cache;
 mod contract_fixture;
 mod downloads;
+mod epoch_vectors;
+mod epochs;
 mod follow;
 mod genesis;
 mod hedging;
 mod identity;
 mod liveness;
 mod outcome;
+mod pruning;
 mod requests;
 mod settings;
 
-use std::{sync::Arc, time::Duration};
+use std::{env, fs, path::Path, sync::Arc, time::Duration};
 
 use serde_json::Value;
 use tiercert_client::{
@@ -58,4 +61,13 @@ fn assert_invalid<T: std::fmt::Debug>(result: Result<T, Error>, expected_text: &
         matches!(&errors[0].failure, Failure::Invalid(text) if text.contains(expected_text)),
         "{errors:?}"
     );
+}
+
+/// Compares the file at `path`, relative to the crate, with `expected`. `UPDATE_FIXTURES=1` first rewrites it.
+fn assert_fixture(path: &str, expected: &Value) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(path);
+    if env::var_os("UPDATE_FIXTURES").is_some_and(|value| value == "1") {
+        fs::write(&path, format!("{expected:#}\n")).unwrap();
+    }
+    assert_eq!(serde_json::from_slice::<Value>(&fs::read(path).unwrap()).unwrap(), *expected);
 }

@@ -1,0 +1,96 @@
+// The hashes and the signed message with which one epoch installs the next.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import {
+  check,
+  computeBlockHash,
+  decodeHex,
+  encodeInteger,
+  encodeTagged,
+  normalizeAggregate,
+  normalizeFinality,
+  normalizeHash,
+} from "./encoding.js";
+import type { EpochProof, ForcedHandover, RegularHandover } from "./types.js";
+
+/** Returns `next_epoch_hash`. */
+export function computeEpochHash({
+  epoch,
+  group_key,
+  vote_keys,
+  validator_data_hash,
+}: EpochProof): Uint8Array {
+  check(Array.isArray(vote_keys), "vote_keys is not an array");
+  return sha256(
+    encodeTagged(
+      "epoch",
+      encodeInteger("epoch", epoch, 8),
+      decodeHex("group_key", group_key, 96),
+      sha256(concatBytes(...vote_keys.map((key) => decodeHex("vote_keys", key, 96)))),
+      decodeHex("validator_data_hash", validator_data_hash, 32),
+    ),
+  );
+}
+
+/** Checks that the header of `proof` commits to its epoch. */
+export function checkCommitment(
+  proof: EpochProof,
+  { protocol_hash, execution_hashes }: RegularHandover,
+): void {
+  check(Array.isArray(execution_hashes), "execution_hashes is not an array");
+  const preimage = encodeTagged(
+    "metadata",
+    decodeHex("protocol_hash", protocol_hash, 32),
+    computeEpochHash(proof),
+    ...execution_hashes.map((hash) => decodeHex("execution_hashes", hash, 32)),
+  );
+  check(
+    bytesToHex(sha256(preimage)) === normalizeHash("metadata_hash", proof.finality.header.metadata_hash),
+    "the metadata_hash of the last block does not commit to the next epoch",
+  );
+}
+
+export function encodeForceMessage(
+  chainId: Uint8Array,
+  proof: EpochProof,
+  { reports_hash }: ForcedHandover,
+): Uint8Array {
+  const { header } = proof.finality;
+  return encodeTagged(
+    "force",
+    chainId,
+    encodeInteger("epoch", header.epoch, 8),
+    encodeInteger("height", header.height, 8),
+    hexToBytes(computeBlockHash(header)),
+    computeEpochHash(proof),
+    decodeHex("reports_hash", reports_hash, 32),
+  );
+}
+
+/** Returns a copy of a verified `proof` with only the fields that verification reads, in lowercase hex. */
+export function normalizeEpochProof(proof: EpochProof): EpochProof {
+  const normalizeKey = (key: string) => bytesToHex(decodeHex("a key", key));
+  const { handover } = proof;
+  return {
+    epoch: proof.epoch,
+    group_key: normalizeKey(proof.group_key),
+    vote_keys: proof.vote_keys.map(normalizeKey),
+    validator_data_hash: normalizeHash("validator_data_hash", proof.validator_data_hash),
+    finality: normalizeFinality(proof.finality),
+    handover:
+      handover.kind === "regular"
+        ? {
+            kind: "regular",
+            protocol_hash: normalizeHash("protocol_hash", handover.protocol_hash),
+            execution_hashes: handover.execution_hashes.map((hash) =>
+              normalizeHash("execution_hashes", hash),
+            ),
+          }
+        : {
+            kind: "forced",
+            reports_hash: normalizeHash("reports_hash", handover.reports_hash),
+            approvals: normalizeAggregate(handover.approvals),
+          },
+  };
+}

@@ -1,0 +1,199 @@
+// Following epochs, on the vectors that the Rust tests generate.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import * as fs from "node:fs";
+import type { RequestListener } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import {
+  computeTransactionId,
+  type EpochProof,
+  encodeFinalityArguments,
+  encodeGroupKey,
+  type Finality,
+  type Genesis,
+  GroupVerifier,
+  type Transaction,
+  VerificationError,
+  Verifier,
+} from "../src/index.js";
+import { deployContract } from "./support/contract.js";
+import { serveJson, serveRefusal, startEndpoints, startServer } from "./support/endpoints.js";
+import { readRepositoryFile } from "./support/fixtures.js";
+
+interface EpochVectors {
+  genesis: Genesis;
+  compact_genesis: Genesis;
+  epochs: [EpochProof, EpochProof, EpochProof];
+  finalities: Finality[];
+  transactions: Transaction[][];
+  key_replacement: EpochProof;
+  invalid_finalities: Record<string, Finality>;
+  invalid_epochs: Record<string, EpochProof>;
+}
+
+const vectors: EpochVectors = JSON.parse(readRepositoryFile("crates/crypto/tests/epoch-vectors.json"));
+const { genesis, epochs, finalities, transactions } = vectors;
+const payment = transactions[10]?.[0] as Transaction;
+
+function createVerifier(latestEpoch: number, root = genesis): Verifier {
+  const verifier = new Verifier(root);
+  for (const proof of epochs.slice(0, latestEpoch)) verifier.addEpoch(proof);
+  return verifier;
+}
+
+/** Serves the chain of the vectors. `serveEpoch` replaces the responses for epochs. */
+function serveChain(serveEpoch = (epoch: number) => serveJson(epochs[epoch - 1])): RequestListener {
+  return (request, response) => {
+    const url = new URL(request.url ?? "", "http://127.0.0.1");
+    const [, , resource, key] = url.pathname.split("/");
+    const index = (key === "latest" ? finalities.length : Number(key)) - 1;
+    if (key === "stream") {
+      const events = finalities.slice(Number(url.searchParams.get("from_height")) - 1);
+      return void response.write(events.map((finality) => `data: ${JSON.stringify(finality)}\n\n`).join(""));
+    }
+    const proof = { id: computeTransactionId(payment), index: 0, path: [], finality: finalities[10] };
+    const routes: Record<string, () => RequestListener> = {
+      epochs: () => serveEpoch(Number(key)),
+      finality: () => serveJson(finalities[index]),
+      blocks: () => serveJson({ header: finalities[index]?.header, transactions: transactions[index] }),
+      transactions: () => (key ? serveRefusal(404, "not_found") : serveJson(proof)),
+    };
+    routes[resource ?? ""]?.()(request, response);
+  };
+}
+
+test("each block verifies once its epochs are known", () => {
+  const verifier = createVerifier(0);
+  for (const finality of finalities) {
+    if (finality.saved?.epoch !== undefined) {
+      assert.throws(() => verifier.verifyFinality(finality), /validators of epoch \d are unknown/);
+      verifier.addEpoch(epochs[verifier.latestEpoch] as EpochProof);
+    }
+    assert.equal(verifier.verifyFinality(finality), "saved");
+  }
+  assert.deepEqual(verifier.getEpochProofs(), epochs);
+});
+
+test("invalid finality objects and handovers are rejected", () => {
+  const verifiers = [0, 1, 3].map((epoch) => createVerifier(epoch));
+  for (const [name, finality] of Object.entries(vectors.invalid_finalities)) {
+    assert.throws(() => verifiers[2]?.verifyFinality(finality, "preliminary"), VerificationError, name);
+  }
+  for (const [name, proof] of Object.entries(vectors.invalid_epochs)) {
+    const { epoch } = proof.finality.header;
+    assert.throws(() => verifiers[epoch]?.addEpoch(proof), VerificationError, name);
+    assert.equal(verifiers[epoch]?.latestEpoch, epoch, name);
+  }
+  for (const field of Object.keys(epochs[0])) {
+    assert.throws(() => verifiers[0]?.addEpoch({ ...epochs[0], [field]: null }), VerificationError, field);
+  }
+});
+
+test("handovers are added in sequence, and never replaced", () => {
+  const verifier = createVerifier(1);
+  assert.throws(() => verifier.addEpoch(epochs[2]), /epoch 2 are unknown/);
+  verifier.addEpoch(epochs[0]);
+  assert.throws(() => verifier.addEpoch(vectors.key_replacement), /another handover/);
+  assert.deepEqual(verifier.getEpochProofs(), [epochs[0]]);
+});
+
+test("only checked vote keys can force a new group key", () => {
+  createVerifier(0).addEpoch(vectors.key_replacement);
+  assert.throws(
+    () => createVerifier(0, vectors.compact_genesis).addEpoch(vectors.key_replacement),
+    /complete genesis/,
+  );
+  assert.equal(createVerifier(3, vectors.compact_genesis).latestEpoch, 3);
+});
+
+test("the group key alone accepts every epoch that has it, also in the contract", async () => {
+  const verifier = new GroupVerifier(genesis.group_key, genesis.chain_id);
+  const call = await deployContract(encodeGroupKey(genesis.group_key), genesis.chain_id);
+  for (const finality of finalities.filter(({ header }) => header.height % 3 === 1)) {
+    const result = call("verifyFinality", encodeFinalityArguments(finality));
+    if (finality.header.epoch < 3) {
+      await result;
+      assert.equal(verifier.verifyFinality(finality), "full");
+    } else {
+      await assert.rejects(result, { message: "InvalidSignature" });
+      assert.throws(() => verifier.verifyFinality(finality), /full.signature is invalid/);
+    }
+  }
+});
+
+test("a stream and an outcome search continue through every handover", async (context) => {
+  const connect = () => startEndpoints(context, [serveChain()], {}, genesis);
+  const [{ client, errors }, delivered] = [await connect(), [] as Finality[]];
+  for await (const { value } of client.follow({
+    level: "saved",
+    fromHeight: 1,
+    signal: AbortSignal.timeout(50_000),
+  })) {
+    if (delivered.push(value) === finalities.length) break;
+  }
+  assert.deepEqual([delivered, errors], [finalities, []]);
+  const absent = { ...(transactions[7]?.[0] as Transaction), payload: "00" };
+  assert.deepEqual((await (await connect()).client.getOutcome(absent, "saved")).value, {
+    outcome: "never_included",
+    height: 11,
+  });
+});
+
+test("concurrent submissions download each epoch once", async (context) => {
+  const requestedEpochs: number[] = [];
+  const handler = serveChain((epoch) => {
+    requestedEpochs.push(epoch);
+    return serveJson(epochs[epoch - 1]);
+  });
+  const { client } = await startEndpoints(context, [handler], {}, genesis);
+  await Promise.all(Array.from({ length: 20 }, () => client.submit(payment, "saved")));
+  assert.deepEqual(requestedEpochs, [1, 2, 3]);
+});
+
+test("the client leaves an endpoint whose handover is forged, repeated or missing", async (context) => {
+  const responses = [
+    serveJson(vectors.invalid_epochs.vote_keys_changed),
+    serveJson(epochs[0]),
+    serveRefusal(404, "not_found"),
+  ];
+  const handlers = [...responses.map((response) => serveChain(() => response)), serveChain()];
+  const { client, endpoints, errors } = await startEndpoints(context, handlers, {}, genesis);
+  assert.equal((await client.getLatestFinality()).endpoint, endpoints[3]);
+  assert.match(errors.join(), /does not commit.*expected epoch 2.*not_found/);
+});
+
+test("a timeout ends the wait for a withheld epoch", async (context) => {
+  const { client } = await startEndpoints(context, [serveChain(() => () => {})], {}, genesis);
+  await assert.rejects(client.submit(payment, "full", 300), /no response within 300 ms/);
+});
+
+test("the bridge passes every handover, and exits at a pruned height", async (context) => {
+  const directory = fs.mkdtempSync(join(tmpdir(), "tiercert-bridge-"));
+  context.after(() => fs.rmSync(directory, { recursive: true }));
+  const [genesisPath, checkpointPath] = [join(directory, "genesis.json"), join(directory, "checkpoint.json")];
+  fs.writeFileSync(genesisPath, JSON.stringify(vectors.compact_genesis));
+  let handler = serveChain();
+  const url = await startServer(context, (request, response) => handler(request, response));
+  const program = fileURLToPath(new URL("../examples/bridge/main.js", import.meta.url));
+  const options = ["--genesis", genesisPath, "--endpoint", url];
+  const bridge = spawn(
+    process.execPath,
+    [program, "run", bytesToHex(ed25519.keygen().publicKey), directory, ...options],
+    { stdio: "ignore", timeout: 50_000 },
+  );
+  const exit = once(bridge, "exit");
+  const readHeight = () =>
+    fs.existsSync(checkpointPath) && JSON.parse(fs.readFileSync(checkpointPath, "utf8")).fromHeight;
+  while (readHeight() !== 13 && bridge.exitCode === null && !bridge.killed) await sleep(20);
+  assert.equal(readHeight(), 13);
+  handler = serveJson({ error: { code: "pruned", message: "mock", earliest_height: 20 } }, 410);
+  assert.equal((await exit)[0], 1);
+});

@@ -1,0 +1,69 @@
+//! The commands on a chain with several epochs, and on pruned endpoints.
+
+use serde_json::json;
+use tiercert_client::{
+    Level,
+    testing::{Behavior, build_chain, build_epoch_chain, build_transaction},
+};
+
+use crate::{Workspace, format_payload_arguments};
+
+#[test]
+fn the_output_of_each_command_verifies_offline_against_the_genesis() {
+    let (workspace, _endpoints) = Workspace::start_cluster(&build_epoch_chain(), [Behavior::Honest]);
+    let payment = format_payload_arguments(&json!(build_transaction(11, 0)));
+    for command in
+        [&format!("submit {payment}"), &format!("outcome {payment}"), "watch --count 1 --transactions"]
+    {
+        let mut proof = workspace
+            .run_command(&format!("{command} --cluster . --level saved --json"))
+            .parse_lines()
+            .remove(0);
+        workspace.verify_proof(&proof, "--level saved").expect_code(0);
+        proof["epochs"][0]["vote_keys"].as_array_mut().unwrap().reverse();
+        workspace.verify_proof(&proof, "").expect_error(1, "does not commit");
+    }
+}
+
+#[test]
+fn watch_follows_every_handover() {
+    let (workspace, _endpoints) = Workspace::start_cluster(&build_epoch_chain(), [Behavior::Honest]);
+    let command = "watch --cluster . --from-height 1 --count 12";
+    let lines = workspace.run_command(&format!("{command} --json")).parse_lines();
+    let epoch_counts = Vec::from_iter(lines.iter().map(|line| line["epochs"].as_array().map_or(0, Vec::len)));
+    assert_eq!(epoch_counts, [0, 0, 0, 1, 0, 0, 2, 0, 0, 3, 0, 0]);
+    let text = workspace.run_command(&format!("{command} --all-levels")).expect_code(0).stdout;
+    assert_eq!(text.matches("signers 5/7").count(), 18, "{text}");
+}
+
+#[test]
+fn verify_takes_missing_epochs_from_files_or_from_an_endpoint() {
+    let chain = build_epoch_chain();
+    let (workspace, [endpoint]) = Workspace::start_cluster(&chain, [Behavior::Honest]);
+    let proof = json!(chain.get_finality(7, Level::Full));
+    workspace.verify_proof(&proof, "").expect_error(1, "--epochs FILE or --endpoint URL");
+    workspace.verify_proof(&proof, &format!("--endpoint {}", endpoint.url)).expect_code(0);
+    let [first, second] = [0, 1].map(|index| json!(chain.epochs[index].proof));
+    workspace.write_file("epochs.json", format!("\u{feff}{second:#}\r\n{first}"));
+    workspace.verify_proof(&proof, "--epochs epochs.json").expect_code(0);
+    workspace.verify_proof(&proof, "--epochs genesis.json").expect_error(2, "genesis.json");
+    let genesis = &chain.keys.genesis;
+    workspace
+        .run_command(&format!("verify - --group-key {} --chain-id {}", genesis.group_key, genesis.chain_id))
+        .expect_code(0);
+}
+
+#[test]
+fn a_command_that_needs_a_pruned_block_fails_with_the_earliest_height() {
+    let (workspace, _endpoints) = Workspace::start_cluster(&build_chain(9), [Behavior::Pruned(3)]);
+    let payment = format_payload_arguments(&json!(build_transaction(2, 0)));
+    for command in [
+        &format!("submit {payment}"),
+        &format!("outcome {payment}"),
+        "watch --from-height 1 --timeout-ms 30000",
+    ] {
+        workspace
+            .run_command(&format!("{command} --cluster ."))
+            .expect_error(1, "error: pruned: no endpoint has the blocks below height 3");
+    }
+}
