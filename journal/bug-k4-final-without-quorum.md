@@ -26,8 +26,8 @@ crosses it. Every validator receives the same at the same times, so the block be
 validators. So a round trip through t validators counts even if its links work at different times. An independent test of the core, by a model, saw 7 blocks in 20 s from four
 validators in two pairs that changed each second. `rotating_partition_finalizes_no_block` is expected to fail.
 
-**Open: Byzantine validators.** The rule binds correct validators. A Byzantine one that receives t commit votes can assemble the certificate, and a Byzantine
-proposer can confirm without a proof. `byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links` shows the first, and is expected to fail.
+**Byzantine validators.** The rule binds correct validators. A Byzantine one that receives t commit votes can assemble the certificate, and a Byzantine
+proposer can confirm without a proof. `byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links` shows the first.
 
 Without Byzantine votes from outside the group that reaches each other, that is at most one block of an outage. Take a second one, and the correct commit voter z that the fewest
 validators reach. Each correct preparer in its proof has heard t preparers of the parent, which include a correct commit voter. All who reach that one reach z, so they are the same, and z reaches the preparer.
@@ -35,7 +35,7 @@ validators reach. Each correct preparer in its proof has heard t preparers of th
 | Byzantine validators | Can a protocol exclude it? |
 |---|---|
 | Two or more that share their keys | No. Take n = 7. In the first run, 5 and 6 have crashed and 0 to 4 are correct and connected, so blocks must become final. In the second, 3 and 4 are Byzantine, 4 is cut off too, and 3 runs both of them. Validators 0 to 2 receive the same at the same times, so the same blocks become final, although only four validators reach each other |
-| One, or several that use only their own keys | Yes: one in either of two ways, and several only in the first. So this case is an open bug, and no limit |
+| One, or several that use only their own keys | Yes: one in either of two ways, and several only in the first. The gate excludes one, and several remain an open bug |
 
 *A third round of votes,* which sign the prepare proof, would precede every commit vote. Take the correct commit voter z that the fewest validators reach. Each of the t signers that z heard has itself heard t
 preparers, which include a correct commit voter. All who reach that one reach z, so they are the same, and z reaches the signer. That costs a wide-area hop and a certificate for every block, and was not built.
@@ -60,7 +60,7 @@ It was not kept, for these reasons:
 - Of 70 scripted tests, 55 passed, `aggregators_cannot_keep_offline_validators_active` failed for a cause that was not traced, and 13 had not finished when the run was ended.
 - Its state has no bound, it borrows `ResendRequest` for its messages, and it takes any vote or proof of the block's view as naming the block.
 
-[The latest version](bug-k4-commit-gate.patch) applies to 117defb, and is not in the product. It has none of those flaws, and also passes `byzantine_proposer_that_can_only_send_finalizes_no_block`.
+The version in the product has none of those flaws, and also passes `byzantine_proposer_that_can_only_send_finalizes_no_block`.
 It repairs what a review by a model found in the second one:
 
 | Flaw | Repair |
@@ -86,8 +86,7 @@ Simulated full finality at t validators, p50 / p90 in ms, before the last two re
 That state passed 300 seeds, and `one-way-partition`, `silent-f` and `aggregators` once each on 31 real processes. In the latest one, with 1,000 simulated validators,
 announcements, queries and confirmations are 1.8 of the 19.4 messages for each validator and block.
 
-**Why it is not in the product.** Every version failed fault tests that pass without it, each in one seed. These misses were not traced. They move with each change of the timing,
-so they may be rare failures that the gate only exposes, but that was not shown.
+**The misses that kept it out of 0.4.0.** Every version failed fault tests that pass without it, each in one seed. [Their causes](commit-gate-misses.md) were traced later.
 
 | Version | Test | Miss |
 |---|---|---|

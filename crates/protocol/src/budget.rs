@@ -153,6 +153,7 @@ impl Budget {
             | HeightQuery { .. }
             | Probe { .. }
             | ResendRequest { .. }
+            | BlockEcho { is_query: true, .. }
             | ClockRequest { .. }
             | RouteQuery { .. }
             | Routes { .. }

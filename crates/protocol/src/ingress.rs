@@ -20,7 +20,7 @@ use crate::{
         BlockParts, FullProof, Hop, MAX_OVERHEAD_BYTES, Message, Proposal, RecoveryResponse, Route,
         ShareRoute, SignedEvidence, VerifiedMessage, VerifiedProposal,
     },
-    overlay::{context::Context, goal::Goal, outbox::Outbox, results::Results},
+    overlay::{commit_gate::get_named_hash, context::Context, goal::Goal, outbox::Outbox, results::Results},
     recovery::Surveys,
     schedule::MAX_EVIDENCE_COUNT,
     sync::Fetcher,
@@ -71,6 +71,9 @@ impl Ingress<'_> {
         let result = Message::decode_with_hint(bytes).map_err(|_| Invalid).and_then(|(message, hint)| {
             if let Some((signature, hint)) = message.get_hinted_signature().zip(hint) {
                 self.verifier.record_hint(signature, hint);
+            }
+            if let Some(block_hash) = get_named_hash(&message) {
+                outbox.record_named_hash(sender, block_hash);
             }
             let account =
                 self.budget.select_account(sender, &message).filter(|_| sender != self.config.index);
@@ -123,7 +126,11 @@ impl Ingress<'_> {
         };
         match message {
             Message::NoncePath(path) => path.is_well_formed(),
-            Message::ProposalConfirmation(header) => header.get_proposer() == sender,
+            Message::ProposalConfirmation { header, proof } => {
+                header.get_proposer().as_usize() < *validator_count
+                    && (header.get_proposer() == sender) == proof.is_some()
+                    && proof.as_ref().is_none_or(|proof| is_set(&proof.signers))
+            }
             Message::Votes(Certificate { aggregate: Aggregate { signers, .. }, .. }) => {
                 signers.iter_validators().next().filter(|_| is_set(signers)).is_some_and(|first| {
                     let origin = topology.get_region(first);
@@ -260,6 +267,10 @@ impl Ingress<'_> {
             Message::SignedEvidence(evidence) => Message::SignedEvidence(evidence),
             // Likewise, its destination admits the payload as a message of the origin.
             Message::Routed(message) => Message::Routed(message),
+            // The aggregation verifies `proof` until the block is confirmed, and does not relay it.
+            Message::ProposalConfirmation { header, proof } => {
+                Message::ProposalConfirmation { header, proof }
+            }
             // The others carry no certificate and no block.
             Message::FinalRequest { from_height, block_count } => {
                 Message::FinalRequest { from_height, block_count }
@@ -278,7 +289,7 @@ impl Ingress<'_> {
             }
             Message::Nonce { nonce, hop } => Message::Nonce { nonce, hop },
             Message::NoncePath(path) => Message::NoncePath(path),
-            Message::ProposalConfirmation(header) => Message::ProposalConfirmation(header),
+            Message::BlockEcho { block_hash, is_query } => Message::BlockEcho { block_hash, is_query },
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
             Message::Votes(votes) => Message::Votes(votes),
             Message::ProposalSignature(signature) => Message::ProposalSignature(signature),

@@ -431,8 +431,12 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     /// Leads from a nonce or root of the recipient to the `nonce_root` of a block.
     NoncePath(NoncePath),
-    /// To the aggregators: the sender has proposed this block, and holds its prepare proof.
-    ProposalConfirmation(Header),
+    /// The proposer of this block has received its prepare proof.
+    ProposalConfirmation {
+        header: Header,
+        /// `None` if the sender is a relay, and not the proposer.
+        proof: Option<Aggregate>,
+    },
     /// To a proposer: the largest blocks with which the sender catches up, or does not fall behind again.
     CatchUpLimit {
         body_bytes: u32,
@@ -457,6 +461,11 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     /// no such limit and cannot vote.
     DiskRate {
         bytes_per_ms: u32,
+    },
+    /// Shows that the sender has reached the recipient since this block was proposed. With `is_query`, it requests the same.
+    BlockEcho {
+        block_hash: Hash,
+        is_query: bool,
     },
 }
 

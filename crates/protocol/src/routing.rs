@@ -41,13 +41,16 @@ fn get_query_interval_us(context: &Context) -> u64 {
     2 * context.timeouts.connect_us
 }
 
-/// Probes and routing messages test the direct link, and stored blocks take no other.
+/// Probes, echoes and routing messages test the direct link, and stored blocks take no other. A proposer's own confirmation
+/// is routed, so a relayed one would only use up the relays' budgets.
 fn is_routable(bytes: &[u8]) -> bool {
     use Message::*;
     !matches!(
         Message::decode(bytes),
         Ok(Probe { .. }
             | ProbeReply { .. }
+            | BlockEcho { .. }
+            | ProposalConfirmation { proof: None, .. }
             | RouteQuery { .. }
             | Routes { .. }
             | Routed(_)

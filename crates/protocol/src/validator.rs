@@ -29,7 +29,7 @@ use crate::{
         Overlay,
         context::Context,
         failures::Failure,
-        outbox::{Outbox, Report},
+        outbox::{Outbox, Paths, QueuedOutput, Report},
     },
     presigning::Presigning,
     readiness::Readiness,
@@ -283,17 +283,23 @@ impl Validator {
     }
 
     fn take_network_output(&mut self) -> Option<Output> {
-        let output = self.outbox.take_output()?;
-        if let Output::Send { recipients, bytes, is_bulk } = &output {
-            self.router.send_copies(
-                recipients,
-                (bytes, *is_bulk),
-                &self.signer,
-                &self.context,
-                &mut self.outbox,
-            );
+        loop {
+            let QueuedOutput { output, paths } = self.outbox.take_output()?;
+            if let Output::Send { recipients, bytes, is_bulk } = &output
+                && paths != Paths::Direct
+            {
+                self.router.send_copies(
+                    recipients,
+                    (bytes, *is_bulk),
+                    &self.signer,
+                    &self.context,
+                    &mut self.outbox,
+                );
+            }
+            if paths != Paths::Routed {
+                return Some(output);
+            }
         }
-        Some(output)
     }
 
     /// The monotonic time by which to advance again, valid after [`Validator::advance`] returned `false`.
@@ -513,7 +519,7 @@ impl Validator {
         if self.agreement.get_voter().has_revoked_permits()
             && !std::mem::replace(&mut self.has_revoked_votes, true)
         {
-            overlay.revoke_votes(chain);
+            overlay.revoke_votes(chain, outbox);
             self.threshold.revoke_shares(chain);
             self.drain.revoke_permits();
         }
@@ -542,6 +548,11 @@ impl Validator {
     }
 
     fn advance_threshold(&mut self) {
+        let valid =
+            self.agreement.get_valid_block(&self.chain).map(|block| (block.header.get_view(), block.hash));
+        for block in self.chain.get_tree().iter_prepared().next_back().into_iter().chain(valid) {
+            self.overlay.announce_block(block, &mut self.outbox);
+        }
         if let Some(proof) = self.threshold.poll(&self.chain, &self.context, &mut self.outbox) {
             self.accept_full(proof, self.config.index);
         }

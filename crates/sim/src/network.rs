@@ -81,7 +81,7 @@ impl Traffic {
             Message::Vote { statement, .. } => classify_statement(statement).0,
             Message::Votes(votes) => classify_statement(&votes.statement).0,
             Message::Certificate(certificate) => classify_statement(&certificate.statement).1,
-            Message::ProposalConfirmation(_) => Self::CommitVotes,
+            Message::ProposalConfirmation { .. } | Message::BlockEcho { .. } => Self::CommitVotes,
             Message::Full(_) => Self::FullCertificates,
             Message::Share { .. } | Message::CheckedShares { .. } => Self::Shares,
             Message::HeldShares { .. } | Message::MergeRequest { .. } | Message::PartialSum { .. } => {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_consensus::{BlockId, Verified};
-use tiercert_types::{Certificate, Header, Signature, Statement, ValidatorIndex};
+use tiercert_types::{Certificate, Signature, Statement, ValidatorIndex};
 
 use super::{
     combiner::Combiner,
-    confirmation::{Requirement, find_requirement},
+    confirmation::{Confirmation, Requirement, find_pending_block},
     context::Context,
     goal::Goal,
     outbox::Outbox,
@@ -29,6 +29,8 @@ struct Tally {
     opened_at_us: u64,
     /// Whether a round trip through t validators has followed the proposal.
     is_confirmed: bool,
+    /// What this validator sends before a sum with the proposer's vote, once it has a direct or a relayed confirmation.
+    confirmation: Option<Confirmation>,
 }
 
 /// Whether a combiner takes votes on `statement`. Those for a block that has just become final still show activity.
@@ -76,11 +78,39 @@ impl Aggregation {
         Some(tally)
     }
 
-    pub fn handle_confirmation(&mut self, header: &Header, chain: &Chain, context: &Context) {
-        let statement = Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() };
-        if let Some(tally) = self.open_tally(header.get_proposer(), statement, chain, context) {
+    /// `proof` is unverified, and present only if `sender` is the proposer in `header`.
+    pub fn handle_confirmation(
+        &mut self,
+        sender: ValidatorIndex,
+        Confirmation { header, proof }: Confirmation,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let (block_hash, verifier) = (header.compute_hash(), self.verifier.clone());
+        let statement = Statement::Commit { height: header.get_height(), block_hash };
+        let is_own_block = header.get_proposer() == context.config.index;
+        if find_pending_block(&statement, chain).is_none() || (is_own_block && proof.is_none()) {
+            return;
+        }
+        let Some(tally) = self.open_tally(sender, statement, chain, context) else { return };
+        if tally.is_confirmed && tally.confirmation.is_some() {
+            return;
+        }
+        if let Some(aggregate) = proof.clone() {
+            let proof = Certificate {
+                statement: Statement::Prepare { view: header.get_view(), block_hash },
+                aggregate,
+            };
+            // Another proof for the same statement does not show that the proposer has received one.
+            if chain.get_certificate(&proof.statement).is_none_or(|held| **held != proof)
+                && Verified::new(proof, &verifier).is_none()
+            {
+                return outbox.blame_relay(sender);
+            }
             tally.is_confirmed = true;
         }
+        tally.confirmation = Some(Confirmation { header, proof: proof.filter(|_| is_own_block) });
     }
 
     /// Notes that t validators have answered this validator's nonce of `issued_at_us`.
@@ -146,9 +176,13 @@ impl Aggregation {
         self.tallies.retain(|statement, _| is_combined(statement, chain));
         for (&statement, tally) in &mut self.tallies {
             let is_certified = chain.is_certified(&statement);
-            tally.quorum.set_requirement(match tally.is_confirmed {
-                true => Requirement::None,
-                false => find_requirement(&statement, chain),
+            tally.quorum.set_requirement(match &tally.confirmation {
+                _ if tally.is_confirmed || find_pending_block(&statement, chain).is_none() => {
+                    Requirement::None
+                }
+                // A correct relay has seen the proof or relies on another relay, and a correct proposer votes only with it.
+                Some(relayed) => Requirement::Signer(relayed.header.get_proposer()),
+                None => Requirement::Confirmation,
             });
             if !is_certified
                 && let Some(certificate) =
@@ -163,6 +197,7 @@ impl Aggregation {
                 view: chain.get_statement_view(&statement),
                 is_known,
                 is_repeated: is_repeated(&statement, chain),
+                confirmation: tally.confirmation.as_ref(),
             };
             self.invalid_vote_count += tally.combiner.poll(&status, &self.verifier, context, outbox) as u64;
             if !is_certified && !outbox.has_output() {

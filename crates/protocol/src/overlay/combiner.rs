@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiercert_types::{Aggregate, Certificate, Signature, Statement, ValidatorIndex};
+use tiercert_types::{Aggregate, Signature, Statement, ValidatorIndex};
 
 use super::{
     context::Context,
@@ -11,7 +11,7 @@ use super::{
     tally::{StatementStatus, build_single_aggregate},
     transmission::Transmission,
 };
-use crate::{keys::Verifier, message::Message};
+use crate::keys::Verifier;
 
 #[derive(Default)]
 pub struct Combiner {
@@ -110,10 +110,7 @@ impl Combiner {
             let aggregators =
                 self.transmission.poll((route, status.view), status.is_repeated, context, outbox);
             if !aggregators.is_empty() {
-                outbox.send(
-                    aggregators,
-                    Message::Votes(Certificate { statement, aggregate: aggregate.clone() }),
-                );
+                status.send_votes(aggregators, aggregate, outbox);
             }
         }
         invalid_count

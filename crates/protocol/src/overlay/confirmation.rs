@@ -3,14 +3,15 @@
 //! t commit votes do not show that: over one-way links, the validators that prepared the block can differ from those
 //! that learned of it. It takes a round trip from one validator through t others, of which there are three kinds:
 //!
-//! - The proposer holds the prepare proof. It confirms that to the aggregators, and its commit vote shows it too.
+//! - The proposer has received the prepare proof, and sends it to the aggregators as its confirmation. For those that it
+//!   does not reach, the confirmation also precedes its commit vote on each hop.
 //! - A descendant is final.
 //! - The aggregator has had a survey of t validators. So no proposer can withhold finality for longer than that takes.
 //!
 //! See `journal/bug-k4-final-without-quorum.md`.
 
 use tiercert_consensus::BlockId;
-use tiercert_types::{Statement, ValidatorIndex, View};
+use tiercert_types::{Aggregate, Header, Statement, ValidatorIndex, View};
 
 use super::{context::Context, outbox::Outbox};
 use crate::{chain::Chain, message::Message};
@@ -21,17 +22,44 @@ pub enum Requirement {
     #[default]
     None,
     Signer(ValidatorIndex),
-    /// The proposer is unknown, so no set of votes suffices.
+    /// No set of votes suffices.
     Confirmation,
 }
 
-/// Returns the requirement for `statement` while neither a confirmation nor a survey has arrived.
-pub fn find_requirement(statement: &Statement, chain: &Chain) -> Requirement {
-    match BlockId::from_statement(statement) {
-        Some(id) if id.height > chain.get_tree().get_final_height() => chain
-            .get_block(&id.block_hash)
-            .map_or(Requirement::Confirmation, |block| Requirement::Signer(block.header.get_proposer())),
-        _ => Requirement::None,
+/// Sends nothing unless `statement` commits a block of this validator that is prepared and not final.
+pub fn send_confirmation(
+    recipients: &[ValidatorIndex],
+    statement: &Statement,
+    chain: &Chain,
+    context: &Context,
+    outbox: &mut Outbox,
+) {
+    if let Some(BlockId { block_hash, .. }) = find_pending_block(statement, chain)
+        && let Some(header) = chain.get_block(&block_hash).map(|block| &block.header)
+        && header.get_proposer() == context.config.index
+        && let Some(proof) =
+            chain.get_certificate(&Statement::Prepare { view: header.get_view(), block_hash })
+    {
+        Confirmation { header: header.clone(), proof: Some(proof.aggregate.clone()) }
+            .send(recipients, outbox);
+    }
+}
+
+/// Returns the block that `statement` commits, unless its height is final.
+pub fn find_pending_block(statement: &Statement, chain: &Chain) -> Option<BlockId> {
+    BlockId::from_statement(statement).filter(|id| id.height > chain.get_tree().get_final_height())
+}
+
+/// The fields of [`Message::ProposalConfirmation`].
+pub struct Confirmation {
+    pub header: Header,
+    pub proof: Option<Aggregate>,
+}
+
+impl Confirmation {
+    pub fn send(&self, recipients: &[ValidatorIndex], outbox: &mut Outbox) {
+        let (header, proof) = (self.header.clone(), self.proof.clone());
+        outbox.send(recipients.iter().copied(), Message::ProposalConfirmation { header, proof });
     }
 }
 
@@ -54,10 +82,10 @@ impl Confirmations {
                 let (roles, count) = (context.get_roles(view), context.config.topology.redundancy);
                 let substitutes =
                     roles.regions.iter().flat_map(|region| context.select(&region.aggregators, 0, count));
-                outbox.send(
-                    roles.iter_all_aggregators().chain(substitutes),
-                    Message::ProposalConfirmation(block.header.clone()),
-                );
+                let recipients =
+                    roles.iter_all_aggregators().chain(substitutes).chain([context.config.index]);
+                let statement = Statement::Commit { height: block.header.get_height(), block_hash: hash };
+                send_confirmation(&Vec::from_iter(recipients), &statement, chain, context, outbox);
             }
         }
     }

@@ -11,7 +11,8 @@ mod activity;
 mod aggregation;
 pub mod backoff;
 mod combiner;
-mod confirmation;
+pub mod commit_gate;
+pub mod confirmation;
 mod connections;
 pub mod context;
 mod delays;
@@ -36,7 +37,7 @@ use std::sync::Arc;
 use tiercert_consensus::{Verified, VotePermit, can_conflict};
 use tiercert_crypto::Claim;
 use tiercert_types::{
-    Certificate, Header, Signature, Statement, ValidatorIndex,
+    Certificate, Hash, Header, Signature, Statement, ValidatorIndex, View,
     development::{RoleAssignment, Statistics},
 };
 
@@ -69,6 +70,10 @@ pub struct Overlay {
     verifier: Verifier,
     own_votes: OwnVotes,
     confirmations: Confirmations,
+    /// The view of the last block that was announced to the senders of shares.
+    announced_view: View,
+    /// The last view for which the senders of shares were derived from the roles.
+    senders_view: View,
     pub aggregation: Aggregation,
     activity: Activity,
     connections: Connections,
@@ -83,6 +88,8 @@ impl Overlay {
             own_votes: OwnVotes::new(signer),
             aggregation: Aggregation::new(verifier.clone()),
             confirmations: Confirmations::default(),
+            announced_view: View::ZERO,
+            senders_view: View::ZERO,
             activity: Activity::new(verifier.clone()),
             verifier,
             connections: Connections::default(),
@@ -99,10 +106,11 @@ impl Overlay {
     }
 
     /// Discards this validator's votes that can conflict, and every sum that may contain one.
-    pub fn revoke_votes(&mut self, chain: &Chain) {
+    pub fn revoke_votes(&mut self, chain: &Chain, outbox: &mut Outbox) {
         let is_kept = |statement: &Statement| !can_conflict(statement, chain.get_tree());
         self.own_votes.retain(is_kept);
         self.aggregation.retain(is_kept);
+        outbox.commit_gate.retain_messages(is_kept);
     }
 
     pub fn handle_resend_request(&self, sender: ValidatorIndex, statement: Statement, outbox: &mut Outbox) {
@@ -133,11 +141,6 @@ impl Overlay {
             self.activity.record_votes(sender, &votes, chain, context);
         }
         self.aggregation.handle_votes(sender, votes, chain, context);
-    }
-
-    /// `header` came from its proposer.
-    pub fn handle_confirmation(&mut self, header: &Header, chain: &Chain, context: &Context) {
-        self.aggregation.handle_confirmation(header, chain, context);
     }
 
     pub fn handle_activity(
@@ -280,6 +283,10 @@ impl Overlay {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<Verified<Certificate>> {
+        outbox.record_final_height(chain.get_tree().get_final_height());
+        if std::mem::replace(&mut self.senders_view, chain.get_view()) != chain.get_view() {
+            Self::add_expected_senders(chain, context, outbox);
+        }
         self.results.poll(context, outbox);
         self.confirmations.poll(chain, context, outbox);
         self.own_votes.poll(chain, context, outbox);
@@ -287,6 +294,30 @@ impl Overlay {
             return None;
         }
         self.aggregation.poll(chain, context, outbox)
+    }
+
+    /// A merger announces blocks to those that the roles assign to it, since their first query would cross regions twice.
+    fn add_expected_senders(chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        let (config, roles) = (&context.config, context.get_current_roles());
+        let Some(rank) = roles.get_merger_rank(config.index) else { return };
+        let groups =
+            config.topology.groups.iter().skip(rank).step_by(roles.regions[config.region].mergers.len());
+        let checkers = groups.filter_map(|group| roles.get_checkers(group[0]).first().copied());
+        let relays = roles.regions.iter().filter_map(|region| region.mergers.get(rank).copied());
+        let mut senders = Vec::from_iter(checkers.chain(relays));
+        senders.retain(|&peer| peer != config.index && outbox.commit_gate.record_share_sender(peer));
+        if let Some((_, block_hash)) = chain.get_tree().iter_prepared().next_back() {
+            outbox.send(senders, Message::BlockEcho { block_hash, is_query: false });
+        }
+    }
+
+    /// Names a new block to the recent senders of shares, which then need no query.
+    pub fn announce_block(&mut self, (view, block_hash): (View, Hash), outbox: &mut Outbox) {
+        if view > self.announced_view {
+            self.announced_view = view;
+            let recipients = outbox.commit_gate.take_announcement_recipients();
+            outbox.send(recipients, Message::BlockEcho { block_hash, is_query: false });
+        }
     }
 
     fn list_proposers(&self, chain: &Chain) -> Vec<ValidatorIndex> {

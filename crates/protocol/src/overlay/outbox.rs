@@ -2,14 +2,20 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use bytes::Bytes;
+use tiercert_consensus::BlockId;
 use tiercert_crypto::Hint;
-use tiercert_types::{Bitmap, Height, Statement, ValidatorIndex};
+use tiercert_types::{Bitmap, Hash, Height, Statement, ValidatorIndex};
 
-use super::{failures::Failure, goal::Goal};
+use super::{
+    commit_gate::{CommitGate, HeldMessage, get_signed_block},
+    failures::Failure,
+    goal::Goal,
+};
 use crate::{
     config::Config,
     interface::Output,
-    message::VerifiedMessage,
+    message::{Message, VerifiedMessage},
     silence::restrict_message,
     time::{Time, Timers},
 };
@@ -29,15 +35,30 @@ pub enum Report {
     },
 }
 
+/// The paths that a message takes. The commit gate holds it only for the direct link, since each hop of a routed copy has
+/// a gate of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Paths {
+    All,
+    Direct,
+    Routed,
+}
+
+pub struct QueuedOutput {
+    pub output: Output,
+    pub paths: Paths,
+}
+
 pub struct Outbox {
     config: Arc<Config>,
-    outputs: VecDeque<Output>,
+    outputs: VecDeque<QueuedOutput>,
     reports: Vec<(ValidatorIndex, Report)>,
     /// The recipients of votes and shares, which now owe their certificates.
     contributions: Vec<(Goal, ValidatorIndex)>,
     is_overdue: bool,
     /// Whether the validator sends only what [`restrict_message`] allows.
     pub is_silent: bool,
+    pub commit_gate: CommitGate,
     /// Holds the deadline of the present pass over the parts.
     pub timers: Timers,
 }
@@ -51,6 +72,7 @@ impl Outbox {
             contributions: Vec::new(),
             is_overdue: false,
             is_silent: false,
+            commit_gate: CommitGate::default(),
             timers: Timers::new(now),
         }
     }
@@ -81,32 +103,72 @@ impl Outbox {
         if let Some(goal) = Goal::for_input(&message) {
             self.contributions.extend(peers.iter().map(|&peer| (goal, peer)));
         }
+        if let Some(block_id) = get_signed_block(&message) {
+            let closed = peers.extract_if(.., |peer| !self.commit_gate.is_open(block_id, *peer)).collect();
+            self.hold_message(closed, block_id, &bytes);
+        }
         if !peers.is_empty() {
-            self.outputs.push_back(Output::Send {
-                recipients: peers,
-                bytes: bytes.clone(),
-                is_bulk: message.is_bulk(),
-            });
+            let output = Output::Send { recipients: peers, bytes: bytes.clone(), is_bulk: message.is_bulk() };
+            self.push_output(output, Paths::All);
         }
         if seen.contains(self.config.index) {
-            self.outputs.push_back(Output::Loopback(bytes));
+            self.push_output(Output::Loopback(bytes), Paths::Direct);
+        }
+    }
+
+    fn push_output(&mut self, output: Output, paths: Paths) {
+        self.outputs.push_back(QueuedOutput { output, paths });
+    }
+
+    /// Leaves `bytes` with the commit gate, and queries `recipients`.
+    fn hold_message(&mut self, recipients: Vec<ValidatorIndex>, block_id: BlockId, bytes: &Bytes) {
+        if recipients.is_empty() {
+            return;
+        }
+        let (mut queried, now_us) = (recipients.clone(), self.timers.now.monotonic_us);
+        queried.retain(|&peer| self.commit_gate.hold_message(block_id, peer, bytes.clone(), now_us));
+        self.send(queried, Message::BlockEcho { block_hash: block_id.block_hash, is_query: true });
+        self.push_output(Output::Send { recipients, bytes: bytes.clone(), is_bulk: false }, Paths::Routed);
+    }
+
+    /// Sends the messages that waited for `peer` to name `block_hash`.
+    pub fn record_named_hash(&mut self, peer: ValidatorIndex, block_hash: Hash) {
+        let released = self.commit_gate.record_hash(peer, block_hash);
+        self.send_released(released);
+    }
+
+    /// Sends the held messages of the blocks up to `final_height`.
+    pub(super) fn record_final_height(&mut self, final_height: Height) {
+        let released = self.commit_gate.record_final_height(final_height);
+        self.send_released(released);
+    }
+
+    fn send_released(&mut self, messages: Vec<HeldMessage>) {
+        if self.is_silent {
+            return;
+        }
+        for HeldMessage { recipient, bytes, .. } in messages {
+            self.push_output(
+                Output::Send { recipients: vec![recipient], bytes, is_bulk: false },
+                Paths::Direct,
+            );
         }
     }
 
     /// Has the driver send stored blocks.
     pub fn send_stored_blocks(&mut self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
         if !self.is_silent {
-            self.outputs.push_back(Output::SendFinalBlocks { recipient, from_height, block_count });
+            self.push_output(Output::SendFinalBlocks { recipient, from_height, block_count }, Paths::Direct);
         }
     }
 
     pub fn set_persistent_peers(&mut self, peers: Vec<ValidatorIndex>) {
-        self.outputs.push_back(Output::Peers(peers));
+        self.push_output(Output::Peers(peers), Paths::Direct);
     }
 
     /// Iterates over the sizes of the messages to `recipient` that the driver has not taken yet.
     pub fn iter_message_sizes(&self, recipient: ValidatorIndex) -> impl Iterator<Item = usize> {
-        self.outputs.iter().filter_map(move |output| match output {
+        self.outputs.iter().filter_map(move |queued| match &queued.output {
             Output::Send { recipients, bytes, .. } if recipients.contains(&recipient) => Some(bytes.len()),
             _ => None,
         })
@@ -116,7 +178,7 @@ impl Outbox {
         !self.outputs.is_empty()
     }
 
-    pub fn take_output(&mut self) -> Option<Output> {
+    pub fn take_output(&mut self) -> Option<QueuedOutput> {
         self.outputs.pop_front()
     }
 

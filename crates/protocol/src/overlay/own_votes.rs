@@ -9,6 +9,7 @@ use tiercert_consensus::{BlockId, VotePermit};
 use tiercert_types::{Signature, Statement, ValidatorIndex, View};
 
 use super::{
+    confirmation::send_confirmation,
     context::{COLLECTOR_COUNT, Context},
     outbox::Outbox,
     routes::Route,
@@ -122,15 +123,19 @@ impl OwnVotes {
                 Message::Vote { statement, signature: *signature, attempt, is_direct, nonce }
             };
             if !combiners.is_empty() {
+                send_confirmation(&combiners, &statement, chain, context, outbox);
                 outbox.send(combiners, build_vote(false));
                 let aggregators = list_direct_aggregators(view, context);
                 if !aggregators.is_empty() {
+                    send_confirmation(&aggregators, &statement, chain, context, outbox);
                     outbox.send(aggregators, build_vote(true));
                 }
             }
             self.hedge_count += u64::from(attempt > previous_attempt);
             if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT {
-                outbox.send(context.select_fallback_peers(COLLECTOR_COUNT), build_vote(true));
+                let collectors = context.select_fallback_peers(COLLECTOR_COUNT);
+                send_confirmation(&collectors, &statement, chain, context, outbox);
+                outbox.send(collectors, build_vote(true));
             }
         }
     }

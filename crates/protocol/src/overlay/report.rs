@@ -1,6 +1,6 @@
 //! What a proposer writes into its block about the next roles, and the evidence that voters demand for it.
 
-use tiercert_consensus::is_recent_evidence;
+use tiercert_consensus::{BlockId, is_recent_evidence};
 use tiercert_types::{Certificate, Header};
 
 use super::{activity::Activity, context::Context};
@@ -22,6 +22,10 @@ pub fn build_metadata(
     // Silent aggregators deliver no activity, so the parent's report would keep them in their roles.
     let mut report = activity.find_prompt(skip_signers.unwrap_or(&parent.metadata.report), chain, context);
     let (mut evidence, mut proven) = (Vec::new(), parent.metadata.get_active());
+    // A proposal does not pass the commit gate, so it carries no commit votes that could complete a first certificate.
+    let is_final = |votes: &Certificate| {
+        BlockId::from_statement(&votes.statement).is_some_and(|id| id.height <= tree.get_final_height())
+    };
     for _ in 1..MAX_EVIDENCE_COUNT {
         let count_additions = |votes: &Certificate| {
             votes
@@ -31,7 +35,8 @@ pub fn build_metadata(
                 .filter(|&signer| report.contains(signer) && !proven.contains(signer))
                 .count()
         };
-        let recent = activity.iter_votes().filter(|votes| is_recent_evidence(votes, header));
+        let recent =
+            activity.iter_votes().filter(|votes| is_recent_evidence(votes, header) && is_final(votes));
         let best =
             recent.max_by_key(|votes| count_additions(votes)).filter(|votes| count_additions(votes) > 0);
         let Some(votes) = best else { break };

@@ -10,7 +10,11 @@ use tiercert_consensus::Verified;
 use tiercert_types::{Aggregate, Bitmap, Certificate, Signature, Statement, ValidatorIndex, View};
 
 use super::{
-    confirmation::Requirement, context::Context, outbox::Outbox, routes::Route, transmission::Transmission,
+    confirmation::{Confirmation, Requirement},
+    context::Context,
+    outbox::Outbox,
+    routes::Route,
+    transmission::Transmission,
 };
 use crate::{config::Config, keys::Verifier, message::Message};
 
@@ -23,16 +27,28 @@ pub fn build_single_aggregate(config: &Config, signer: ValidatorIndex, signature
 }
 
 /// What the chain says of a statement.
-pub struct StatementStatus {
+pub struct StatementStatus<'a> {
     pub statement: Statement,
     /// The view whose roles carry its votes.
     pub view: View,
     /// Whether it names no block, or one that is valid or proven.
     pub is_known: bool,
     pub is_repeated: bool,
+    pub confirmation: Option<&'a Confirmation>,
 }
 
-impl StatementStatus {
+impl StatementStatus<'_> {
+    /// Sends the sum `aggregate`, after `confirmation` if the sum has the proposer's vote.
+    pub fn send_votes(&self, recipients: Vec<ValidatorIndex>, aggregate: &Aggregate, outbox: &mut Outbox) {
+        if let Some(confirmation) = self.confirmation
+            && aggregate.signers.contains(confirmation.header.get_proposer())
+        {
+            confirmation.send(&recipients, outbox);
+        }
+        let votes = Certificate { statement: self.statement, aggregate: aggregate.clone() };
+        outbox.send(recipients, Message::Votes(votes));
+    }
+
     /// A faulty validator can invent any number of blocks, but a majority of `member_count` voters only a few.
     pub fn is_worth_verifying(&self, vote_count: usize, member_count: usize) -> bool {
         self.is_known || 2 * vote_count > member_count
@@ -215,8 +231,7 @@ impl QuorumTally {
             });
             let aggregators: Vec<_> = aggregators.collect();
             if !aggregators.is_empty() {
-                let votes = Certificate { statement: status.statement, aggregate: aggregate.clone() };
-                return outbox.send(aggregators, Message::Votes(votes));
+                return status.send_votes(aggregators, aggregate, outbox);
             }
         }
     }

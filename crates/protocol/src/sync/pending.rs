@@ -1,7 +1,7 @@
 //! Fetches the certificates and the unstored blocks that the overlay did not deliver.
 
 use tiercert_consensus::Missing;
-use tiercert_types::{Hash, Height, Statement, ValidatorIndex, View};
+use tiercert_types::{Bitmap, Hash, Height, Statement, ValidatorIndex, View};
 
 use super::host_tree::select_host_source;
 use crate::{
@@ -87,6 +87,26 @@ impl PendingFetcher {
         source.unwrap_or_else(|| context.select_pull_peer(attempt))
     }
 
+    /// Returns a preparer of the block in this region, if `source` is of another region and may lack the block too.
+    fn select_local_preparer(
+        &self,
+        block_hash: Hash,
+        chain: &Chain,
+        context: &Context,
+    ) -> Option<ValidatorIndex> {
+        let config = &context.config;
+        let source = self.source.filter(|&source| !config.is_region_member(source))?;
+        let proof = chain.get_tree().iter_proofs().find(|proof| {
+            matches!(proof.statement, Statement::Prepare { block_hash: hash, .. } if hash == block_hash)
+                && !proof.aggregate.signers.contains(source)
+        })?;
+        let signers = proof.aggregate.signers.iter_validators();
+        let local_signers = signers.filter(|&signer| {
+            config.is_region_member(signer) && signer != config.index && !context.failures.is_avoided(signer)
+        });
+        context.select_signer(&Bitmap::from_indices(config.validator_count, local_signers))
+    }
+
     pub fn pull_certificates(
         &mut self,
         status: ViewStatus,
@@ -157,8 +177,10 @@ impl PendingFetcher {
         let attempt = self.block.poll(missing_hash, first_delay_us, context, outbox);
         match missing_hash.zip(attempt) {
             Some((block_hash, attempt)) => {
-                let signer = select_host_source(block_hash, attempt, context)
-                    .or_else(|| select_holder(block_hash, attempt, chain, context));
+                let signer = select_host_source(block_hash, attempt, context).or_else(|| match attempt {
+                    0 if !context.is_isolated() => self.select_local_preparer(block_hash, chain, context),
+                    _ => select_holder(block_hash, attempt, chain, context),
+                });
                 let peer = signer.unwrap_or_else(|| self.select_peer(attempt, context));
                 outbox
                     .send([peer], Message::BlockRequest { block_hash, ancestor_count: self.ancestor_count });

@@ -11,7 +11,7 @@ use crate::{
         Condition, EvidenceRequest, Hop, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, SignedEvidence,
         VerifiedMessage,
     },
-    overlay::goal::Goal,
+    overlay::{confirmation::Confirmation, goal::Goal},
     recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
     routing::ROUTED_MESSAGE_US,
     silence::is_relay_request,
@@ -51,6 +51,7 @@ impl Validator {
                     | Message::DiskRate { .. }
                     | Message::SpaceClaim
                     | Message::Shutdown
+                    | Message::BlockEcho { .. }
                     | Message::Nonce { hop: Hop::Direct, .. },
                 ) => false,
                 Some(_) => true,
@@ -80,6 +81,11 @@ impl Validator {
         let Self { chain, context, outbox, overlay, threshold, proposals, .. } = self;
         if let Some(goal) = Goal::for_input(&message).filter(|_| sender != self.config.index) {
             overlay.results.subscribe(sender, goal, chain, outbox);
+        }
+        if matches!(message, Message::Share { .. } | Message::CheckedShares { .. })
+            && sender != self.config.index
+        {
+            outbox.commit_gate.record_share_sender(sender);
         }
         match message {
             Message::Final { block, proof } => {
@@ -150,7 +156,16 @@ impl Validator {
             Message::ResendRequest { statement, is_share: true } => {
                 threshold.handle_resend_request(sender, statement, outbox)
             }
-            Message::ProposalConfirmation(header) => overlay.handle_confirmation(&header, chain, context),
+            Message::ProposalConfirmation { header, proof } => overlay.aggregation.handle_confirmation(
+                sender,
+                Confirmation { header, proof },
+                chain,
+                context,
+                outbox,
+            ),
+            Message::BlockEcho { block_hash, is_query } => {
+                outbox.send(is_query.then_some(sender), Message::BlockEcho { block_hash, is_query: false })
+            }
             Message::Votes(votes) => overlay.handle_votes(sender, votes, chain, context),
             Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use tiercert_protocol::{BlockId, Message};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
-use tiercert_types::{Bitmap, Certificate, Height, Level, State, Statement};
+use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, State, Statement};
 
 use crate::support::*;
 
@@ -196,10 +196,9 @@ fn proposers_that_withhold_their_confirmations_delay_finality_by_at_most_one_sur
     Ok(())
 }
 
-/// A known issue: `journal/bug-k4-final-without-quorum.md`. Three of five validators reach each other. The next proposer
-/// can only send, and the Byzantine validator can only receive. It adds its vote to the commit votes that reach it.
+/// Three of five validators reach each other. The next proposer can only send, and the Byzantine validator can only
+/// receive. It adds its vote to the commit votes that reach it.
 #[test]
-#[should_panic(expected = "a block of the outage has a certificate")]
 fn byzantine_validator_certifies_no_block_that_is_proposed_over_one_way_links() {
     let start_before_proposal = |byzantine: &[ProcessId]| {
         let (regions, delays_ms) = ((0..5).collect(), vec![vec![10; 5]; 5]);
@@ -255,13 +254,12 @@ fn start_with_send_only_proposer(
     (simulation, proposer)
 }
 
-/// A known issue: `journal/bug-k4-final-without-quorum.md`. Three of five validators reach each other, and one has crashed.
-/// The Byzantine proposer can only send. It sends its commit vote without holding the prepare proof, and in the second
-/// run also a confirmation.
+/// Three of five validators reach each other, and one has crashed.
+/// The Byzantine proposer can only send. It sends its commit vote without holding the prepare proof, in the second
+/// run also a confirmation with a forged proof, and in the third one as a relay would.
 #[test]
-#[should_panic(expected = "a block of the outage is final")]
 fn byzantine_proposer_that_can_only_send_finalizes_no_block() {
-    let finalizes_block = |sends_confirmation: bool| {
+    let finalizes_block = |(sends_confirmation, has_proof): (bool, bool)| {
         let (mut simulation, proposer) = start_with_send_only_proposer(5, &[0]);
         let crashed = (proposer + 1) % 5;
         simulation.crash(crashed);
@@ -275,8 +273,9 @@ fn byzantine_proposer_that_can_only_send_finalizes_no_block() {
         let statement = Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() };
         let own_vote =
             simulation.assemble_aggregate(&statement, Bitmap::from_indices(5, [to_index(proposer)])).unwrap();
-        let mut messages = vec![Message::Votes(Certificate { statement, aggregate: own_vote })];
-        messages.extend(sends_confirmation.then_some(Message::ProposalConfirmation(header)));
+        let mut messages = vec![Message::Votes(Certificate { statement, aggregate: own_vote.clone() })];
+        let proof = has_proof.then_some(Aggregate { signers: Bitmap::full(5), ..own_vote });
+        messages.extend(sends_confirmation.then_some(Message::ProposalConfirmation { header, proof }));
         for process in list_others(&simulation, &[proposer, crashed]) {
             for message in &messages {
                 simulation.inject_message(to_index(proposer), process, message.clone());
@@ -285,7 +284,8 @@ fn byzantine_proposer_that_can_only_send_finalizes_no_block() {
         simulation.run_for(10 * SECOND).unwrap();
         simulation.get_chain().len() > block_count
     };
-    assert_eq!([false, true].map(finalizes_block), [false; 2], "a block of the outage is final");
+    let runs = [(false, false), (true, true), (true, false)];
+    assert_eq!(runs.map(finalizes_block), [false; 3], "a block of the outage is final");
 }
 
 /// A known issue: `journal/bug-k4-final-without-quorum.md`. Four of seven validators reach each other, and the correct
@@ -316,6 +316,63 @@ fn two_byzantine_validators_certify_no_block_that_is_proposed_over_one_way_links
     }
 }
 
+/// No proposer reaches an aggregator with its confirmation. A survey would start only after a timeout.
+#[test]
+fn confirmation_follows_the_commit_vote_of_a_proposer_that_reaches_no_aggregator() -> TestResult {
+    let mut simulation = start_cluster(Config { block_interval_ms: 2000, ..Config::new(100) })?;
+    simulation.run_for(SECOND)?;
+    let (all, mut block_count) = (list_others(&simulation, &[]), 0);
+    while block_count < 3 {
+        let roles = get_diagnostics(&simulation, 0).roles;
+        let proposer = roles.proposers[0];
+        if !roles.aggregators.contains(&proposer) && !roles.combiners.contains(&proposer) {
+            let aggregators = to_processes(roles.aggregators);
+            drop_traffic(&mut simulation, &to_processes([proposer]), &aggregators, &[Traffic::CommitVotes]);
+            block_count += 1;
+        }
+        simulation.wait_for_new_block(&all, Level::Full, 10 * SECOND)?;
+        let latency_ms = simulation.get_time_us() / MILLISECOND
+            - 2000 * simulation.get_chain().last().unwrap().header.slot;
+        assert!(latency_ms <= 400, "the block of proposer {proposer} took {latency_ms} ms");
+        simulation.network.drop_rules.clear();
+    }
+    Ok(())
+}
+
+/// Three of five validators reach each other, the correct proposer can only send, and one validator can only receive.
+/// A Byzantine one of the three claims to relay a confirmation.
+#[test]
+fn forged_relayed_confirmation_finalizes_no_block() -> TestResult {
+    let (mut simulation, proposer) = start_with_send_only_proposer(5, &[2]);
+    let (all, receiver, relay) = (list_others(&simulation, &[]), (proposer + 1) % 5, (proposer + 2) % 5);
+    drop_traffic(&mut simulation, &[receiver], &all, &Traffic::ALL);
+    let block_count = simulation.get_chain().len();
+    let headers = record_messages(&mut simulation, |_, message| match message {
+        Message::Stripes { proposal, .. } => Some(proposal.header.clone()),
+        _ => None,
+    });
+    simulation.run_for(300 * MILLISECOND)?;
+    let header = headers.borrow()[0].clone();
+    let statement = Statement::Commit { height: header.get_height(), block_hash: header.compute_hash() };
+    simulation.inject_message(
+        to_index(relay),
+        receiver,
+        Message::ProposalConfirmation { header, proof: None },
+    );
+    for voter in list_others(&simulation, &[proposer, receiver]) {
+        let aggregate =
+            simulation.assemble_aggregate(&statement, Bitmap::from_indices(5, [to_index(voter)])).unwrap();
+        simulation.inject_message(
+            to_index(relay),
+            receiver,
+            Message::Votes(Certificate { statement, aggregate }),
+        );
+    }
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.get_chain().len(), block_count, "a block of the outage is final");
+    Ok(())
+}
+
 /// Exactly t validators answer surveys. One of them gets no reply to its probes, so it votes but does not count in the
 /// quorum margin. The Byzantine validator sends nothing but its proposals.
 #[test]
@@ -332,7 +389,7 @@ fn survey_confirms_a_block_with_answers_that_do_not_count_in_the_margin() -> Tes
     Ok(())
 }
 
-/// A known issue that no protocol can remove: `journal/bug-k4-final-without-quorum.md`. Four validators form two pairs
+/// A limit of P5 that no protocol can remove: `docs/promises.md`. Four validators form two pairs
 /// at every instant, and the pairs change each second.
 #[test]
 #[should_panic(expected = "blocks became final without a quorum at any instant")]

@@ -10,14 +10,14 @@ use tiercert_protocol::{
     RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
 };
 use tiercert_types::{
-    Aggregate, Bitmap, Block, ByteArray, Certificate, FullCertificate, Hash, Header, Height, Statement,
-    Transaction, ValidatorIndex, View,
+    Aggregate, Bitmap, Block, ByteArray, Certificate, Commitments, FullCertificate, Hash, Header, Height,
+    Statement, Transaction, ValidatorIndex, View,
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
+    (5, "3671bf03ba3eb81395626ae9cc05dadd6011d785be29c69ddf077ff330d6ba28"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -76,7 +76,7 @@ fn build_samples() -> Vec<Message> {
         parent_hash: nonce,
         ..Header::default()
     };
-    let block = Block::seal(header, "metadata".into(), [&transaction]);
+    let block = Block::seal(header, Commitments::default().encode_metadata(&"metadata"), [&transaction]);
     let full = FullCertificate { contributors: part.clone(), signature };
     let proof = FullProof { preliminary: aggregate.clone(), full, block_id };
     let proposal = Proposal {
@@ -166,7 +166,8 @@ fn build_samples() -> Vec<Message> {
         Message::DiskRate { bytes_per_ms: 34 },
         Message::SpaceClaim,
         Message::Shutdown,
-        Message::ProposalConfirmation(block.header.clone()),
+        Message::ProposalConfirmation { header: block.header.clone(), proof: Some(aggregate.clone()) },
+        Message::BlockEcho { block_hash: block.hash, is_query: true },
         Message::NoncePath(path.clone()),
     ];
     for route in [ShareRoute::Regular, ShareRoute::Relayed] {
