@@ -176,7 +176,11 @@ impl Timeouts {
             // No certificate came in time with that disk, so the waits for those say nothing about the network.
             (self.sync_samples, self.certificate_samples) = Default::default();
         }
-        self.sync_samples.0 = self.sync_samples.0.map(|sample_us| sample_us.min(max_us));
+        // `delay_us` allows for the jitter of a working disk, and a sample above `view_us` is no such jitter.
+        let max_stall_us = (MAX_SYNC_RATIO * latest_us).try_into().unwrap_or(u32::MAX);
+        self.sync_samples.0 = self.sync_samples.0.map(|sample_us| {
+            sample_us.min(if u64::from(sample_us) > self.view_us { max_stall_us } else { max_us })
+        });
         self.sync_samples.insert(elapsed_us);
         self.apply_samples();
     }
@@ -264,5 +268,20 @@ impl Timeouts {
             .max(certificate_us.saturating_sub(base_us))
             .min(MAX_LOCAL_SLOWDOWN * base_us);
         self.batch_us = self.local_us * 3 / 7;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The third highest sample is below `view_us`, so the samples are not reset.
+    #[test]
+    fn two_quick_syncs_end_the_effect_of_two_stalls() {
+        let mut timeouts = Timeouts::new(&Config::for_test(5));
+        for elapsed_ms in [365, 14_064, 1850, 3, 3] {
+            timeouts.observe_sync(1000 * elapsed_ms);
+        }
+        assert!(timeouts.hedge_us <= 450_000, "hedge_us is {}", timeouts.hedge_us);
     }
 }
