@@ -385,7 +385,9 @@ impl Transfers {
             }
             holder => holder?,
         };
-        let (from_height, last_height) = (*heights.start(), stored_height.min(*heights.end()));
+        // The answers to its earlier requests may still be queued, and each timeout would add a batch behind them.
+        let max_height = if self.overdue_peers.contains(&peer) { heights.start() } else { heights.end() };
+        let (from_height, last_height) = (*heights.start(), stored_height.min(*max_height));
         let block_count = last_height.distance_from(from_height) as u32 + 1;
         outbox.send([peer], Message::FinalRequest { from_height, block_count });
         let request = Request {
