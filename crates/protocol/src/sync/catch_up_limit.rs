@@ -5,6 +5,7 @@
 
 use tiercert_types::{Height, View};
 
+use super::history::HistoryFetcher;
 use crate::{
     chain::Chain,
     data::{get_view_period_us, report_catch_up_limit},
@@ -34,6 +35,8 @@ const GROWTH_DIVISOR: usize = 128;
 struct Position {
     time_us: u64,
     own_height: Height,
+    /// The fetched blocks that wait for a lower height.
+    buffered_count: u64,
     chain_height: Height,
     fetched_bytes: u64,
 }
@@ -87,8 +90,10 @@ impl Lag {
         let sample_slots = if self.awaits_first_block { FIRST_BLOCK_SLOTS } else { SAMPLE_SLOTS };
         if position.time_us >= start.time_us + sample_slots * period_us {
             (self.sample_start, self.latest_bytes_per_height) = (position, bytes_per_height);
-            self.is_too_slow |=
-                100 * position.own_height.distance_from(start.own_height) < MIN_SPEED_PERCENT * added_count;
+            // One late answer holds back `own_height`, however fast the link is.
+            let gained_count = (position.own_height + position.buffered_count)
+                .distance_from(start.own_height + start.buffered_count);
+            self.is_too_slow |= 100 * gained_count < MIN_SPEED_PERCENT * added_count;
         }
     }
 
@@ -116,13 +121,13 @@ pub struct CatchUpLimit {
 }
 
 impl CatchUpLimit {
-    /// `fetched_bytes` counts the stored blocks that have arrived since the start of the process.
-    pub fn poll(&mut self, fetched_bytes: u64, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(&mut self, history: &HistoryFetcher, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         let position = Position {
             time_us: context.now.monotonic_us,
             own_height: chain.get_preliminary_height(),
+            buffered_count: history.get_buffered_count(),
             chain_height: chain.get_windows().get_top_height(),
-            fetched_bytes,
+            fetched_bytes: history.received_bytes,
         };
         let (period_us, is_new_view) = (get_view_period_us(context), self.reported_view < chain.get_view());
         self.reported_view = chain.get_view();
@@ -170,6 +175,7 @@ mod tests {
             let get_position = |slot| Position {
                 time_us: slot,
                 own_height: Height(0),
+                buffered_count: 0,
                 chain_height: Height(10 + slot),
                 fetched_bytes: 0,
             };
@@ -182,6 +188,22 @@ mod tests {
         }
     }
 
+    #[test]
+    fn blocks_that_wait_for_a_late_answer_count_for_the_speed() {
+        for (buffered_per_slot, expected) in [(0, true), (1, false)] {
+            let get_position = |slot| Position {
+                time_us: slot,
+                own_height: Height(slot),
+                buffered_count: buffered_per_slot * slot,
+                chain_height: Height(100 + slot),
+                fetched_bytes: 1000 * slot,
+            };
+            let mut lag = Lag::new(get_position(0));
+            (0..=FIRST_BLOCK_SLOTS).for_each(|slot| lag.record_position(get_position(slot), 1));
+            assert_eq!(lag.is_too_slow, expected);
+        }
+    }
+
     /// Blocks have 1,000 bytes. The first sample fetches 20 at once, and nothing follows until slot 41.
     #[test]
     fn limits_follow_the_rate_after_the_slow_sample() {
@@ -189,7 +211,7 @@ mod tests {
             let get_position = |slot: u64| {
                 let fetched_bytes = 10_000 * slot.min(2) + bytes_per_slot * slot.saturating_sub(41);
                 let (own_height, chain_height) = (Height(fetched_bytes / 1000), Height(100 + slot));
-                Position { time_us: slot, own_height, chain_height, fetched_bytes }
+                Position { time_us: slot, own_height, buffered_count: 0, chain_height, fetched_bytes }
             };
             let mut lag = Lag { max_body_bytes: 1000, ..Lag::new(get_position(0)) };
             (0..=61).for_each(|slot| lag.record_position(get_position(slot), 1));

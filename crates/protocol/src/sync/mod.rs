@@ -96,7 +96,7 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         self.neighbours.announce_to_children(chain, log, context, outbox);
-        self.limit.poll(self.history.received_bytes, chain, context, outbox);
+        self.limit.poll(&self.history, chain, context, outbox);
         // A fetched copy would halve the rate that is left for the next block.
         let awaits_stripes = status.is_arriving && !chain.get_windows().is_lagging();
         if !awaits_stripes {
