@@ -87,6 +87,7 @@ impl HistoryFetcher {
                 self.buffer.first_entry().filter(|entry| *entry.key() <= next_height)?.remove_entry();
             self.buffer_bytes -= get_memory_size(&stored.0);
             if height == next_height {
+                self.transfers.appended_bytes = stored.0.body.len();
                 return Some(stored);
             }
         }

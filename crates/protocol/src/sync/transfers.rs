@@ -34,6 +34,8 @@ const TRANSFER_US_PER_BYTE: u64 = 1;
 /// This many requests to other regions without progress suggest that the blocks have become large, and not that all their peers
 /// are faulty.
 const MIN_STALLED_REQUEST_COUNT: usize = 3;
+/// A block that is this many times smaller than the last appended one shows nothing about the time for the next missing one.
+const MAX_SIZE_RATIO: usize = 8;
 const MAX_TIMEOUT_US: u64 = 60_000_000;
 const MAX_BACKOFF_LEVEL: u32 = 16;
 
@@ -111,6 +113,8 @@ pub struct Transfers {
     /// out, and add another.
     busy_peers: BTreeMap<ValidatorIndex, LateBlock>,
     block_bytes: Option<usize>,
+    /// The body size of the last fetched block that was appended to the chain.
+    pub appended_bytes: usize,
     /// Replaces `INITIAL_BATCH_LENGTH` after the first answer or timeout.
     batch_length: Option<usize>,
     /// Whether the last answer from this host took more than `SLOW_HOST_PULL_COUNT` times `pull_us`.
@@ -139,7 +143,7 @@ impl Transfers {
 
     /// Forgets the timeouts, once no block is missing.
     pub fn reset_timeouts(&mut self) {
-        (self.timeout_count, self.backoff_level) = (0, 0);
+        (self.timeout_count, self.backoff_level, self.appended_bytes) = (0, 0, 0);
         (self.batch_length, self.was_host_slow) = (None, false);
         self.overdue_peers.clear();
         self.used_remote_peers.clear();
@@ -202,13 +206,19 @@ impl Transfers {
 
     pub fn record_block(&mut self, sender: ValidatorIndex, (block, proof): &StoredBlock, context: &Context) {
         let (height, now_us) = (proof.block_id.height, context.now.monotonic_us);
-        if let Some(request) = self.requests.iter_mut().find(|request| request.covers(sender, height)) {
-            request.received_bytes +=
-                borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
-            request.record_progress(now_us);
-            self.durations.record_duration(sender, (now_us - request.sent_at_us) / request.received_count);
-        } else if let Some(late) = self.busy_peers.get(&sender) {
-            self.durations.record_duration(sender, late.duration_us);
+        let duration_us =
+            if let Some(request) = self.requests.iter_mut().find(|request| request.covers(sender, height)) {
+                request.received_bytes +=
+                    borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
+                request.record_progress(now_us);
+                Some((now_us - request.sent_at_us) / request.received_count)
+            } else {
+                self.busy_peers.get(&sender).map(|late| late.duration_us)
+            };
+        if let Some(duration_us) = duration_us
+            && MAX_SIZE_RATIO * block.body.len() >= self.appended_bytes
+        {
+            self.durations.record_duration(sender, duration_us);
         }
         self.block_bytes = Some(block.body.len());
         self.overdue_peers.remove(&sender);
