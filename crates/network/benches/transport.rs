@@ -9,10 +9,9 @@ mod fixture;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fixture::Cluster;
+use fixture::{Cluster, get_id};
 use rustix::time::{ClockId, clock_gettime};
 use tiercert_network::Priority;
-use tiercert_types::ValidatorIndex;
 
 const PEER_COUNT: u32 = 99;
 
@@ -43,9 +42,8 @@ fn measure_fan_out(cluster: &mut Cluster, payload_bytes: usize, batch_size: u32)
     for _ in 0..ROUNDS {
         let send_start = get_cpu_time();
         for peer in 1..=PEER_COUNT {
-            (0..batch_size).for_each(|_| {
-                cluster.nodes[0].network.enqueue(ValidatorIndex(peer), payload.clone(), priority)
-            });
+            (0..batch_size)
+                .for_each(|_| cluster.nodes[0].network.enqueue(get_id(peer), payload.clone(), priority));
             cluster.nodes[0].network.flush();
         }
         send_time += get_cpu_time() - send_start;
@@ -77,7 +75,7 @@ fn measure_costs(use_datagrams: bool) {
     }
     println!("connection setup: {:?} of CPU", (get_cpu_time() - start) / PEER_COUNT);
     print_memory("after setup");
-    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..=PEER_COUNT).map(ValidatorIndex)));
+    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..=PEER_COUNT).map(get_id)));
     for (payload_bytes, batch_size) in [(300, 1), (300, 4), (17_000, 1)] {
         let (total, send) = measure_fan_out(&mut cluster, payload_bytes, batch_size);
         println!("{payload_bytes} bytes, {batch_size} per flush: {total:?} of CPU each, {send:?} in send");
@@ -98,7 +96,7 @@ async fn measure_delay() {
     let cpu_start = get_cpu_time();
     for _ in 0..500 {
         let start = Instant::now();
-        sender.network.send(ValidatorIndex(1), "timed".into(), Priority::Control);
+        sender.network.send(get_id(1), "timed".into(), Priority::Control);
         tokio::select! {
             event = sender.network.next_event() => panic!("unexpected {event:?}"),
             _ = receiver.network.next_event() => {}

@@ -3,10 +3,15 @@
 //! A receiver skips a frame of an unknown kind, and the bytes of a body after its known fields. So a later release can
 //! add kinds and append fields within one protocol version.
 
-use std::{collections::HashMap, io};
+use std::{
+    io,
+    net::{IpAddr, Ipv6Addr},
+};
 
 use bytes::{Buf, BufMut, TryGetError};
-use tiercert_types::{Genesis, Hash};
+use tiercert_types::Epoch;
+
+use crate::settings::{PARAMETER_COUNT, ParameterValues};
 
 /// No message's length, with or without the flag of a batch, begins with this byte.
 const CONTROL_MARKER: u8 = 0xff;
@@ -18,8 +23,8 @@ const PING_KIND: u8 = 2;
 const PONG_KIND: u8 = 3;
 const PROBE_KIND: u8 = 4;
 const PROBE_REPLY_KIND: u8 = 5;
-
-const PARAMETER_COUNT: usize = 8;
+const PARAMETERS_KIND: u8 = 6;
+const DUPLICATE_KEY_KIND: u8 = 7;
 
 /// The first frame of each side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,32 +33,14 @@ pub struct Hello {
     pub instance_id: u64,
     /// The sender's highest version, which may be above that of the connection.
     pub max_protocol_version: u32,
-    /// The values of [`list_parameters`].
-    pub parameters: [u64; PARAMETER_COUNT],
 }
 
-/// Covers which validators share a host, and not the names of the hosts.
-fn compute_host_digest(genesis: &Genesis) -> u64 {
-    let (mut first_indices, mut bytes) = (HashMap::new(), Vec::new());
-    for validator in &genesis.validators {
-        bytes.put_u32(*first_indices.entry(validator.get_initial_host()).or_insert(validator.index));
-    }
-    Hash::compute(&[&bytes]).0.as_slice().get_u64()
-}
-
-/// The settings on which validators must agree, and that the chain id does not cover.
-pub fn list_parameters(genesis: &Genesis) -> [(&'static str, u64); PARAMETER_COUNT] {
-    let parameters = &genesis.parameters;
-    [
-        ("combine_mode", parameters.combine_mode as u64),
-        ("max_block_bytes", parameters.max_block_bytes as u64),
-        ("shard_size", parameters.shard_size as u64),
-        ("redundancy", parameters.redundancy as u64),
-        ("stripe_bytes", parameters.stripe_bytes as u64),
-        ("global_merge", parameters.global_merge.into()),
-        ("max_delay_ms", parameters.max_delay_ms),
-        ("the digest of the initial hosts", compute_host_digest(genesis)),
-    ]
+/// States that a second running process has the receiver's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DuplicateKeyReport {
+    /// Whether the sender's messages go to that other process.
+    pub is_excluded: bool,
+    pub other_host: IpAddr,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +48,9 @@ pub enum Control {
     /// Asks the other side to keep the connection open while it is idle, or withdraws that request.
     KeepOpen(bool),
     Hello(Hello),
+    /// Follows the hello, and each change of the epoch.
+    Parameters(ParameterValues),
+    DuplicateKey(DuplicateKeyReport),
     /// Asks for a `Pong` with the same number.
     Ping(u64),
     Pong(u64),
@@ -101,13 +91,21 @@ impl<'a> ControlFrame<'a> {
 impl Control {
     pub fn encode(&self, output: &mut Vec<u8>) {
         match *self {
-            Self::Hello(Hello { instance_id, max_protocol_version, parameters }) => {
-                let values = parameters.map(u64::to_be_bytes);
-                encode_frame(
-                    HELLO_KIND,
-                    &[&instance_id.to_be_bytes(), &max_protocol_version.to_be_bytes(), values.as_flattened()],
-                    output,
-                )
+            Self::Hello(Hello { instance_id, max_protocol_version }) => encode_frame(
+                HELLO_KIND,
+                &[&instance_id.to_be_bytes(), &max_protocol_version.to_be_bytes()],
+                output,
+            ),
+            Self::Parameters(ParameterValues { epoch, values }) => {
+                let values = values.map(u64::to_be_bytes);
+                encode_frame(PARAMETERS_KIND, &[&epoch.0.to_be_bytes(), values.as_flattened()], output)
+            }
+            Self::DuplicateKey(DuplicateKeyReport { is_excluded, other_host }) => {
+                let host = match other_host {
+                    IpAddr::V4(host) => host.to_ipv6_mapped(),
+                    IpAddr::V6(host) => host,
+                };
+                encode_frame(DUPLICATE_KEY_KIND, &[&[is_excluded.into()], &host.octets()], output)
             }
             Self::KeepOpen(is_kept) => encode_frame(KEEP_OPEN_KIND, &[&[is_kept.into()]], output),
             Self::Ping(number) => encode_frame(PING_KIND, &[&number.to_be_bytes()], output),
@@ -119,14 +117,21 @@ impl Control {
 
     fn decode_body(kind: u8, mut body: &[u8]) -> Result<Option<Self>, TryGetError> {
         Ok(Some(match kind {
-            HELLO_KIND => {
-                let (instance_id, max_protocol_version) = (body.try_get_u64()?, body.try_get_u32()?);
-                let mut parameters = [0; PARAMETER_COUNT];
-                for value in &mut parameters {
+            HELLO_KIND => Self::Hello(Hello {
+                instance_id: body.try_get_u64()?,
+                max_protocol_version: body.try_get_u32()?,
+            }),
+            PARAMETERS_KIND => {
+                let (epoch, mut values) = (Epoch(body.try_get_u64()?), [0; PARAMETER_COUNT]);
+                for value in &mut values {
                     *value = body.try_get_u64()?;
                 }
-                Self::Hello(Hello { instance_id, max_protocol_version, parameters })
+                Self::Parameters(ParameterValues { epoch, values })
             }
+            DUPLICATE_KEY_KIND => Self::DuplicateKey(DuplicateKeyReport {
+                is_excluded: body.try_get_u8()? != 0,
+                other_host: Ipv6Addr::from_bits(body.try_get_u128()?).to_canonical(),
+            }),
             KEEP_OPEN_KIND => Self::KeepOpen(body.try_get_u8()? != 0),
             PING_KIND => Self::Ping(body.try_get_u64()?),
             PONG_KIND => Self::Pong(body.try_get_u64()?),
@@ -142,10 +147,11 @@ mod tests {
     use super::*;
 
     const SAMPLES: &[Control] = &[
-        Control::Hello(Hello {
-            instance_id: 9,
-            max_protocol_version: 6,
-            parameters: [1, 2, 3, 4, 5, 6, 7, u64::MAX],
+        Control::Hello(Hello { instance_id: 9, max_protocol_version: 6 }),
+        Control::Parameters(ParameterValues { epoch: Epoch(8), values: [1, 2, 3, 4, 5, 6, 7, u64::MAX] }),
+        Control::DuplicateKey(DuplicateKeyReport {
+            is_excluded: true,
+            other_host: IpAddr::V6(Ipv6Addr::LOCALHOST),
         }),
         Control::KeepOpen(true),
         Control::KeepOpen(false),

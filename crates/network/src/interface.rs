@@ -1,26 +1,52 @@
 //! What passes between the network and its caller.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
-use tiercert_types::{Genesis, ValidatorIndex, development::Shaping};
+use tiercert_types::{EpochInfo, Hash, PeerId, development::Shaping};
+
+use crate::settings::EpochSettings;
 
 pub struct NetworkConfig {
-    pub genesis: Arc<Genesis>,
-    pub index: ValidatorIndex,
-    /// The Ed25519 seed of this validator's `transport_key`.
+    pub chain_id: Hash,
+    /// The Ed25519 seed of this node's transport key, which is its `PeerId`.
     pub transport_seed: [u8; 32],
     pub listen_address: SocketAddr,
     /// The peer protocol versions that the caller can speak. A connection has the highest common one.
     pub protocol_versions: Vec<u32>,
     /// A longer message is dropped by the sender, and makes the receiver close the connection.
     pub max_message_bytes: usize,
-    /// The size of the largest messages under the present parameters. It sizes the queues, which have
-    /// additional space for a few messages of up to `max_message_bytes`.
-    pub usual_message_bytes: usize,
+    pub settings: EpochSettings,
     pub shaping: Shaping,
     /// Whether messages to other regions may travel as datagrams. With injected region delays they never do.
     pub use_datagrams: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerInfo {
+    pub id: PeerId,
+    /// How log lines refer to the peer, such as `validator 3`.
+    pub name: String,
+    /// `host:port` of the peer's listener.
+    pub address: String,
+    pub region: String,
+}
+
+impl PeerInfo {
+    /// Returns an entry for each member, by validator index.
+    pub fn list_members(info: &EpochInfo) -> Vec<Self> {
+        let entries = info.members.iter().enumerate().map(|(index, member)| Self {
+            id: member.get_peer_id(),
+            name: format!("validator {index}"),
+            address: member.address.clone(),
+            region: member.region.clone(),
+        });
+        entries.collect()
+    }
+
+    pub(crate) fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or("", |(host, _)| host)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,13 +62,20 @@ pub enum Priority {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Message {
-        from: ValidatorIndex,
+        from: PeerId,
         bytes: Bytes,
     },
     /// A dial failed, and the peer's queued messages were dropped. Reported once until `Reachable`.
-    Unreachable(ValidatorIndex),
+    Unreachable(PeerId),
     /// A peer that was reported as unreachable is connected again.
-    Reachable(ValidatorIndex),
+    Reachable(PeerId),
+}
+
+impl Event {
+    pub fn get_peer(&self) -> PeerId {
+        let (Self::Message { from: peer, .. } | Self::Unreachable(peer) | Self::Reachable(peer)) = self;
+        *peer
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,28 +97,28 @@ pub struct NetworkStatistics {
     pub datagram_repairs: u64,
     /// The present rate limit of all datagrams, or 0 without a path.
     pub pacing_bytes_per_second: u64,
-    /// The validators in other regions whose path has settled on TCP, ascending.
-    pub fallback_validators: Vec<ValidatorIndex>,
-    /// The connected validators with other genesis `parameters`, ascending.
-    pub other_parameter_validators: Vec<ValidatorIndex>,
+    /// The peers in other regions whose path has settled on TCP, ascending.
+    pub fallback_peers: Vec<PeerId>,
+    /// The connected peers with other `parameters` for the same epoch, ascending.
+    pub other_parameter_peers: Vec<PeerId>,
     /// Batches of messages that were queued as datagrams, and then left to TCP.
     pub datagram_fallbacks: u64,
     /// Memory held by send queues and receive buffers at present.
     pub buffered_bytes: u64,
-    /// Messages dropped because of their size, a full queue or a failed dial.
+    /// Messages dropped because of their size, an unknown recipient, a full queue or a failed dial.
     pub dropped_messages: u64,
     /// Handshakes, in either direction, that failed because the other side runs another genesis.
     pub foreign_chain_handshakes: u64,
     /// Handshakes, in either direction, that failed because the two sides have no protocol version in common.
     pub other_version_handshakes: u64,
-    /// The validators of which two running processes are connected at present, ascending.
-    pub duplicate_key_validators: Vec<ValidatorIndex>,
+    /// The peers of which two running processes are connected at present, ascending.
+    pub duplicate_key_peers: Vec<PeerId>,
 }
 
-/// How messages to one connected validator travel at present.
+/// How messages to one connected peer travel at present.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerTransport {
-    pub peer: ValidatorIndex,
+    pub peer: PeerId,
     pub uses_datagrams: bool,
     pub round_trip: Duration,
 }

@@ -13,10 +13,11 @@
 //!
 //! # Guarantees
 //!
-//! - A message arrives at most once, and from the holder of the sender's genesis transport key.
+//! - Every event names a peer of the present set, and a message comes from the holder of that transport key.
+//! - A message arrives at most once while its sender stays in the receiver's set.
 //! - Messages of one priority to one peer arrive in order over TCP, except while one connection replaces
 //!   another. Datagrams keep no order.
-//! - A message is lost only if a queue is full, a connection breaks or a dial fails.
+//! - A message is lost only if a queue is full, a connection breaks, a dial fails or a peer is removed.
 //! - A peer is dialled only while it is persistent or has queued messages. So [`Event::Reachable`] follows
 //!   [`Event::Unreachable`] only then, or when the peer dials.
 
@@ -27,9 +28,11 @@ mod engine;
 mod fan_out;
 mod interface;
 mod limits;
+mod peer_slot;
 mod resolver;
 mod send_queue;
 mod session;
+mod settings;
 mod shaping;
 mod socket;
 #[cfg(feature = "testing")]
@@ -45,13 +48,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use tiercert_types::{ValidatorIndex, development::Faults};
+use tiercert_types::PeerId;
 use tokio::io::{Interest, unix::AsyncFd};
 
 use crate::engine::Engine;
 pub use crate::{
     alpn::{PROTOCOL_VERSION, SUPPORTED_PROTOCOL_VERSIONS},
-    interface::{Error, Event, NetworkConfig, NetworkStatistics, PeerTransport, PeerVersions, Priority},
+    interface::{
+        Error, Event, NetworkConfig, NetworkStatistics, PeerInfo, PeerTransport, PeerVersions, Priority,
+    },
+    settings::EpochSettings,
 };
 
 /// The longest time for which `next_event` keeps returning events without yielding to the runtime.
@@ -66,20 +72,39 @@ pub struct Network {
 }
 
 impl Network {
-    /// Binds the listener.
+    /// Binds the listener. The network has no peers until [`Self::set_peers`].
     pub fn start(config: NetworkConfig) -> Result<Self, Error> {
         Ok(Self { readiness: None, engine: RefCell::new(Engine::new(config)?), last_yield: Instant::now() })
     }
 
-    /// Sends `bytes` without blocking, and dials `to` if necessary. A message to the validator's own index or
-    /// to an index outside the genesis is dropped.
-    pub fn send(&self, to: ValidatorIndex, bytes: Bytes, priority: Priority) {
+    /// Replaces the set of nodes that may connect and can be dialled. Of two entries with one id, the later applies.
+    /// An entry with this node's id gives its region, which stays if a later set omits the node.
+    ///
+    /// A peer that stays keeps its connections, queues and reachability, and stays persistent. A new address is dialled
+    /// while the old connection still sends. A removed peer loses its connections, its queues and its pending events.
+    pub fn set_peers(&mut self, peers: &[PeerInfo]) {
+        self.engine.get_mut().set_peers(peers);
+    }
+
+    /// Applies the limits and timeouts of another epoch, also to open connections.
+    pub fn set_settings(&mut self, settings: EpochSettings) {
+        self.engine.get_mut().set_settings(settings);
+    }
+
+    /// Returns the peers whose latest report, which may still be pending, is [`Event::Unreachable`], ascending.
+    pub fn list_unreachable_peers(&self) -> Vec<PeerId> {
+        self.engine.borrow().list_unreachable_peers()
+    }
+
+    /// Sends `bytes` without blocking, and dials `to` if necessary. A message to this node itself or to a node outside
+    /// the peer set is dropped.
+    pub fn send(&self, to: PeerId, bytes: Bytes, priority: Priority) {
         self.enqueue(to, bytes, priority);
         self.flush();
     }
 
     /// Like [`Self::send`], but defers the write until the next `flush`, `send` or request for an event.
-    pub fn enqueue(&self, to: ValidatorIndex, bytes: Bytes, priority: Priority) {
+    pub fn enqueue(&self, to: PeerId, bytes: Bytes, priority: Priority) {
         self.engine.borrow_mut().enqueue(to, bytes, priority);
     }
 
@@ -129,13 +154,13 @@ impl Network {
     }
 
     /// Replaces the set of peers to which a connection is opened ahead of use and kept open.
-    pub fn set_persistent_peers(&self, peers: &[ValidatorIndex]) {
+    pub fn set_persistent_peers(&self, peers: &[PeerId]) {
         self.engine.borrow_mut().set_persistent_peers(peers);
     }
 
-    /// Applies `blocked_peers` and `delay_ms` to the messages sent from now on.
-    pub fn set_faults(&self, faults: &Faults) {
-        self.engine.borrow_mut().shaper.set_faults(faults);
+    /// Drops the messages to `blocked_peers` that are sent from now on, and adds `delay_ms` to all others.
+    pub fn set_faults(&self, blocked_peers: &[PeerId], delay_ms: u64) {
+        self.engine.borrow_mut().shaper.set_faults(blocked_peers, delay_ms);
     }
 
     /// Makes one system call for each peer that uses TCP.
@@ -144,7 +169,7 @@ impl Network {
     }
 
     /// Returns `None` unless `peer` is connected.
-    pub fn get_peer_versions(&self, peer: ValidatorIndex) -> Option<PeerVersions> {
+    pub fn get_peer_versions(&self, peer: PeerId) -> Option<PeerVersions> {
         self.engine.borrow().get_peer_versions(peer)
     }
 

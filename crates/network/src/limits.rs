@@ -29,7 +29,7 @@ pub struct Limits {
 
 impl Limits {
     pub fn new(usual_message_bytes: usize, max_message_bytes: usize) -> Self {
-        let lane_bytes = (2 * usual_message_bytes).max(MIN_LANE_BYTES);
+        let lane_bytes = (2 * usual_message_bytes.min(max_message_bytes)).max(MIN_LANE_BYTES);
         let excess_bytes = max_message_bytes.saturating_sub(lane_bytes / 2);
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self {
@@ -50,6 +50,9 @@ pub struct Timeouts {
     pub handshake: Duration,
     /// The age from which an unfinished handshake gives way to a new connection, at the limit of those.
     pub handshake_grace: Duration,
+    /// How long a connection from a key outside the peer set waits for a change of that set. Two nodes learn of a change
+    /// from the same block, and so within a few message delays and a sync of each other.
+    pub unlisted: Duration,
     /// For an on-demand connection.
     pub idle: Duration,
     /// For one that was persistent, or was reopened within this time.
@@ -64,6 +67,9 @@ pub struct Timeouts {
     pub transfer: Duration,
     /// The silence after which the kernel sends a keepalive probe.
     pub keepalive: Duration,
+    /// How long the dials to a peer fail for one cause before that is logged. A restart or a change of the peer set
+    /// takes less.
+    pub dial_warning: Duration,
 }
 
 impl Timeouts {
@@ -76,12 +82,14 @@ impl Timeouts {
             connect: extend_timeout(1500, 2),
             handshake: extend_timeout(10_000, 4),
             handshake_grace: extend_timeout(2000, 2),
+            unlisted: extend_timeout(2000, 2),
             idle: extend_timeout(3000, 8),
             recurring_idle: extend_timeout(60_000, 8),
             close: extend_timeout(10_000, 8),
             acknowledgement: extend_timeout(2500, 6),
             transfer: extend_timeout(15_000, 6),
             keepalive: extend_timeout(10_000, 2),
+            dial_warning: extend_timeout(10_000, 4),
         }
     }
 }

@@ -9,9 +9,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use tiercert_types::ValidatorIndex;
 
-use crate::{Priority, session::Payload};
+use crate::{Priority, peer_slot::PeerSlot, session::Payload};
 
 /// The memory of a queued message besides its payload: queue entry, timer and reference count.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
@@ -88,42 +87,46 @@ pub struct SendQueues {
     /// The number of queue entries for each large payload, by address and length.
     reference_counts: HashMap<(usize, usize), usize>,
     byte_count: usize,
-    max_lane_bytes: usize,
+    pub max_lane_bytes: usize,
 }
 
 impl SendQueues {
-    pub fn new(peer_count: usize, max_lane_bytes: usize) -> Self {
-        let peers = (0..peer_count).map(|_| PeerQueue::default()).collect();
-        Self { peers, reference_counts: HashMap::new(), byte_count: 0, max_lane_bytes }
+    pub fn new(max_lane_bytes: usize) -> Self {
+        Self { peers: Vec::new(), reference_counts: HashMap::new(), byte_count: 0, max_lane_bytes }
+    }
+
+    pub fn add_peer(&mut self, peer: PeerSlot) {
+        self.peers.resize_with(self.peers.len().max(peer.0 + 1), PeerQueue::default);
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
-    pub fn get_peer_byte_count(&self, peer: ValidatorIndex) -> usize {
+    pub fn get_peer_byte_count(&self, peer: PeerSlot) -> usize {
         self.peers[peer].lanes.iter().map(|lane| lane.byte_count).sum()
     }
 
-    pub fn is_empty(&self, peer: ValidatorIndex) -> bool {
+    pub fn is_empty(&self, peer: PeerSlot) -> bool {
         self.peers[peer].lanes.iter().all(|lane| lane.messages.is_empty())
     }
 
-    pub fn has_capacity(&self, peer: ValidatorIndex, priority: Priority, payload_bytes: usize) -> bool {
+    pub fn has_capacity(&self, peer: PeerSlot, priority: Priority, payload_bytes: usize) -> bool {
         let lane = &self.peers[peer].lanes[priority as usize];
         lane.has_space(payload_bytes, self.max_lane_bytes)
             || (lane.overflow_bytes == 0 && payload_bytes > self.max_lane_bytes / LARGE_MESSAGE_DIVISOR)
     }
 
     /// Returns the peer with the most queued bytes.
-    pub fn find_longest(&self) -> ValidatorIndex {
-        ValidatorIndex::iter_all(self.peers.len())
+    pub fn find_longest(&self) -> PeerSlot {
+        (0..self.peers.len())
+            .map(PeerSlot)
             .max_by_key(|&peer| self.get_peer_byte_count(peer))
             .unwrap_or_default()
     }
 
     /// Requires `has_capacity`.
-    pub fn push_message(&mut self, peer: ValidatorIndex, priority: Priority, due: Instant, payload: Payload) {
+    pub fn push_message(&mut self, peer: PeerSlot, priority: Priority, due: Instant, payload: Payload) {
         let bytes = &payload.bytes;
         let is_first_reference = get_sharing_key(bytes).is_none_or(|key| {
             let reference_count = self.reference_counts.entry(key).or_default();
@@ -141,7 +144,7 @@ impl SendQueues {
     }
 
     /// The due time and the size of the next bulk message to `peer`, if it is due and not yet begun.
-    pub fn peek_bulk_message(&self, peer: ValidatorIndex, now: Instant) -> Option<(Instant, usize)> {
+    pub fn peek_bulk_message(&self, peer: PeerSlot, now: Instant) -> Option<(Instant, usize)> {
         let (queue, lane_index) = (&self.peers[peer], Priority::Bulk as usize);
         let message = queue.lanes[lane_index]
             .get_due_message(now)
@@ -150,7 +153,7 @@ impl SendQueues {
     }
 
     /// Drops the bulk messages of `peer` during a [`Starvation`], and returns their number.
-    pub fn drop_starving_messages(&mut self, peer: ValidatorIndex, now: Instant) -> u64 {
+    pub fn drop_starving_messages(&mut self, peer: PeerSlot, now: Instant) -> u64 {
         let PeerQueue { lanes: [_, bulk, stored], current_lane, starvation } = &mut self.peers[peer];
         let [has_bulk, has_stored] = [bulk, stored].map(|lane| lane.get_due_message(now).is_some());
         let is_starved = current_lane.is_none() && starvation.record_lanes(has_bulk, has_stored, now);
@@ -165,7 +168,7 @@ impl SendQueues {
     /// `finish_message`. Without `allows_bulk`, no bulk message is returned.
     pub fn select_message(
         &mut self,
-        peer: ValidatorIndex,
+        peer: PeerSlot,
         allows_bulk: bool,
         now: Instant,
     ) -> Option<(&Payload, bool)> {
@@ -180,14 +183,14 @@ impl SendQueues {
         Some((&lanes[lane_index].messages.front()?.payload, is_bulk))
     }
 
-    pub fn finish_message(&mut self, peer: ValidatorIndex) {
+    pub fn finish_message(&mut self, peer: PeerSlot) {
         if let Some(lane_index) = self.peers[peer].current_lane.take() {
             self.remove_first(peer, lane_index);
         }
     }
 
     /// Drops the messages of `peer`, and returns their number.
-    pub fn clear_peer(&mut self, peer: ValidatorIndex) -> u64 {
+    pub fn clear_peer(&mut self, peer: PeerSlot) -> u64 {
         self.peers[peer].current_lane = None;
         self.peers[peer].starvation = Starvation::Absent;
         let mut message_count = 0;
@@ -199,7 +202,7 @@ impl SendQueues {
         message_count
     }
 
-    fn remove_first(&mut self, peer: ValidatorIndex, lane_index: usize) -> bool {
+    fn remove_first(&mut self, peer: PeerSlot, lane_index: usize) -> bool {
         let lane = &mut self.peers[peer].lanes[lane_index];
         let Some(QueuedMessage { payload: Payload { bytes, .. }, is_overflow, .. }) =
             lane.messages.pop_front()

@@ -4,14 +4,11 @@
 //! in, first out, so jitter never reorders it.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     time::{Duration, Instant},
 };
 
-use tiercert_types::{
-    Genesis, ValidatorIndex,
-    development::{Faults, Shaping},
-};
+use tiercert_types::{PeerId, development::Shaping};
 
 use crate::{Error, Priority};
 
@@ -19,35 +16,34 @@ use crate::{Error, Priority};
 const RESOLUTION_US: u64 = 200;
 const MAX_DELAY_MS: u64 = 3_600_000;
 const MIN_MBIT_S: f64 = 0.001;
-/// SYN, SYN-ACK, ClientHello, the server's flight, and the client's Finished with the first messages.
-const SETUP_FLIGHTS: u32 = 5;
+/// SYN, SYN-ACK, ClientHello, the server's flight, and the client's Finished with the first messages. A dial is
+/// postponed by this many injected delays, so that it completes when it would on a real link.
+pub const SETUP_FLIGHTS: u32 = 5;
 
 pub struct Shaper {
-    /// The one-way delay to each validator.
-    delays: Vec<Duration>,
+    /// The one-way delay to each region.
+    delays: BTreeMap<String, Duration>,
     jitter: Duration,
     bytes_per_second: Option<f64>,
     /// When the capped uplink has sent all control messages.
     control_sent_at: Instant,
     /// When the capped uplink has sent all messages.
     all_sent_at: Instant,
-    blocked_peers: HashSet<ValidatorIndex>,
+    blocked_peers: HashSet<PeerId>,
     fault_delay: Duration,
     origin: Instant,
 }
 
 impl Shaper {
-    pub fn new(genesis: &Genesis, shaping: &Shaping) -> Result<Self, Error> {
-        let delays = genesis.validators.iter().map(|validator| {
-            let delay_ms = shaping.region_delays_ms.get(&validator.region);
-            convert_delay("region_delays_ms", delay_ms.copied().unwrap_or(0.0))
-        });
+    pub fn new(shaping: &Shaping) -> Result<Self, Error> {
+        let delays = (shaping.region_delays_ms.iter())
+            .map(|(region, &delay_ms)| Ok((region.clone(), convert_delay("region_delays_ms", delay_ms)?)));
         if let Some(mbit_s) = shaping.mbit_s.filter(|mbit_s| !(MIN_MBIT_S..).contains(mbit_s)) {
             return Err(Error::InvalidConfig(format!("mbit_s is {mbit_s}, expected at least {MIN_MBIT_S}")));
         }
         let now = Instant::now();
         Ok(Self {
-            delays: delays.collect::<Result<_, _>>()?,
+            delays: delays.collect::<Result<_, Error>>()?,
             jitter: convert_delay("jitter_ms", shaping.jitter_ms)?,
             bytes_per_second: shaping.mbit_s.map(|mbit_s| mbit_s * 1e6 / 8.0),
             control_sent_at: now,
@@ -58,22 +54,21 @@ impl Shaper {
         })
     }
 
-    pub fn set_faults(&mut self, faults: &Faults) {
-        self.blocked_peers = faults.blocked_peers.iter().copied().map(ValidatorIndex).collect();
-        self.fault_delay = Duration::from_millis(faults.delay_ms.min(MAX_DELAY_MS));
+    pub fn set_faults(&mut self, blocked_peers: &[PeerId], delay_ms: u64) {
+        self.blocked_peers = blocked_peers.iter().copied().collect();
+        self.fault_delay = Duration::from_millis(delay_ms.min(MAX_DELAY_MS));
     }
 
     pub fn has_region_delays(&self) -> bool {
-        self.delays.iter().any(|delay| !delay.is_zero())
+        self.delays.values().any(|delay| !delay.is_zero())
     }
 
-    pub fn is_blocked(&self, peer: ValidatorIndex) -> bool {
+    pub fn is_blocked(&self, peer: PeerId) -> bool {
         self.blocked_peers.contains(&peer)
     }
 
-    /// Returns how long a dial is postponed, so that it completes when it would on a real link.
-    pub fn get_setup_delay(&self, peer: ValidatorIndex) -> Duration {
-        self.delays[peer] * SETUP_FLIGHTS
+    pub fn get_region_delay(&self, region: &str) -> Duration {
+        self.delays.get(region).copied().unwrap_or_default()
     }
 
     /// Charges `byte_count` to the uplink, and returns when the message's last byte has left it. A control
@@ -91,9 +86,9 @@ impl Shaper {
         }
     }
 
-    /// Returns when a message that leaves the uplink at `departure` arrives at `peer`.
-    pub fn draw_due_time(&self, peer: ValidatorIndex, departure: Instant, now: Instant) -> Instant {
-        let mut due = departure + self.delays[peer] + self.fault_delay;
+    /// Returns when a message that leaves the uplink at `departure` arrives in a region with `region_delay`.
+    pub fn draw_due_time(&self, region_delay: Duration, departure: Instant, now: Instant) -> Instant {
+        let mut due = departure + region_delay + self.fault_delay;
         if !self.jitter.is_zero() {
             due += self.jitter.mul_f64(rand::random());
         }

@@ -32,15 +32,19 @@ static IS_RECEIVE_BUFFER_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     probe().is_ok_and(|size| size >= RECEIVE_BUFFER_BYTES)
 });
 
+pub fn set_timeouts(socket: &Socket, timeouts: &Timeouts) -> io::Result<()> {
+    socket.set_tcp_user_timeout(Some(timeouts.transfer))?;
+    let keepalive = TcpKeepalive::new().with_time(timeouts.keepalive).with_interval(timeouts.acknowledgement);
+    socket.set_tcp_keepalive(&keepalive)
+}
+
 /// Accepted sockets inherit these options from the listener.
 fn create_socket(address: SocketAddr, timeouts: &Timeouts) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     // On a dialling socket, this keeps its ephemeral port from blocking another validator's listener.
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_user_timeout(Some(timeouts.transfer))?;
-    let keepalive = TcpKeepalive::new().with_time(timeouts.keepalive).with_interval(timeouts.acknowledgement);
-    socket.set_tcp_keepalive(&keepalive)?;
+    set_timeouts(&socket, timeouts)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     if *IS_RECEIVE_BUFFER_ALLOWED {
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;

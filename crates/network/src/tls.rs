@@ -1,10 +1,10 @@
-//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250), pinned to the genesis.
+//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250). A handshake proves which key the other side holds.
+//! The engine decides whether that key is in the peer set.
 //!
 //! The ALPN protocol name holds the protocol version and the chain id, so that both are part of the signed
 //! transcript. There is no resumption: every connection proves possession of both keys.
 
 use std::{
-    collections::HashMap,
     io,
     net::Ipv4Addr,
     sync::{Arc, Mutex},
@@ -27,7 +27,7 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tiercert_types::{TransportKey, ValidatorIndex};
+use tiercert_types::{ByteArray, PeerId};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -43,7 +43,7 @@ const SEED_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x0
 pub struct TlsContext {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
-    roster: Arc<Roster>,
+    pub own_id: PeerId,
     pub names: SupportedNames,
     server_key: Arc<ServerKey>,
 }
@@ -78,24 +78,11 @@ impl ResolvesServerCert for ServerKey {
 }
 
 impl TlsContext {
-    /// `keys` holds the transport key of each validator in the genesis.
-    pub fn new(
-        names: SupportedNames,
-        keys: &[Option<TransportKey>],
-        index: ValidatorIndex,
-        seed: &[u8; 32],
-    ) -> Result<Self, Error> {
+    pub fn new(names: SupportedNames, seed: &[u8; 32]) -> Result<Self, Error> {
         let document = Zeroizing::new([SEED_PREFIX, seed].concat());
         let signing_key = provider::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&document[..]))?;
         let public_key = signing_key.public_key().expect("an Ed25519 key has a public key").to_vec();
-
-        let mut roster = Roster::new(keys)?;
-        if roster.indices.remove(&public_key[PUBLIC_KEY_PREFIX.len()..]) != Some(index) {
-            return Err(Error::InvalidConfig(format!(
-                "transport_seed does not match the transport_key of validator {index} in the genesis"
-            )));
-        }
-        let roster = Arc::new(roster);
+        let own_id = decode_key(&public_key)?;
         let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and peers exchange no secrets")]
         let provider = Arc::new(CryptoProvider {
@@ -107,7 +94,7 @@ impl TlsContext {
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(roster.clone())
+            .with_custom_certificate_verifier(Arc::new(KeyVerifier))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
         client.alpn_protocols = names.encode_client_names();
         client.resumption = Resumption::disabled();
@@ -115,13 +102,13 @@ impl TlsContext {
         let server_key = Arc::new(ServerKey { key, offered_name: Mutex::default() });
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(roster.clone())
+            .with_client_cert_verifier(Arc::new(KeyVerifier))
             .with_cert_resolver(server_key.clone());
         server.alpn_protocols = names.encode_server_names();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), roster, names, server_key })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), own_id, names, server_key })
     }
 
     pub fn create_client(&self) -> io::Result<Connection> {
@@ -143,12 +130,12 @@ impl TlsContext {
         }
     }
 
-    /// Returns the validator at the other end of a completed handshake.
-    pub fn identify_peer(&self, connection: &Connection) -> io::Result<ValidatorIndex> {
+    /// Returns the key at the other end of a completed handshake.
+    pub fn identify_peer(&self, connection: &Connection) -> io::Result<PeerId> {
         self.get_version(connection)?;
         let key = connection.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
-        self.roster.find_index(key).map_err(io::Error::other)
+        decode_key(key).map_err(io::Error::other)
     }
 
     /// Examines a handshake that has just failed with `error`, before any other connection is read.
@@ -166,37 +153,15 @@ impl TlsContext {
     }
 }
 
-/// The transport keys of the other validators.
+/// Accepts every Ed25519 key whose holder has signed the handshake.
 #[derive(Debug)]
-struct Roster {
-    indices: HashMap<[u8; 32], ValidatorIndex>,
-}
+struct KeyVerifier;
 
 type Verdict<T> = Result<T, rustls::Error>;
 
-impl Roster {
-    fn new(keys: &[Option<TransportKey>]) -> Result<Self, Error> {
-        let mut indices = HashMap::with_capacity(keys.len());
-        for (index, key) in (0..).map(ValidatorIndex).zip(keys) {
-            let key = key.ok_or_else(|| {
-                Error::InvalidConfig(format!("validator {index} has no transport_key in the genesis"))
-            })?;
-            if let Some(other) = indices.insert(key.0, index) {
-                return Err(Error::InvalidConfig(format!(
-                    "validators {other} and {index} have the same transport_key in the genesis"
-                )));
-            }
-        }
-        Ok(Self { indices })
-    }
-
-    fn find_index(&self, key: &CertificateDer) -> Verdict<ValidatorIndex> {
-        Ok(*self.indices.get(decode_key(key)?).ok_or(CertificateError::UnknownIssuer)?)
-    }
-}
-
-fn decode_key<'a>(key: &'a CertificateDer) -> Verdict<&'a [u8]> {
-    Ok(key.strip_prefix(PUBLIC_KEY_PREFIX).ok_or(CertificateError::BadEncoding)?)
+fn decode_key(key: &[u8]) -> Verdict<PeerId> {
+    let bytes = key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
+    Ok(PeerId(ByteArray(bytes.ok_or(CertificateError::BadEncoding)?)))
 }
 
 /// The methods that the client's and the server's verifier traits have in common.
@@ -217,7 +182,7 @@ macro_rules! implement_signature_checks {
             key: &CertificateDer,
             signed: &DigitallySignedStruct,
         ) -> Verdict<HandshakeSignatureValid> {
-            let key = UnparsedPublicKey::new(&ED25519, decode_key(key)?);
+            let key = UnparsedPublicKey::new(&ED25519, decode_key(key)?.0.0);
             if signed.scheme != SignatureScheme::ED25519 || key.verify(message, signed.signature()).is_err() {
                 return Err(CertificateError::BadSignature.into());
             }
@@ -234,7 +199,7 @@ macro_rules! implement_signature_checks {
     };
 }
 
-impl ServerCertVerifier for Roster {
+impl ServerCertVerifier for KeyVerifier {
     fn verify_server_cert(
         &self,
         key: &CertificateDer,
@@ -243,13 +208,13 @@ impl ServerCertVerifier for Roster {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Verdict<ServerCertVerified> {
-        self.find_index(key).map(|_| ServerCertVerified::assertion())
+        decode_key(key).map(|_| ServerCertVerified::assertion())
     }
 
     implement_signature_checks!();
 }
 
-impl ClientCertVerifier for Roster {
+impl ClientCertVerifier for KeyVerifier {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }
@@ -260,7 +225,7 @@ impl ClientCertVerifier for Roster {
         _intermediates: &[CertificateDer],
         _now: UnixTime,
     ) -> Verdict<ClientCertVerified> {
-        self.find_index(key).map(|_| ClientCertVerified::assertion())
+        decode_key(key).map(|_| ClientCertVerified::assertion())
     }
 
     implement_signature_checks!();
@@ -270,9 +235,8 @@ impl ClientCertVerifier for Roster {
 mod tests {
     use std::io::Write;
 
-    use ring::signature::{Ed25519KeyPair, KeyPair};
     use rustls::server::AlwaysResolvesServerRawPublicKeys;
-    use tiercert_types::{ByteArray, Hash};
+    use tiercert_types::Hash;
 
     use super::*;
     use crate::{
@@ -281,12 +245,8 @@ mod tests {
     };
 
     fn create_context(index: u8) -> TlsContext {
-        let keys = [0, 1, 2].map(|index| {
-            let pair = Ed25519KeyPair::from_seed_unchecked(&[index; 32]).unwrap();
-            Some(ByteArray(pair.public_key().as_ref().try_into().unwrap()))
-        });
         let names = SupportedNames::new(Hash::default(), vec![PROTOCOL_VERSION]).unwrap();
-        TlsContext::new(names, &keys, ValidatorIndex(index.into()), &[index; 32]).unwrap()
+        TlsContext::new(names, &[index; 32]).unwrap()
     }
 
     /// Returns validator 2's signing key with validator 1's public key.
@@ -310,8 +270,8 @@ mod tests {
         receiver.process_new_packets().map(drop).map_err(io::Error::other)
     }
 
-    /// Returns the validator that the server identifies.
-    fn run_handshake(client: &TlsContext, server: &TlsContext) -> Result<ValidatorIndex, String> {
+    /// Returns the key that the server identifies.
+    fn run_handshake(client: &TlsContext, server: &TlsContext) -> Result<PeerId, String> {
         let mut ends = [client.create_client().unwrap(), server.create_server().unwrap()];
         (0..3).try_for_each(|flight| send_flight(&mut ends, flight)).map_err(|error| error.to_string())?;
         assert!(ends.iter().all(|end| !end.is_handshaking()));
@@ -322,7 +282,7 @@ mod tests {
     #[test]
     fn a_public_key_without_its_secret_is_rejected_on_both_sides() {
         let (honest, mut other) = (create_context(0), create_context(2));
-        assert_eq!(run_handshake(&other, &honest), Ok(ValidatorIndex(2)));
+        assert_eq!(run_handshake(&other, &honest), Ok(other.own_id));
         Arc::make_mut(&mut other.client).client_auth_cert_resolver =
             Arc::new(AlwaysResolvesClientRawPublicKeys::new(create_mismatched_key()));
         Arc::make_mut(&mut other.server).cert_resolver =

@@ -19,7 +19,7 @@ use tokio::{signal::unix::Signal, sync::mpsc};
 
 use crate::{
     clock::Clock, completion::Completion, control::ControlCommand, drain::DrainRequests, history::History,
-    log_writer::LogWriter, notifier::Notifier, scrub::DamageMonitor, worker::Worker,
+    log_writer::LogWriter, notifier::Notifier, peers::PeerDirectory, scrub::DamageMonitor, worker::Worker,
 };
 
 /// The most network events, and the most items of each channel, that are handled before the protocol advances.
@@ -40,6 +40,7 @@ pub struct Driver {
     pub index: ValidatorIndex,
     pub validator: Validator,
     pub network: Network,
+    pub peers: PeerDirectory,
     pub ledger: Arc<Ledger>,
     pub clock: Clock,
     /// Present only on a development network.
@@ -130,7 +131,7 @@ impl Driver {
             Completion::Input(input) => self.handle_input(input),
             Completion::FinalBlock { recipient, bytes } => {
                 self.handle_input(Input::FinalBlockSent { recipient, byte_count: bytes.len() });
-                self.network.send(recipient, bytes, Priority::Stored)
+                self.network.send(self.peers.get_id(recipient), bytes, Priority::Stored)
             }
         }
     }
@@ -154,15 +155,16 @@ impl Driver {
     }
 
     fn handle_event(&mut self, event: Event) {
+        let Some(peer) = self.peers.find_index(event.get_peer()) else { return };
         match event {
-            Event::Message { from: sender, bytes } => {
+            Event::Message { bytes, .. } => {
                 if let Some(injector) = &mut self.faults {
                     injector.observe_message(&bytes);
                 }
-                self.handle_input(Input::Message { sender, bytes })
+                self.handle_input(Input::Message { sender: peer, bytes })
             }
-            Event::Unreachable(peer) => self.handle_input(Input::Reachability { peer, is_reachable: false }),
-            Event::Reachable(peer) => self.handle_input(Input::Reachability { peer, is_reachable: true }),
+            Event::Unreachable(_) => self.handle_input(Input::Reachability { peer, is_reachable: false }),
+            Event::Reachable(_) => self.handle_input(Input::Reachability { peer, is_reachable: true }),
         }
     }
 
@@ -181,7 +183,8 @@ impl Driver {
     pub fn set_faults(&mut self, faults: Faults) {
         self.clock.offset_us = faults.clock_offset_us;
         self.ledger.set_clock_offset_us(faults.clock_offset_us);
-        self.network.set_faults(&faults);
+        let blocked_peers = self.peers.list_ids(faults.blocked_peers.iter().copied().map(ValidatorIndex));
+        self.network.set_faults(&blocked_peers, faults.delay_ms);
         if let Some(injector) = &mut self.faults {
             injector.set_faults(faults);
         }
@@ -197,17 +200,18 @@ impl Driver {
         statistics.cross_region_bytes_sent = network.cross_region_bytes_sent;
         statistics.foreign_chain_handshakes = network.foreign_chain_handshakes;
         statistics.other_version_handshakes = network.other_version_handshakes;
-        let to_numbers = |indices: &[ValidatorIndex]| indices.iter().map(|index| index.0).collect();
-        statistics.duplicate_key_validators = to_numbers(&network.duplicate_key_validators);
-        let paths = self.network.list_peer_transports().into_iter().map(|path| PeerPath {
-            peer: path.peer.0,
-            uses_datagrams: path.uses_datagrams,
-            round_trip_us: path.round_trip.as_micros() as u64,
+        statistics.duplicate_key_validators = self.peers.list_indices(&network.duplicate_key_peers);
+        let paths = self.network.list_peer_transports().into_iter().filter_map(|path| {
+            Some(PeerPath {
+                peer: self.peers.find_index(path.peer)?.0,
+                uses_datagrams: path.uses_datagrams,
+                round_trip_us: path.round_trip.as_micros() as u64,
+            })
         });
         statistics.transport = TransportStatistics {
             paths: paths.collect(),
-            fallback_validators: to_numbers(&network.fallback_validators),
-            other_parameter_validators: to_numbers(&network.other_parameter_validators),
+            fallback_validators: self.peers.list_indices(&network.fallback_peers),
+            other_parameter_validators: self.peers.list_indices(&network.other_parameter_peers),
             datagram_fallbacks: network.datagram_fallbacks,
             datagram_repairs: network.datagram_repairs,
             pacing_bytes_per_second: network.pacing_bytes_per_second,
@@ -230,9 +234,9 @@ impl Driver {
             match output {
                 Output::Send { recipients, bytes, is_bulk } => {
                     let priority = if is_bulk { Priority::Bulk } else { Priority::Control };
-                    recipients
-                        .into_iter()
-                        .for_each(|recipient| self.network.enqueue(recipient, bytes.clone(), priority));
+                    recipients.into_iter().for_each(|recipient| {
+                        self.network.enqueue(self.peers.get_id(recipient), bytes.clone(), priority)
+                    });
                 }
                 Output::Loopback(bytes) => {
                     self.validator.handle(Input::Message { sender: self.index, bytes }, self.clock.read())
@@ -243,7 +247,7 @@ impl Driver {
                 Output::SendFinalBlocks { recipient, from_height, block_count } => {
                     self.history.request_blocks(recipient, from_height, block_count);
                 }
-                Output::Peers(peers) => self.network.set_persistent_peers(&peers),
+                Output::Peers(peers) => self.network.set_persistent_peers(&self.peers.list_ids(peers)),
                 Output::Preliminary { block, aggregate } => self.ledger.publish_preliminary(block, aggregate),
                 Output::Full { height, certificate } => self.ledger.publish_full(height, certificate),
                 Output::Saved(certificate) => self.ledger.publish_saved(certificate),

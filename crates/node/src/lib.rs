@@ -21,6 +21,7 @@ mod driver;
 mod history;
 mod log_writer;
 mod notifier;
+mod peers;
 mod scrub;
 mod threads;
 mod ticker;
@@ -34,9 +35,9 @@ use parking_lot::RwLock;
 use tiercert_api::Ledger;
 use tiercert_config::{ValidatorSetup, load_validator};
 use tiercert_faults::FaultInjector;
-use tiercert_network::{Network, NetworkConfig, SUPPORTED_PROTOCOL_VERSIONS};
+use tiercert_network::{EpochSettings, Network, NetworkConfig, PeerInfo, SUPPORTED_PROTOCOL_VERSIONS};
 use tiercert_protocol::{Message, NodeIdentity, Setup, Validator};
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{EpochInfo, ValidatorIndex};
 use tokio::{
     runtime::Builder,
     sync::{mpsc, oneshot},
@@ -49,6 +50,7 @@ use crate::{
     driver::{Channels, Driver},
     log_writer::LogWriter,
     notifier::Notifier,
+    peers::PeerDirectory,
     scrub::DamageMonitor,
     threads::spawn_thread,
     watchdog::Watchdog,
@@ -89,17 +91,18 @@ pub fn run(config_path: &Path) -> Result<()> {
     let api_listener = TcpListener::bind(config.api.address)
         .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;
 
-    let network = Network::start(NetworkConfig {
-        genesis: genesis.clone(),
-        index,
+    let epoch = EpochInfo::from(&*genesis);
+    let mut network = Network::start(NetworkConfig {
+        chain_id: genesis.chain_id,
         transport_seed,
         listen_address: config.listen_address,
         protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
         max_message_bytes: Message::MAX_SIZE,
-        usual_message_bytes: Message::get_max_size(genesis.parameters.max_block_bytes),
+        settings: EpochSettings::new(&epoch, Message::get_max_size(epoch.parameters.max_block_bytes)),
         shaping: config.development.shaping,
         use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
     })?;
+    network.set_peers(&PeerInfo::list_members(&epoch));
     writer.check_floor_file()?;
     // No backup from before the next vote can pass for the new file. A lost or copied log needs none: its backup is never
     // resumed, and a later segment would outdate a repeated copy of the original.
@@ -138,6 +141,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         index,
         validator,
         network,
+        peers: PeerDirectory::new(&epoch),
         ledger,
         clock,
         faults: genesis

@@ -11,9 +11,8 @@ use std::{
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use tiercert_network::{
     NetworkStatistics, Priority,
-    testing::{DatagramTransport, Limits, Route},
+    testing::{DatagramTransport, Limits, PeerSlot, Route},
 };
-use tiercert_types::ValidatorIndex;
 
 use super::Target;
 use crate::chunks::{join_chunks, split_chunks};
@@ -26,14 +25,7 @@ pub struct DatagramTarget;
 /// The secret is all zeros, and so are the tags and keys of both directions.
 fn create_transport(now: Instant) -> DatagramTransport {
     let mut transport = DatagramTransport::new(0, Limits::new(1 << 20, 1 << 20), now);
-    transport.add_path(
-        0,
-        ValidatorIndex(1),
-        &[0; _],
-        Route { local: ADDRESS.ip(), remote: ADDRESS },
-        true,
-        now,
-    );
+    transport.add_path(0, PeerSlot(1), &[0; _], Route { local: ADDRESS.ip(), remote: ADDRESS }, true, now);
     transport
 }
 

@@ -14,8 +14,8 @@ use std::{
 use bytes::Bytes;
 use socket2::{Domain, SockRef, Socket, Type};
 use tiercert_crypto::testing::TestChain;
-use tiercert_network::{Event, Network, NetworkConfig, SUPPORTED_PROTOCOL_VERSIONS};
-use tiercert_types::{Genesis, ValidatorIndex};
+use tiercert_network::{EpochSettings, Event, Network, NetworkConfig, PeerInfo, SUPPORTED_PROTOCOL_VERSIONS};
+use tiercert_types::{EpochInfo, Genesis, PeerId, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
 
 use super::Target;
@@ -43,6 +43,7 @@ pub struct TransportTarget {
 struct Link {
     socket: TcpStream,
     receiver: Network,
+    sender_id: PeerId,
     messages: Vec<Bytes>,
 }
 
@@ -50,7 +51,7 @@ impl Link {
     fn drive_receiver(&mut self) {
         while let Some(event) = self.receiver.try_next_event() {
             if let Event::Message { from, bytes } = event {
-                assert_eq!(from, SENDER);
+                assert_eq!(from, self.sender_id);
                 self.messages.push(bytes);
             }
         }
@@ -150,26 +151,27 @@ impl TransportTarget {
 
     fn open_link(&self) -> Link {
         let listen_address = get_address(&self.reservations[0]);
+        let epoch = EpochInfo::from(&*self.genesis);
         let config = NetworkConfig {
-            genesis: self.genesis.clone(),
-            index: ValidatorIndex(0),
+            chain_id: self.genesis.chain_id,
             transport_seed: self.transport_seed,
             listen_address,
             protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
             max_message_bytes: MAX_MESSAGE_BYTES,
-            usual_message_bytes: MAX_MESSAGE_BYTES,
+            settings: EpochSettings::new(&epoch, MAX_MESSAGE_BYTES),
             shaping: Default::default(),
             use_datagrams: false,
         };
         // `block_on` also makes the runtime free the registrations of earlier receivers.
-        let receiver = self.runtime.block_on(async {
+        let mut receiver = self.runtime.block_on(async {
             tokio::task::yield_now().await;
             Network::start(config).unwrap()
         });
+        receiver.set_peers(&PeerInfo::list_members(&epoch));
         let socket = TcpStream::connect(listen_address).unwrap();
         socket.set_nonblocking(true).and_then(|()| socket.set_nodelay(true)).unwrap();
         SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
-        Link { socket, receiver, messages: Vec::new() }
+        Link { socket, receiver, sender_id: epoch.members[SENDER].get_peer_id(), messages: Vec::new() }
     }
 
     /// No recorded bytes complete a handshake, because each has new ephemeral keys. Returns whether one began.

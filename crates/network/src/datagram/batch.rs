@@ -21,9 +21,9 @@ const MAX_GAPS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchId {
-    /// The sender's random process id.
+    /// Random for each process of the sender, and changed when that removes the receiver from its peers.
     pub instance_id: u64,
-    /// Counts that process's batches to one peer.
+    /// Counts the batches with that `instance_id` to one peer.
     pub sequence: u64,
 }
 

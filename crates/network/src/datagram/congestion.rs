@@ -13,13 +13,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::ValidatorIndex;
-
 use super::{
     coding::{DESIGN_LOSS_RATE, MAX_PARITY_COUNT},
     packet::PACKET_BYTES,
 };
-use crate::Priority;
+use crate::{Priority, peer_slot::PeerSlot};
 
 /// The fragments whose indices have the same quotient by this number leave back to back.
 pub const TRAIN_LENGTH: usize = 16;
@@ -99,11 +97,11 @@ struct Sample {
     /// The send time of its first packet.
     started_at: Option<Instant>,
     total: OutcomeCounts,
-    peers: BTreeMap<ValidatorIndex, OutcomeCounts>,
+    peers: BTreeMap<PeerSlot, OutcomeCounts>,
 }
 
 impl Sample {
-    fn add_outcome(&mut self, peer: ValidatorIndex, outcome: Outcome, sent_at: Instant) {
+    fn add_outcome(&mut self, peer: PeerSlot, outcome: Outcome, sent_at: Instant) {
         self.started_at.get_or_insert(sent_at);
         self.total.add_outcome(outcome);
         self.peers.entry(peer).or_default().add_outcome(outcome);
@@ -154,7 +152,7 @@ pub struct Pacer {
     idle_at: Instant,
     decrease: Option<Decrease>,
     /// The latest report of each of the peers that reported last, oldest first.
-    reports: VecDeque<(ValidatorIndex, Instant, f64)>,
+    reports: VecDeque<(PeerSlot, Instant, f64)>,
     /// When `decrease` is forgotten. Otherwise one bad moment, such as a start on overloaded hosts, would slow a
     /// proposal minutes later.
     expires_at: Instant,
@@ -219,7 +217,7 @@ impl Pacer {
         self.idle_at = self.idle_at.min(latest_time);
     }
 
-    pub fn record_outcome(&mut self, peer: ValidatorIndex, outcome: Outcome, sent_at: Instant, now: Instant) {
+    pub fn record_outcome(&mut self, peer: PeerSlot, outcome: Outcome, sent_at: Instant, now: Instant) {
         if let Some(decrease) = self.decrease.as_mut().filter(|decrease| sent_at < decrease.time) {
             decrease.sample.add_outcome(peer, outcome, sent_at);
             return self.update_decrease();
@@ -257,7 +255,7 @@ impl Pacer {
     }
 
     /// Above the capacity, a short queue drops the end of each burst, which may affect only one peer.
-    fn has_overflowed_queue(&self, peer: ValidatorIndex, now: Instant) -> bool {
+    fn has_overflowed_queue(&self, peer: PeerSlot, now: Instant) -> bool {
         self.get_rate(now) > self.capacity
             && self.sample.peers[&peer].is_lossy()
             && self.sample.peers[&peer].lost_count >= MAX_PARITY_COUNT
@@ -307,7 +305,7 @@ impl Pacer {
         self.expires_at = self.expires_at.max(now + REPORT_LIFETIME);
     }
 
-    pub fn record_report(&mut self, peer: ValidatorIndex, bytes_per_second: u32, now: Instant) {
+    pub fn record_report(&mut self, peer: PeerSlot, bytes_per_second: u32, now: Instant) {
         self.extend_estimate(now);
         self.reports.retain(|&(other, time, _)| other != peer && now - time < REPORT_LIFETIME);
         if self.reports.len() == MAX_REPORT_COUNT {
@@ -369,7 +367,7 @@ mod tests {
                 while let Some((sent_at, outcome)) =
                     self.feedback.pop_front_if(|(sent_at, _)| *sent_at + ROUND_TRIP <= self.now)
                 {
-                    let peer = ValidatorIndex(self.random.random_range(0..12));
+                    let peer = PeerSlot(self.random.random_range(0..12));
                     self.pacer.record_report(peer, self.link_rate as u32, self.now);
                     self.pacer.record_outcome(peer, outcome, sent_at, self.now);
                 }
@@ -452,7 +450,7 @@ mod tests {
         assert!(model.pacer.get_rate(model.now) < 2.0 * SLOW_RATE);
         let later = model.now + BOTTLENECK_LIFETIME;
         assert_eq!(model.pacer.get_rate(later), MAX_RATE);
-        model.pacer.record_report(ValidatorIndex(0), 1, later);
+        model.pacer.record_report(PeerSlot(0), 1, later);
         assert_eq!(model.pacer.get_rate(later), MAX_RATE);
     }
 
@@ -460,12 +458,12 @@ mod tests {
     fn timeouts_show_congestion_only_at_three_peers_and_an_idle_sender_forgets_them() {
         let sent_at = Instant::now();
         let (mut pacer, now) = (Pacer::new(sent_at), sent_at + SAMPLE_TIME);
-        for peer in (0..3).map(ValidatorIndex) {
+        for peer in (0..3).map(PeerSlot) {
             assert_eq!(pacer.get_rate(now), MAX_RATE);
             (0..100).for_each(|_| pacer.record_outcome(peer, Outcome::TimedOut, sent_at, now));
         }
         assert_eq!(pacer.get_rate(now), DECREASE_FACTOR * MAX_RATE);
-        pacer.record_report(ValidatorIndex(0), 1, now + REPORT_LIFETIME);
+        pacer.record_report(PeerSlot(0), 1, now + REPORT_LIFETIME);
         assert_eq!(pacer.get_rate(now + REPORT_LIFETIME), MAX_RATE);
     }
 
@@ -479,7 +477,7 @@ mod tests {
                 now += SAMPLE_TIME;
                 for peer in (0..peer_count).flat_map(|peer| [peer; 70]) {
                     let outcome = if peer < lossy_count { Outcome::Lost } else { Outcome::Delivered };
-                    pacer.record_outcome(ValidatorIndex(peer), outcome, sent_at, now);
+                    pacer.record_outcome(PeerSlot(peer), outcome, sent_at, now);
                 }
             }
             assert_eq!(pacer.get_rate(now), MAX_RATE / 4.0);
@@ -494,8 +492,8 @@ mod tests {
             now += Duration::from_millis(1);
             let (rate, outcome) =
                 if index % 3 == 0 { (1, Outcome::Lost) } else { (u32::MAX, Outcome::Delivered) };
-            pacer.record_report(ValidatorIndex(index % 12), rate, now);
-            pacer.record_outcome(ValidatorIndex(index % 12), outcome, now, now);
+            pacer.record_report(PeerSlot(index % 12), rate, now);
+            pacer.record_outcome(PeerSlot(index % 12), outcome, now, now);
         }
         assert!((MAX_RATE / 4.0..MAX_RATE / 3.0).contains(&pacer.get_rate(now)));
         let admits = |priority, backlog_bytes| pacer.admits_priority(priority, backlog_bytes, now);

@@ -25,7 +25,7 @@ impl Fixture {
             let (secret, remote) = (rand::random(), get_address(1));
             transport.add_path(
                 peer,
-                ValidatorIndex::from_usize(peer),
+                PeerSlot(peer),
                 &secret,
                 Route { local: remote.ip(), remote },
                 true,

@@ -33,10 +33,10 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tiercert_types::ValidatorIndex;
 
 use self::{
     acknowledgement::{Acknowledgement, ReceiveWindow},
+    batch::BatchId,
     coding::Codecs,
     congestion::{MAX_BACKLOG_TIME, Pacer},
     flight::Flight,
@@ -49,7 +49,7 @@ use self::{
     stored_pacer::StoredPacer,
 };
 pub use self::{batch::Messages, packet::PathSecret};
-use crate::{NetworkStatistics, Priority, limits::Limits};
+use crate::{NetworkStatistics, Priority, limits::Limits, peer_slot::PeerSlot};
 
 /// The key of the TCP connection to which a path belongs.
 pub type PathId = usize;
@@ -78,14 +78,14 @@ pub struct Transmit {
 
 pub enum Output {
     /// A batch that must go over TCP, to the peer's `handle_stream_batch`.
-    Fallback { peer: ValidatorIndex, priority: Priority, due: Instant, bytes: Bytes },
+    Fallback { peer: PeerSlot, priority: Priority, due: Instant, bytes: Bytes },
     /// A probe that must go over the path's TCP connection, to the peer's `handle_stream_probe`. The peer's reply
     /// goes to `handle_stream_reply`.
     StreamProbe { path_id: PathId, race_id: u64 },
     /// Stored blocks wait on a throttled path. If TCP has nothing queued for `peer`, call `offload_stored_blocks`.
-    StoredBacklog { path_id: PathId, peer: ValidatorIndex },
+    StoredBacklog { path_id: PathId, peer: PeerSlot },
     /// The path has settled on TCP, though this side has sent packets.
-    PathFailed { peer: ValidatorIndex },
+    PathFailed { peer: PeerSlot },
 }
 
 /// What a path sends without pacing. Each kind also serves as the ones before it.
@@ -101,7 +101,7 @@ enum UrgentPacket {
 }
 
 struct Path {
-    peer: ValidatorIndex,
+    peer: PeerSlot,
     route: Route,
     /// The side that accepted the connection learns the peer's UDP port from its first packet.
     is_port_known: bool,
@@ -170,6 +170,7 @@ impl Path {
 }
 
 pub struct DatagramTransport {
+    /// The `instance_id` of the batches to each peer that has had none yet.
     instance_id: u64,
     limits: Limits,
     paths: HashMap<PathId, Box<Path>>,
@@ -177,7 +178,7 @@ pub struct DatagramTransport {
     /// Packets with an unknown tag, with source and arrival time, oldest first. A path's first probes can overtake
     /// the end of its TLS handshake.
     early_packets: VecDeque<(SocketAddr, Vec<u8>, Instant)>,
-    next_sequences: HashMap<ValidatorIndex, u64>,
+    next_batch_ids: HashMap<PeerSlot, BatchId>,
     queue: BatchQueue,
     /// The paths that have an `urgent_packet`.
     urgent_paths: VecDeque<PathId>,
@@ -203,7 +204,7 @@ impl DatagramTransport {
             paths: HashMap::default(),
             path_ids: HashMap::default(),
             early_packets: VecDeque::new(),
-            next_sequences: HashMap::default(),
+            next_batch_ids: HashMap::default(),
             queue: BatchQueue::default(),
             urgent_paths: VecDeque::new(),
             batch_count: 0,
@@ -231,8 +232,30 @@ impl DatagramTransport {
         statistics.datagram_fallbacks = self.fallback_count;
         statistics.pacing_bytes_per_second =
             if self.paths.is_empty() { 0 } else { self.pacer.get_rate(now) as u64 };
-        let failed = self.paths.values().filter(|path| path.selector.has_fallen_back());
-        statistics.fallback_validators = Vec::from_iter(BTreeSet::from_iter(failed.map(|path| path.peer)));
+    }
+
+    /// Returns the peer of each path that has settled on TCP.
+    pub fn iter_fallback_peers(&self) -> impl Iterator<Item = PeerSlot> {
+        self.paths.values().filter(|path| path.selector.has_fallen_back()).map(|path| path.peer)
+    }
+
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+        self.reassembly.max_bytes = limits.datagram_bytes;
+    }
+
+    /// Requires that the paths of `peer` are removed.
+    pub fn remove_peer(&mut self, peer: PeerSlot) {
+        self.next_batch_ids.remove(&peer);
+        // If the peer returns, its sequence numbers start again, and it may remember the earlier ones as delivered.
+        self.instance_id = self.instance_id.wrapping_add(1);
+        self.reassembly.remove_peer(peer);
+        self.outputs.retain(|output| match *output {
+            Output::Fallback { peer: other, .. }
+            | Output::StoredBacklog { peer: other, .. }
+            | Output::PathFailed { peer: other } => other != peer,
+            Output::StreamProbe { .. } => true,
+        });
     }
 
     /// Returns `None` unless the path carries messages at present.
@@ -265,7 +288,7 @@ impl DatagramTransport {
     pub fn add_path(
         &mut self,
         path_id: PathId,
-        peer: ValidatorIndex,
+        peer: PeerSlot,
         secret: &PathSecret,
         route: Route,
         is_dialer: bool,

@@ -10,12 +10,12 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tiercert_types::ValidatorIndex;
 
 use super::{
     batch::{BatchId, DeliveredBatches, Messages},
     coding::{Codecs, Fragment, Layout},
 };
+use crate::peer_slot::PeerSlot;
 
 /// The memory of a stored fragment: its whole packet, and its share of the map of shards.
 const FRAGMENT_COST_BYTES: usize = 1312;
@@ -69,11 +69,11 @@ struct PeerState {
 
 #[derive(Default)]
 pub struct Reassembly {
-    peers: HashMap<ValidatorIndex, PeerState>,
+    peers: HashMap<PeerSlot, PeerState>,
     /// The peers with a complete batch, in the order of their turns.
-    ready_peers: VecDeque<ValidatorIndex>,
+    ready_peers: VecDeque<PeerSlot>,
     usage: Usage,
-    max_bytes: usize,
+    pub max_bytes: usize,
     next_expiry: Option<Instant>,
 }
 
@@ -92,7 +92,7 @@ impl Reassembly {
     /// small batches of a peer also pass while its large ones help to fill the rest.
     pub fn admit_fragment(
         &mut self,
-        peer: ValidatorIndex,
+        peer: PeerSlot,
         &Fragment { id, layout, .. }: &Fragment,
         path_count: usize,
         now: Instant,
@@ -125,13 +125,7 @@ impl Reassembly {
     }
 
     /// Requires `admit_fragment`.
-    pub fn add_fragment(
-        &mut self,
-        peer: ValidatorIndex,
-        fragment: Fragment,
-        codecs: &mut Codecs,
-        now: Instant,
-    ) {
+    pub fn add_fragment(&mut self, peer: PeerSlot, fragment: Fragment, codecs: &mut Codecs, now: Instant) {
         let Fragment { id, layout, index, shard } = fragment;
         let state = self.peers.entry(peer).or_default();
         let Some(batch) = state.batches.get_mut(&id) else { return };
@@ -159,7 +153,7 @@ impl Reassembly {
     }
 
     /// Gives the next peer its turn. Returns `None` if no peer is ready, or if that peer's batch is malformed.
-    pub fn take_message(&mut self) -> Option<(ValidatorIndex, Bytes)> {
+    pub fn take_message(&mut self) -> Option<(PeerSlot, Bytes)> {
         let peer = self.ready_peers.pop_front()?;
         let state = self.peers.entry(peer).or_default();
         let message = state.complete_batches.front_mut().and_then(|(messages, _)| messages.next());
@@ -178,7 +172,7 @@ impl Reassembly {
     }
 
     /// Frees the fragments of a batch that came over TCP, and returns whether this is its first delivery.
-    pub fn finish_batch(&mut self, peer: ValidatorIndex, id: BatchId) -> bool {
+    pub fn finish_batch(&mut self, peer: PeerSlot, id: BatchId) -> bool {
         let state = self.peers.entry(peer).or_default();
         if let Some(batch) = state.batches.remove(&id) {
             state.usage.remove_reservation(batch.reservation);
@@ -188,11 +182,19 @@ impl Reassembly {
     }
 
     /// Frees all fragments from `peer`.
-    pub fn clear_peer(&mut self, peer: ValidatorIndex) {
+    pub fn clear_peer(&mut self, peer: PeerSlot) {
         self.remove_batches(peer, |_| true);
     }
 
-    fn remove_batches(&mut self, peer: ValidatorIndex, condition: impl Fn(&PartialBatch) -> bool) {
+    /// Also frees the undelivered messages from `peer`, and the record of its delivered batches.
+    pub fn remove_peer(&mut self, peer: PeerSlot) {
+        if let Some(PeerState { usage: Usage { byte_count, private_bytes }, .. }) = self.peers.remove(&peer) {
+            self.usage.remove_reservation(Reservation { byte_count, private_bytes });
+            self.ready_peers.retain(|&other| other != peer);
+        }
+    }
+
+    fn remove_batches(&mut self, peer: PeerSlot, condition: impl Fn(&PartialBatch) -> bool) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         for (_, batch) in state.batches.extract_if(.., |_, batch| condition(batch)) {
             state.usage.remove_reservation(batch.reservation);
@@ -227,11 +229,11 @@ mod tests {
 
     fn add_datagram(
         reassembly: &mut Reassembly,
-        peer: u32,
+        peer: usize,
         bytes: Bytes,
         codecs: &mut Codecs,
     ) -> Option<Bytes> {
-        let (peer, now) = (ValidatorIndex(peer), Instant::now());
+        let (peer, now) = (PeerSlot(peer), Instant::now());
         let fragment = Fragment::decode(bytes)
             .filter(|fragment| reassembly.admit_fragment(peer, fragment, PATH_COUNT, now))?;
         reassembly.add_fragment(peer, fragment, codecs, now);
@@ -286,24 +288,24 @@ mod tests {
             let (bytes, previous_bytes) =
                 (encode_message(&[0; 2000], sequence, &mut codecs).remove(0), reassembly.get_byte_count());
             add_datagram(&mut reassembly, peer, bytes, &mut codecs);
-            let limit = max_bytes.min(batch_bytes + peer as usize * max_bytes / 4);
+            let limit = max_bytes.min(batch_bytes + peer * max_bytes / 4);
             assert!((previous_bytes..=limit).contains(&reassembly.get_byte_count()));
         }
         assert_eq!(
             add_datagram(&mut reassembly, 0, datagrams[2].clone(), &mut codecs).unwrap(),
             vec![7; 2000]
         );
-        reassembly.clear_peer(ValidatorIndex(5));
+        reassembly.clear_peer(PeerSlot(5));
         let fragment = Fragment::decode(encode_message(&[0; 2000], 100, &mut codecs).remove(0)).unwrap();
         let expiry = Instant::now() + MAX_BATCH_IDLE_TIME;
-        assert!(!reassembly.admit_fragment(ValidatorIndex(1), &fragment, PATH_COUNT, expiry));
+        assert!(!reassembly.admit_fragment(PeerSlot(1), &fragment, PATH_COUNT, expiry));
         assert_eq!(reassembly.get_byte_count(), 0);
     }
 
     #[test]
     fn a_batch_that_still_receives_fragments_does_not_expire() {
         let (mut reassembly, mut codecs) = (Reassembly::new(40_000), Codecs::default());
-        let (peer, mut now) = (ValidatorIndex(0), Instant::now());
+        let (peer, mut now) = (PeerSlot(0), Instant::now());
         let oversized = Fragment::decode(encode_message(&[0; 20_000], 1, &mut codecs).remove(0)).unwrap();
         for bytes in encode_message(&[7; 5000], 0, &mut codecs) {
             let fragment = Fragment::decode(bytes).unwrap();

@@ -6,7 +6,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use tiercert_types::ValidatorIndex;
 
 use super::{
     DatagramTransport, PathId, UrgentPacket,
@@ -14,6 +13,7 @@ use super::{
     get_path,
     packet::{self, Content, PACKET_BYTES, Packet},
 };
+use crate::peer_slot::PeerSlot;
 
 /// One acknowledgement covers what arrives within this time.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(15);
@@ -100,7 +100,7 @@ impl DatagramTransport {
     }
 
     /// Returns one message of each peer that has any, so that a flooding peer gets no more turns than another.
-    pub fn take_messages(&mut self) -> Vec<(ValidatorIndex, Bytes)> {
+    pub fn take_messages(&mut self) -> Vec<(PeerSlot, Bytes)> {
         let messages = Vec::from_iter(
             (0..self.reassembly.count_ready_peers()).filter_map(|_| self.reassembly.take_message()),
         );
@@ -109,7 +109,7 @@ impl DatagramTransport {
     }
 
     /// Returns the messages of a batch that arrived over TCP, unless they were already delivered.
-    pub fn handle_stream_batch(&mut self, peer: ValidatorIndex, mut bytes: Bytes) -> Messages {
+    pub fn handle_stream_batch(&mut self, peer: PeerSlot, mut bytes: Bytes) -> Messages {
         let is_new = BatchId::decode(&mut bytes).is_some_and(|id| self.reassembly.finish_batch(peer, id));
         Messages::new(if is_new { bytes } else { Bytes::new() })
     }

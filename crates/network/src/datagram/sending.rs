@@ -75,9 +75,10 @@ impl DatagramTransport {
             });
         let mut cost_bytes = LENGTH_BYTES + message.len();
         if !is_appended {
-            let sequence = self.next_sequences.entry(path.peer).or_default();
-            let id = BatchId { instance_id: self.instance_id, sequence: *sequence };
-            *sequence += 1;
+            let first_id = BatchId { instance_id: self.instance_id, sequence: 0 };
+            let next_id = self.next_batch_ids.entry(path.peer).or_insert(first_id);
+            let id = *next_id;
+            next_id.sequence += 1;
             self.batch_count += 1;
             let due = path.get_pacing(priority, now).map_or(due, |(_, idle_at)| due.max(idle_at));
             let batch = OutgoingBatch::new(id, priority, (due, self.batch_count), message);

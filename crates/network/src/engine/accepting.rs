@@ -4,6 +4,9 @@
 //! has is closed only after a grace period, and until then new connections wait in the kernel's backlog.
 //! A source with more handshakes than the validators of one host can have gets no grace period, so it cannot
 //! keep others in that backlog. Nor does a source that is not known to be a validator's.
+//!
+//! A node may dial just before this one learns that it is a peer. So a connection from an unlisted key waits, unread,
+//! for a change of the peer set. It counts as unauthenticated, and has no grace period.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -12,19 +15,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::Genesis;
-
-use super::{Engine, LISTENER, SocketId, Timer};
-use crate::socket;
+use super::{Engine, LISTENER, SocketId, Stage, Timer};
+use crate::{PeerInfo, socket};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// A dial may reach a listener at two addresses at once.
 const HANDSHAKES_PER_VALIDATOR: usize = 2;
+/// Bounds the kernel memory of an unlisted connection. An epoch's first messages to one peer are smaller.
+const MAX_UNLISTED_BYTES: u64 = 128 << 10;
 
 /// Returns the number of unfinished handshakes that the host with the most validators can have.
-pub(super) fn compute_source_limit(genesis: &Genesis) -> usize {
+pub(super) fn compute_source_limit<'a>(peers: impl IntoIterator<Item = &'a PeerInfo>) -> usize {
     let mut counts = HashMap::<_, usize>::new();
-    genesis.validators.iter().for_each(|validator| *counts.entry(validator.get_host()).or_default() += 1);
+    peers.into_iter().for_each(|peer| *counts.entry(peer.get_host()).or_default() += 1);
     HANDSHAKES_PER_VALIDATOR * counts.into_values().max().unwrap_or(1)
 }
 
@@ -71,6 +74,32 @@ impl Engine {
         self.ready.push_back(LISTENER);
     }
 
+    /// Returns an error if an unlisted connection cannot wait any longer.
+    pub(super) fn check_unlisted_connection(&self, id: SocketId) -> io::Result<()> {
+        let connection = &self.connections[id];
+        if connection.has_hangup || rustix::io::ioctl_fionread(&connection.stream)? > MAX_UNLISTED_BYTES {
+            return Err(io::Error::other("the key is not in the peer set"));
+        }
+        Ok(())
+    }
+
+    /// Opens the unlisted connections whose keys are now in the peer set.
+    pub(super) fn admit_listed_connections(&mut self) {
+        for id in self.unauthenticated.clone() {
+            let connection = &mut self.connections[id];
+            if connection.stage == Stage::Unlisted
+                && let Some(session) = &connection.session
+                && let Ok(key) = self.tls.identify_peer(&session.tls)
+                && let Some(&peer) = self.slots.get(&key)
+            {
+                if !std::mem::replace(&mut connection.is_in_ready_queue, true) {
+                    self.ready.push_back(id);
+                }
+                self.open_connection(id, peer);
+            }
+        }
+    }
+
     fn pause_accepting(&mut self) {
         self.timers.insert((Instant::now() + ACCEPT_PAUSE, Timer::ResumeAccepting));
     }
@@ -87,7 +116,8 @@ impl Engine {
 
     /// Returns the oldest handshake from a source at which no validator is known.
     fn find_foreign_handshake(&self) -> Option<SocketId> {
-        let addresses = self.peers.iter().flat_map(|peer| peer.addresses.iter().chain(&peer.last_address));
+        let addresses =
+            self.peers.iter().flat_map(|(_, peer)| peer.addresses.iter().chain(&peer.last_address));
         let sources: HashSet<_> = addresses.map(|address| get_source(address.ip().to_canonical())).collect();
         let is_foreign =
             |&id: &SocketId| !sources.contains(&get_source(self.connections[id].remote_address.ip()));
@@ -101,6 +131,7 @@ impl Engine {
             let has_hello =
                 connection.session.as_ref().is_some_and(|session| session.tls.alpn_protocol().is_some());
             !has_hello
+                || connection.stage == Stage::Unlisted
                 || (!connection.is_readable && now - connection.active_at >= self.timeouts.handshake_grace)
         })
     }

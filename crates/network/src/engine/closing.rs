@@ -4,13 +4,11 @@
 //! and sends what is still queued on another connection.
 
 use std::{
-    io,
+    io::{self, ErrorKind},
     time::{Duration, Instant},
 };
 
-use tiercert_types::ValidatorIndex;
-
-use super::{Connection, Engine, SocketId, Stage, Timer};
+use super::{Connection, Engine, SocketId, Stage, Timer, diagnosis::FailureCause};
 use crate::{limits::Timeouts, socket};
 
 /// The least time between two sweeps, so that nearby timeouts share a wake-up.
@@ -24,11 +22,21 @@ impl Connection {
             && self.session.as_ref().is_some_and(|session| !session.is_kept_by_peer)
     }
 
+    /// In TLS 1.3 the dialler finishes first. Only the acceptor's hello shows that it admits the dialler's key.
+    fn is_refused(&self, error: &io::Error) -> bool {
+        let is_closed_by_peer = matches!(
+            error.kind(),
+            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
+        );
+        is_closed_by_peer && self.is_dialed && self.stage == Stage::Open && self.instance.id.is_none()
+    }
+
     fn get_deadline(&self, timeouts: &Timeouts) -> Option<Instant> {
         let is_within_frame = self.session.as_ref().is_some_and(|session| session.get_buffered_bytes() > 0);
         let timeout = match self.stage {
             Stage::Connecting => timeouts.connect,
             Stage::Handshaking => timeouts.handshake,
+            Stage::Unlisted => timeouts.unlisted,
             Stage::Open if !self.is_on_demand() => return None,
             Stage::Open if is_within_frame => return Some(self.stream_active_at + timeouts.transfer),
             Stage::Open if self.is_recurring => timeouts.recurring_idle,
@@ -67,7 +75,7 @@ impl Engine {
         }
     }
 
-    fn schedule_sweep(&mut self, time: Instant) {
+    pub(super) fn schedule_sweep(&mut self, time: Instant) {
         if self.sweep_at.is_none_or(|sweep_at| time + SWEEP_INTERVAL < sweep_at) {
             if let Some(sweep_at) = self.sweep_at.replace(time) {
                 self.timers.remove(&(sweep_at, Timer::Sweep));
@@ -138,17 +146,6 @@ impl Engine {
         }
     }
 
-    /// After a simultaneous dial, the lower index closes the connection that it dialled. No accepted connection
-    /// is closed in favour of another, so twins do not displace each other.
-    pub(super) fn close_duplicates(&mut self, peer: ValidatorIndex) {
-        let mut open = self.peers[peer].connections.clone();
-        open.retain(|&id| self.connections[id].stage == Stage::Open);
-        if self.index < peer && open.iter().any(|&id| !self.connections[id].is_dialed) {
-            open.retain(|&id| self.connections[id].is_dialed);
-            open.into_iter().for_each(|id| self.close_connection(id));
-        }
-    }
-
     fn find_longest_idle(&self) -> Option<SocketId> {
         let idle = self
             .connections
@@ -208,11 +205,12 @@ impl Engine {
                 let _ = session.write_socket(&mut connection.stream);
             }
         }
+        let mut cause = FailureCause::Connect;
         if let Some(error) = &error {
-            let peer = connection.peer.map(|peer| peer.0);
+            let peer = connection.peer.map(|peer| &self.peers[peer].info.name);
             tracing::trace!(peer, stage = ?connection.stage, %error, "connection failed");
             if connection.stage == Stage::Handshaking {
-                self.diagnose_handshake(&connection, error);
+                cause = self.diagnose_handshake(&connection, error);
             }
         }
         let Some(peer) = connection.peer else {
@@ -222,13 +220,15 @@ impl Engine {
         if matches!(connection.stage, Stage::Connecting | Stage::Handshaking) {
             state.attempts.retain(|&other| other != id);
             if let Some(error) = &error {
-                self.handle_attempt_failure(peer, connection.active_at, error);
+                self.handle_attempt_failure(peer, connection.active_at, cause, error);
             }
         } else {
             state.connections.retain(|&other| other != id);
             self.statistics.connections -= 1;
             let was_in_use = connection.stage == Stage::Open && connection.has_carried_message;
-            if error.is_some() && was_in_use && self.find_primary(peer).is_none() {
+            if let Some(error) = error.as_ref().filter(|error| connection.is_refused(error)) {
+                self.handle_dial_failure(peer, FailureCause::RefusedKey, error);
+            } else if error.is_some() && was_in_use && self.find_primary(peer).is_none() {
                 self.peers[peer].needs_probe = true;
             }
         }

@@ -1,9 +1,8 @@
 //! Ties the datagram paths to the TCP connections, and chooses between the two for each message.
 
-use std::{io, time::Instant};
+use std::time::Instant;
 
 use mio::Token;
-use tiercert_types::ValidatorIndex;
 use zeroize::Zeroizing;
 
 use super::{DATAGRAMS, Engine, SocketId, diagnosis::Warning};
@@ -11,6 +10,7 @@ use crate::{
     Event, PeerTransport, Priority,
     control::Control,
     datagram::{Output, PathSecret, Route},
+    peer_slot::PeerSlot,
     session::Payload,
     socket,
 };
@@ -19,20 +19,22 @@ const SECRET_LABEL: &[u8] = b"EXPORTER-tiercert-datagram-path";
 
 impl Engine {
     /// Opens the UDP port with the number of the listener, if any peer can use it.
-    pub(super) fn bind_datagrams(&mut self) -> io::Result<()> {
-        if self.shaper.has_region_delays() || !self.peers.iter().any(|peer| peer.is_cross_region) {
-            return Ok(());
+    pub(super) fn bind_datagrams(&mut self) {
+        if !(self.use_datagrams
+            && self.udp.is_empty()
+            && self.peers.iter().any(|(_, peer)| peer.is_cross_region))
+        {
+            return;
         }
-        let address = self.listener.local_addr()?;
+        let address = self.listen_address;
         if let Err(error) = self.udp.bind_socket(address, self.poll.registry(), Token(DATAGRAMS)) {
             tracing::warn!(
                 "cannot bind UDP {address}: {error}. Messages to other regions go over TCP, which is slower"
             );
         }
-        Ok(())
     }
 
-    pub(super) fn open_path(&mut self, id: SocketId, peer: ValidatorIndex) {
+    pub(super) fn open_path(&mut self, id: SocketId, peer: PeerSlot) {
         let connection = &self.connections[id];
         let (remote, mut secret) = (connection.remote_address, Zeroizing::<PathSecret>::new([0; _]));
         if self.peers[peer].is_cross_region
@@ -54,15 +56,19 @@ impl Engine {
             let path_round_trip = self.datagrams.get_round_trip(id, now);
             let round_trip = path_round_trip
                 .or_else(|| Some(socket::read_tcp_state(&self.connections[id].stream)?.round_trip))?;
-            Some(PeerTransport { peer, uses_datagrams: path_round_trip.is_some(), round_trip })
+            Some(PeerTransport {
+                peer: self.peers[peer].info.id,
+                uses_datagrams: path_round_trip.is_some(),
+                round_trip,
+            })
         };
-        ValidatorIndex::iter_all(self.peers.len()).filter_map(describe_peer).collect()
+        self.iter_peers().filter_map(describe_peer).collect()
     }
 
     /// Returns the connection whose datagram path can take the message.
     pub(super) fn select_path(
         &mut self,
-        peer: ValidatorIndex,
+        peer: PeerSlot,
         priority: Priority,
         message_bytes: usize,
         now: Instant,
@@ -95,7 +101,7 @@ impl Engine {
             if let Some(id) = self.find_primary(from) {
                 self.record_path_activity(id, self.polled_at);
             }
-            self.events.push_back(Event::Message { from, bytes });
+            self.events.push_back(Event::Message { from: self.peers[from].info.id, bytes });
         }
         if self.is_udp_readable || self.datagrams.has_messages() {
             self.schedule_datagrams();
@@ -146,10 +152,11 @@ impl Engine {
                 Output::PathFailed { peer } => {
                     if self.warnings.acquire_permit(Warning::Fallback) {
                         tracing::warn!(
-                            "validator {peer} at {} answers no datagrams in time, though it answers over TCP, which \
+                            "{} at {} answers no datagrams in time, though it answers over TCP, which \
                              now carries its messages: open the peer port for UDP on both sides, with an MTU of at \
                              least 1280 and no rate limit",
-                            self.genesis.validators[peer].address
+                            self.peers[peer].info.name,
+                            self.peers[peer].info.address
                         );
                     }
                 }

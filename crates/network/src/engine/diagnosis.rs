@@ -1,21 +1,18 @@
-//! Finds and logs peers that are set up wrongly: another chain, version or `parameters`, or one key run twice.
-//!
-//! Two instance ids on the connections of one validator do not show a duplicate key, because a connection can
-//! outlast its process. So both are pinged. Two processes that each sent a hello before a ping, and a pong
-//! after it, were both running at the time of that ping.
+//! Logs why a peer cannot be reached or is set up wrongly.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::HashMap,
     io,
     time::{Duration, Instant},
 };
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::PeerId;
 
-use super::{Connection, Engine, SocketId, Stage};
+use super::{Connection, Engine, SocketId};
 use crate::{
     alpn::{NO_COMMON_VERSION, ProtocolName},
-    control::{Control, Hello, list_parameters},
+    control::DuplicateKeyReport,
+    peer_slot::PeerSlot,
     tls::Mismatch,
 };
 
@@ -28,6 +25,8 @@ pub enum Warning {
     OtherVersion { is_dialed: bool },
     OtherParameters,
     DuplicateKey,
+    OwnDuplicateKey,
+    DialFailure(FailureCause),
     Fallback,
 }
 
@@ -47,26 +46,75 @@ impl WarningLimiter {
     }
 }
 
-/// What one connection has shown about the process at its other end.
-#[derive(Default)]
-pub struct Instance {
-    id: Option<u64>,
-    pub max_protocol_version: Option<u32>,
-    /// The number in the last pong.
-    answered_ping: u64,
-    /// Whether it was running at the same time as another instance.
-    is_duplicate: bool,
-    has_other_parameters: bool,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum FailureCause {
+    Lookup,
+    Connect,
+    /// The other side has another chain or no common version.
+    ProtocolName,
+    Handshake,
+    /// The other side has a key other than the dialled peer's.
+    OtherKey,
+    /// The peer closed the connection before its hello.
+    RefusedKey,
+}
+
+#[derive(Clone, Copy)]
+pub struct DialFailure {
+    pub cause: FailureCause,
+    /// The time of the first of the consecutive failures with this cause.
+    since: Instant,
 }
 
 impl Engine {
-    /// Counts and logs a handshake that `error` ended, if its cause is another chain or version.
-    pub(super) fn diagnose_handshake(&mut self, connection: &Connection, error: &io::Error) {
-        let Some(session) = &connection.session else { return };
-        let Some(mismatch) = self.tls.find_mismatch(&session.tls, error) else { return };
-        let (chain_id, is_dialed) = (self.genesis.chain_id, connection.is_dialed);
+    /// Records a failed dial, and logs a cause that persists.
+    pub(super) fn diagnose_dial_failure(&mut self, peer: PeerSlot, cause: FailureCause, error: &io::Error) {
+        let state = &mut self.peers[peer];
+        state.dial_failure.take_if(|failure| failure.cause != cause);
+        let duration =
+            state.dial_failure.get_or_insert(DialFailure { cause, since: Instant::now() }).since.elapsed();
+        let description = match cause {
+            FailureCause::ProtocolName => return,
+            // The status lists a peer that is merely down.
+            FailureCause::Connect if self.statistics.connections > 0 => return,
+            FailureCause::Connect => "no peer at all is connected",
+            FailureCause::Lookup => "its host name does not resolve",
+            FailureCause::Handshake => "the process there completes no TLS handshake",
+            FailureCause::OtherKey => "the process there has another transport key",
+            FailureCause::RefusedKey => "it does not admit this validator's transport key",
+        };
+        if duration >= self.timeouts.dial_warning && self.warnings.acquire_permit(Warning::DialFailure(cause))
+        {
+            tracing::warn!(
+                "dials to {} at {} have failed for {} s, and {description}: {error}",
+                state.info.name,
+                state.info.address,
+                duration.as_secs()
+            );
+        }
+    }
+
+    pub(super) fn describe_key(&self, key: PeerId) -> String {
+        match self.slots.get(&key) {
+            Some(&peer) => format!("the key of {}", self.peers[peer].info.name),
+            None if key == self.id => "this validator's own key".to_owned(),
+            None => format!("the unlisted key {key}"),
+        }
+    }
+
+    /// Classifies a handshake that `error` ended. Counts and logs it if its cause is another chain or version.
+    pub(super) fn diagnose_handshake(&mut self, connection: &Connection, error: &io::Error) -> FailureCause {
+        let tls = &connection.session.as_ref().expect("a connected socket has a session").tls;
+        let Some(mismatch) = self.tls.find_mismatch(tls, error) else {
+            let has_other_key =
+                self.tls.identify_peer(tls).is_ok_and(|key| self.slots.get(&key) != connection.peer.as_ref());
+            return if has_other_key { FailureCause::OtherKey } else { FailureCause::Handshake };
+        };
+        let (chain_id, is_dialed) = (self.tls.names.chain_id, connection.is_dialed);
         let describe_peer = || match (connection.peer, connection.remote_address) {
-            (Some(peer), address) => format!("the process at {address}, the address of validator {peer},"),
+            (Some(peer), address) => {
+                format!("the process at {address}, the address of {},", self.peers[peer].info.name)
+            }
             (None, address) => format!("an unauthenticated peer at {address}"),
         };
         match mismatch {
@@ -101,87 +149,53 @@ impl Engine {
                 }
             }
         }
+        FailureCause::ProtocolName
     }
 
-    pub(super) fn handle_hello(
-        &mut self,
-        id: SocketId,
-        peer: ValidatorIndex,
-        hello: Hello,
-    ) -> io::Result<()> {
-        if self.connections[id].instance.id.replace(hello.instance_id).is_some() {
-            return Err(io::Error::other("the peer sent a second hello"));
-        }
-        self.connections[id].instance.max_protocol_version = Some(hello.max_protocol_version);
-        let has_other_parameters = hello.parameters != self.hello.parameters;
-        self.connections[id].instance.has_other_parameters = has_other_parameters;
-        if has_other_parameters && self.warnings.acquire_permit(Warning::OtherParameters) {
-            let pairs = list_parameters(&self.genesis).into_iter().zip(hello.parameters);
-            let differences: Vec<_> = pairs
-                .filter(|((_, own), other)| own != other)
-                .map(|((name, own), other)| format!("{name} is {other} there and {own} here"))
-                .collect();
-            tracing::warn!(
-                "validator {peer} has other `parameters` in its genesis, which can stall finality: {}",
-                differences.join(", ")
-            );
-        }
-        let ids = self.select_instances(peer, |_| true);
-        if self.has_two_instances(&ids) {
-            self.peers[peer].last_ping += 1;
-            for id in ids {
-                self.connections[id].queue_control(Control::Ping(self.peers[peer].last_ping));
-            }
-            self.schedule_write(peer);
-        }
-        Ok(())
-    }
-
-    pub(super) fn handle_pong(&mut self, id: SocketId, peer: ValidatorIndex, number: u64) {
-        self.connections[id].instance.answered_ping = number;
-        let last_ping = self.peers[peer].last_ping;
-        let ids =
-            self.select_instances(peer, |instance| last_ping > 0 && instance.answered_ping == last_ping);
-        if !self.has_two_instances(&ids) {
-            return;
-        }
-        ids.iter().for_each(|&id| self.connections[id].instance.is_duplicate = true);
+    /// `ids` are the connections of the running processes.
+    pub(super) fn warn_of_duplicate_key(&mut self, peer: PeerSlot, ids: &[SocketId]) {
         if self.warnings.acquire_permit(Warning::DuplicateKey) {
             let addresses: Vec<_> = ids.iter().map(|&id| self.connections[id].remote_address).collect();
             tracing::warn!(
                 ?addresses,
-                "the key of validator {peer} is in use by two processes, which count as one faulty validator: \
-                 its operator must stop one"
+                "the key of {} is in use by two processes, which count as one faulty validator: its operator must \
+                 stop one",
+                self.peers[peer].info.name
             );
         }
     }
 
-    pub(super) fn find_other_parameters(&self) -> Vec<ValidatorIndex> {
-        let connections =
-            self.connections.iter().filter(|(_, connection)| connection.instance.has_other_parameters);
-        Vec::from_iter(BTreeSet::from_iter(connections.filter_map(|(_, connection)| connection.peer)))
+    /// A faulty peer can invent `report`, so it changes nothing but the log.
+    pub(super) fn warn_of_own_duplicate_key(&mut self, reporter: PeerSlot, report: DuplicateKeyReport) {
+        if self.warnings.acquire_permit(Warning::OwnDuplicateKey) {
+            tracing::warn!(
+                "{} reports that this validator's key is in use by two processes, and sends only to {}: stop this \
+                 process or the one at {}",
+                self.peers[reporter].info.name,
+                if report.is_excluded { "the other one" } else { "this one" },
+                report.other_host
+            );
+        }
     }
 
-    pub(super) fn find_duplicate_keys(&self) -> Vec<ValidatorIndex> {
-        let peers = ValidatorIndex::iter_all(self.peers.len()).filter(|&peer| self.peers[peer].last_ping > 0);
-        peers
-            .filter(|&peer| {
-                self.has_two_instances(&self.select_instances(peer, |instance| instance.is_duplicate))
-            })
-            .collect()
+    pub(super) fn compare_parameters(&mut self, id: SocketId, peer: PeerSlot) {
+        if let Some(other) = &self.connections[id].instance.parameters
+            && self.parameters.conflicts_with(other)
+            && self.warnings.acquire_permit(Warning::OtherParameters)
+        {
+            tracing::warn!(
+                "{} has other `parameters` in its genesis, which can stall finality: {}",
+                self.peers[peer].info.name,
+                self.parameters.describe_differences(other)
+            );
+        }
     }
 
-    /// Returns the open connections of `peer` whose hello has arrived, and whose instance meets `condition`.
-    fn select_instances(&self, peer: ValidatorIndex, condition: impl Fn(&Instance) -> bool) -> Vec<SocketId> {
-        let is_selected = |&id: &SocketId| {
-            let Connection { stage, instance, .. } = &self.connections[id];
-            *stage == Stage::Open && instance.id.is_some() && condition(instance)
-        };
-        self.peers[peer].connections.iter().copied().filter(is_selected).collect()
-    }
-
-    fn has_two_instances(&self, ids: &[SocketId]) -> bool {
-        ids.windows(2)
-            .any(|pair| self.connections[pair[0]].instance.id != self.connections[pair[1]].instance.id)
+    pub(super) fn find_other_parameters(&self) -> Vec<PeerId> {
+        self.list_ids(self.connections.iter().filter_map(|(_, connection)| {
+            self.parameters
+                .conflicts_with(connection.instance.parameters.as_ref()?)
+                .then_some(connection.peer?)
+        }))
     }
 }

@@ -3,11 +3,11 @@
 use std::time::Instant;
 
 use slab::Slab;
-use tiercert_types::ValidatorIndex;
 
 use super::{Connection, Engine, SocketId};
 use crate::{
     fan_out::{MIN_COUNTED_BYTES, Progress},
+    peer_slot::PeerSlot,
     socket,
 };
 
@@ -26,7 +26,7 @@ fn read_progress(connections: &mut Slab<Connection>, id: SocketId) -> Option<Pro
 
 impl Engine {
     /// Returns whether the next bulk message to `peer` may be written now. Otherwise `peer` gets a later turn.
-    pub(super) fn acquire_fan_out_turn(&mut self, peer: ValidatorIndex, now: Instant) -> bool {
+    pub(super) fn acquire_fan_out_turn(&mut self, peer: PeerSlot, now: Instant) -> bool {
         let Some((due, MIN_COUNTED_BYTES..)) = self.queues.peek_bulk_message(peer, now) else { return true };
         let read_progress = |id| read_progress(&mut self.connections, id);
         self.peers[peer].is_cross_region

@@ -10,6 +10,8 @@ mod datagrams;
 mod diagnosis;
 mod dialing;
 mod fan_out;
+mod instances;
+mod membership;
 mod receiving;
 mod sending;
 
@@ -23,6 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use foldhash::HashMap;
 use mio::{
     Events, Interest, Poll, Token,
     net::{TcpListener, TcpStream},
@@ -30,20 +33,25 @@ use mio::{
 };
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use slab::Slab;
-use tiercert_types::{Genesis, ValidatorIndex};
+use tiercert_types::PeerId;
 use zeroize::Zeroizing;
 
-use self::diagnosis::{Instance, WarningLimiter};
+use self::{
+    diagnosis::{DialFailure, WarningLimiter},
+    instances::Instance,
+};
 use crate::{
-    Error, Event, NetworkConfig, NetworkStatistics, PeerVersions,
+    Error, Event, NetworkConfig, NetworkStatistics, PeerInfo, PeerVersions,
     alpn::SupportedNames,
-    control::{Control, Hello, list_parameters},
+    control::{Control, Hello},
     datagram::{DatagramTransport, Messages},
     fan_out::FanOut,
     limits::{Limits, Timeouts},
+    peer_slot::PeerSlot,
     resolver::Resolver,
     send_queue::SendQueues,
     session::{MAX_READ_BYTES, Session},
+    settings::ParameterValues,
     shaping::Shaper,
     socket,
     tls::TlsContext,
@@ -69,6 +77,8 @@ const MAX_MESSAGE_BYTES: usize = 1 << 30;
 enum Stage {
     Connecting,
     Handshaking,
+    /// Accepted from a key outside the peer set. It is neither read nor written, and opens if the key is added in time.
+    Unlisted,
     Open,
     /// `close_notify` is sent or pending. The connection is read until the peer's arrives.
     Closing,
@@ -80,7 +90,7 @@ struct Connection {
     session: Option<Box<Session>>,
     stage: Stage,
     /// `None` until an accepted connection is authenticated.
-    peer: Option<ValidatorIndex>,
+    peer: Option<PeerSlot>,
     remote_address: SocketAddr,
     instance: Instance,
     is_dialed: bool,
@@ -118,14 +128,16 @@ impl Connection {
     }
 }
 
-#[derive(Default)]
 struct Peer {
-    /// Authenticated connections, oldest first. The newest open one is the primary, which sends.
+    info: PeerInfo,
+    /// The one-way delay that the shaper adds.
+    injected_delay: Duration,
+    /// Authenticated connections, oldest first. The newest open one that is not excluded is the primary, which sends.
     connections: Vec<SocketId>,
     /// Dialled connections that are not yet authenticated.
     attempts: Vec<SocketId>,
     addresses: Vec<SocketAddr>,
-    /// That of its latest authenticated connection, or before any the IP address in the genesis.
+    /// That of its latest authenticated connection, or before any the IP address in `info`.
     last_address: Option<SocketAddr>,
     next_dial_at: Option<Instant>,
     last_dial_at: Option<Instant>,
@@ -133,9 +145,13 @@ struct Peer {
     /// The number of dials in the present sequence of retries.
     retry_count: u32,
     is_persistent: bool,
-    /// Whether a connection broke, and no dial has since shown if the peer is reachable.
+    /// Whether a dial must show if, or which, process answers at its address.
     needs_probe: bool,
     is_unreachable: bool,
+    /// The latest failure since its last hello.
+    dial_failure: Option<DialFailure>,
+    /// The process that last answered at its address.
+    listed_instance_id: Option<u64>,
     /// The start of the outstanding lookup of its name.
     resolving_since: Option<Instant>,
     /// The number of the last ping, or 0.
@@ -146,10 +162,37 @@ struct Peer {
     needs_write: bool,
 }
 
+impl Peer {
+    fn new(info: PeerInfo) -> Self {
+        Self {
+            last_address: info.address.parse().ok(),
+            info,
+            injected_delay: Duration::ZERO,
+            connections: Vec::new(),
+            attempts: Vec::new(),
+            addresses: Vec::new(),
+            next_dial_at: None,
+            last_dial_at: None,
+            backoff: Duration::ZERO,
+            retry_count: 0,
+            is_persistent: false,
+            needs_probe: false,
+            is_unreachable: false,
+            dial_failure: None,
+            listed_instance_id: None,
+            resolving_since: None,
+            last_ping: 0,
+            is_cross_region: false,
+            closed_at: None,
+            needs_write: false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
-    Release(ValidatorIndex),
-    Dial(ValidatorIndex),
+    Release(PeerSlot),
+    Dial(PeerSlot),
     ResumeAccepting,
     Sweep,
 }
@@ -163,11 +206,13 @@ impl Wake for PollWaker {
 }
 
 pub struct Engine {
-    genesis: Arc<Genesis>,
-    index: ValidatorIndex,
+    id: PeerId,
+    /// From the last peer set that listed this node.
+    own_info: Option<PeerInfo>,
     limits: Limits,
     pub timeouts: Timeouts,
     hello: Hello,
+    parameters: ParameterValues,
     warnings: WarningLimiter,
     tls: TlsContext,
     pub shaper: Shaper,
@@ -179,24 +224,27 @@ pub struct Engine {
     readiness_events: Events,
     polled_at: Instant,
     listener: TcpListener,
+    listen_address: SocketAddr,
     is_listener_scheduled: bool,
+    use_datagrams: bool,
     datagrams: Box<DatagramTransport>,
     /// Empty if datagrams are not in use.
     udp: UdpSockets,
     is_datagram_socket_scheduled: bool,
     is_udp_readable: bool,
-    /// Accepted connections that are not yet authenticated, oldest first.
+    /// Accepted connections that are not yet authenticated, or are unlisted, oldest first.
     unauthenticated: VecDeque<SocketId>,
     /// How many of those one source address keeps while others wait.
     source_handshake_limit: usize,
     connections: Slab<Connection>,
-    peers: Vec<Peer>,
+    peers: Slab<Peer>,
+    slots: HashMap<PeerId, PeerSlot>,
     queues: SendQueues,
     /// The peers whose `needs_write` is set.
-    peers_to_write: VecDeque<ValidatorIndex>,
+    peers_to_write: VecDeque<PeerSlot>,
     fan_out: FanOut,
     /// The peer whose turn is being served.
-    fan_out_turn: Option<ValidatorIndex>,
+    fan_out_turn: Option<PeerSlot>,
     ready: VecDeque<SocketId>,
     events: VecDeque<Event>,
     timers: BTreeSet<(Instant, Timer)>,
@@ -213,23 +261,17 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(config: NetworkConfig) -> Result<Self, Error> {
-        let NetworkConfig { genesis, index, transport_seed, listen_address, shaping, .. } = config;
-        let NetworkConfig { max_message_bytes, usual_message_bytes, use_datagrams, .. } = config;
-        for (name, value) in
-            [("max_message_bytes", max_message_bytes), ("usual_message_bytes", usual_message_bytes)]
-        {
-            if value > MAX_MESSAGE_BYTES {
-                return Err(Error::InvalidConfig(format!(
-                    "{name} is {value}, expected at most {MAX_MESSAGE_BYTES}"
-                )));
-            }
+        let NetworkConfig { listen_address, max_message_bytes, settings, .. } = config;
+        if max_message_bytes > MAX_MESSAGE_BYTES {
+            return Err(Error::InvalidConfig(format!(
+                "max_message_bytes is {max_message_bytes}, expected at most {MAX_MESSAGE_BYTES}"
+            )));
         }
-        let limits = Limits::new(usual_message_bytes, max_message_bytes);
-        let timeouts = Timeouts::new(genesis.parameters.max_delay_ms);
-        let keys: Vec<_> = genesis.validators.iter().map(|validator| validator.transport_key).collect();
-        let names = SupportedNames::new(genesis.chain_id, config.protocol_versions)?;
-        let tls = TlsContext::new(names, &keys, index, &Zeroizing::new(transport_seed))?;
-        let shaper = Shaper::new(&genesis, &shaping)?;
+        let limits = Limits::new(settings.usual_message_bytes, max_message_bytes);
+        let timeouts = Timeouts::new(settings.max_delay_ms);
+        let names = SupportedNames::new(config.chain_id, config.protocol_versions)?;
+        let tls = TlsContext::new(names, &Zeroizing::new(config.transport_seed))?;
+        let shaper = Shaper::new(&config.shaping)?;
         let mut listener = socket::bind_listener(listen_address, &timeouts)
             .map_err(|source| Error::Listen { address: listen_address, source })?;
         let timer_descriptor = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)
@@ -244,18 +286,14 @@ impl Engine {
 
         let waker = Waker::from(Arc::new(PollWaker(mio::Waker::new(poll.registry(), Token(WAKER))?)));
 
-        let region = &genesis.validators[index].region;
-        let peers = genesis.validators.iter().map(|validator| Peer {
-            is_cross_region: validator.region != *region,
-            last_address: validator.address.parse().ok(),
-            ..Peer::default()
-        });
-        let parameters = list_parameters(&genesis).map(|(_, value)| value);
         let instance_id = rand::random();
-        let mut engine = Self {
-            index,
+        Ok(Self {
+            id: tls.own_id,
+            own_info: None,
             timeouts,
-            hello: Hello { instance_id, max_protocol_version: tls.names.versions[0], parameters },
+            hello: Hello { instance_id, max_protocol_version: tls.names.versions[0] },
+            parameters: settings.parameters,
+            use_datagrams: config.use_datagrams && !shaper.has_region_delays(),
             warnings: WarningLimiter::default(),
             tls,
             shaper,
@@ -265,6 +303,7 @@ impl Engine {
             poll,
             readiness_events: Events::with_capacity(256),
             polled_at: Instant::now(),
+            listen_address: listener.local_addr()?,
             listener,
             is_listener_scheduled: false,
             datagrams: Box::new(DatagramTransport::new(instance_id, limits, Instant::now())),
@@ -272,10 +311,11 @@ impl Engine {
             is_datagram_socket_scheduled: false,
             is_udp_readable: false,
             unauthenticated: VecDeque::new(),
-            source_handshake_limit: accepting::compute_source_limit(&genesis),
+            source_handshake_limit: accepting::compute_source_limit([]),
             connections: Slab::new(),
-            peers: peers.collect(),
-            queues: SendQueues::new(genesis.validators.len(), limits.lane_bytes),
+            peers: Slab::new(),
+            slots: HashMap::default(),
+            queues: SendQueues::new(limits.lane_bytes),
             limits,
             peers_to_write: VecDeque::new(),
             fan_out: FanOut::new(Instant::now()),
@@ -291,15 +331,7 @@ impl Engine {
             write_scratch: Vec::new(),
             receive_buffer_bytes: 0,
             statistics: NetworkStatistics::default(),
-            genesis,
-        };
-        if listen_address.is_ipv4() {
-            engine.check_own_address();
-        }
-        if use_datagrams {
-            engine.bind_datagrams()?;
-        }
-        Ok(engine)
+        })
     }
 
     /// Returns a descriptor that becomes readable when `poll_sockets` has something to collect.
@@ -311,16 +343,30 @@ impl Engine {
         let buffered_bytes = (self.queues.get_byte_count() + self.receive_buffer_bytes) as u64;
         let mut statistics = NetworkStatistics {
             buffered_bytes,
-            duplicate_key_validators: self.find_duplicate_keys(),
-            other_parameter_validators: self.find_other_parameters(),
+            fallback_peers: self.list_ids(self.datagrams.iter_fallback_peers()),
+            duplicate_key_peers: self.find_duplicate_keys(),
+            other_parameter_peers: self.find_other_parameters(),
             ..self.statistics.clone()
         };
         self.datagrams.add_statistics(&mut statistics, Instant::now());
         statistics
     }
 
-    pub fn get_peer_versions(&self, peer: ValidatorIndex) -> Option<PeerVersions> {
-        let connection = &self.connections[self.is_peer(peer).then(|| self.find_primary(peer))??];
+    fn iter_peers(&self) -> impl Iterator<Item = PeerSlot> {
+        self.peers.iter().map(|(key, _)| PeerSlot(key))
+    }
+
+    /// Returns the distinct ids of `peers`, ascending.
+    fn list_ids(&self, peers: impl Iterator<Item = PeerSlot>) -> Vec<PeerId> {
+        Vec::from_iter(BTreeSet::from_iter(peers.map(|peer| self.peers[peer].info.id)))
+    }
+
+    pub fn list_unreachable_peers(&self) -> Vec<PeerId> {
+        self.list_ids(self.iter_peers().filter(|&peer| self.peers[peer].is_unreachable))
+    }
+
+    pub fn get_peer_versions(&self, peer: PeerId) -> Option<PeerVersions> {
+        let connection = &self.connections[self.find_primary(*self.slots.get(&peer)?)?];
         let negotiated = self.tls.get_version(&connection.session.as_ref()?.tls).ok()?;
         Some(PeerVersions { negotiated, latest: connection.instance.max_protocol_version? })
     }
@@ -465,7 +511,7 @@ impl Engine {
         &mut self,
         mut stream: TcpStream,
         remote_address: SocketAddr,
-        peer: Option<ValidatorIndex>,
+        peer: Option<PeerSlot>,
     ) -> io::Result<SocketId> {
         let is_dialed = peer.is_some();
         let session = if is_dialed { None } else { Some(Box::new(Session::new(self.tls.create_server()?))) };
@@ -480,7 +526,7 @@ impl Engine {
             remote_address: SocketAddr::new(remote_address.ip().to_canonical(), remote_address.port()),
             instance: Instance::default(),
             is_dialed,
-            pending_controls: vec![Control::Hello(self.hello)],
+            pending_controls: vec![Control::Hello(self.hello), Control::Parameters(self.parameters)],
             announced_keep_open: Some(false),
             batch: Messages::default(),
             has_carried_message: false,
@@ -499,8 +545,11 @@ impl Engine {
         Ok(id)
     }
 
-    fn find_primary(&self, peer: ValidatorIndex) -> Option<SocketId> {
+    fn find_primary(&self, peer: PeerSlot) -> Option<SocketId> {
         let connections = &self.peers[peer].connections;
-        connections.iter().copied().rfind(|&id| self.connections[id].stage == Stage::Open)
+        connections.iter().copied().rfind(|&id| {
+            let Connection { stage, instance, .. } = &self.connections[id];
+            *stage == Stage::Open && !instance.is_excluded
+        })
     }
 }

@@ -2,12 +2,11 @@
 
 use std::{io, time::Instant};
 
-use tiercert_types::ValidatorIndex;
-
-use super::{Engine, SocketId, Stage};
+use super::{Engine, SocketId, Stage, diagnosis::FailureCause};
 use crate::{
     Event,
     control::Control,
+    peer_slot::PeerSlot,
     session::{Frame, Payload},
 };
 
@@ -34,6 +33,7 @@ impl Engine {
         match (connection.stage, connection.peer) {
             (Stage::Open | Stage::Closing, Some(peer)) => return self.receive_message(id, peer),
             (Stage::Connecting, Some(peer)) => self.finish_connect(id, peer)?,
+            (Stage::Unlisted, _) => return self.check_unlisted_connection(id).map(|()| false),
             _ => self.read_connection(id)?,
         }
         let connection = &self.connections[id];
@@ -42,19 +42,27 @@ impl Engine {
             self.write_records(id)?;
             return Ok(self.connections[id].is_readable);
         };
-        let peer = self.tls.identify_peer(&session.tls)?;
-        if let Some(expected) = connection.peer.filter(|&expected| expected != peer) {
-            return Err(io::Error::other(format!(
-                "validator {peer} answers at the address of validator {expected}"
-            )));
+        let key = self.tls.identify_peer(&session.tls)?;
+        let peer = self.slots.get(&key).copied();
+        if connection.is_dialed && connection.peer != peer {
+            return Err(io::Error::other(self.describe_key(key)));
         }
-        self.open_connection(id, peer);
+        match peer {
+            Some(peer) => self.open_connection(id, peer),
+            None => {
+                let connection = &mut self.connections[id];
+                (connection.stage, connection.active_at) = (Stage::Unlisted, Instant::now());
+                self.schedule_timeout(id);
+            }
+        }
         Ok(true)
     }
 
-    fn open_connection(&mut self, id: SocketId, peer: ValidatorIndex) {
-        if self.peers[peer].connections.len() >= MAX_PEER_CONNECTIONS {
-            self.remove_connection(self.peers[peer].connections[0], None);
+    pub(super) fn open_connection(&mut self, id: SocketId, peer: PeerSlot) {
+        let ids = &self.peers[peer].connections;
+        if ids.len() >= MAX_PEER_CONNECTIONS {
+            let excluded_id = ids.iter().find(|&&id| self.connections[id].instance.is_excluded);
+            self.remove_connection(*excluded_id.unwrap_or(&ids[0]), None);
         }
         self.unauthenticated.retain(|&other| other != id);
         let state = &mut self.peers[peer];
@@ -66,23 +74,24 @@ impl Engine {
         }
         state.connections.push(id);
         state.needs_probe = false;
-        if std::mem::take(&mut state.is_unreachable) {
-            self.events.push_back(Event::Reachable(peer));
-        }
         let connection = &mut self.connections[id];
         (connection.stage, connection.peer, connection.active_at) = (Stage::Open, Some(peer), Instant::now());
         connection.is_recurring =
             state.closed_at.is_some_and(|time| time.elapsed() < self.timeouts.recurring_idle);
+        // After a refusal, a dialled connection shows nothing until the peer's hello.
+        let was_refused = state.dial_failure.is_some_and(|failure| failure.cause == FailureCause::RefusedKey);
+        if !(connection.is_dialed && was_refused) {
+            self.mark_reachable(peer);
+        }
         self.statistics.connections += 1;
         self.statistics.handshakes += 1;
         self.open_path(id, peer);
         self.cancel_other_attempts(id, peer);
-        self.close_duplicates(peer);
         self.close_excess_connections();
         self.schedule_write(peer);
     }
 
-    fn receive_message(&mut self, id: SocketId, peer: ValidatorIndex) -> io::Result<bool> {
+    fn receive_message(&mut self, id: SocketId, peer: PeerSlot) -> io::Result<bool> {
         let mut has_message = self.deliver_message(id, peer)?;
         if !has_message {
             self.read_connection(id)?;
@@ -124,9 +133,11 @@ impl Engine {
     }
 
     /// Handles the buffered control frames up to the next message, and returns whether there was a message.
-    fn deliver_message(&mut self, id: SocketId, from: ValidatorIndex) -> io::Result<bool> {
+    fn deliver_message(&mut self, id: SocketId, from: PeerSlot) -> io::Result<bool> {
+        let sender = self.peers[from].info.id;
+        let create_event = |bytes| Event::Message { from: sender, bytes };
         if let Some(bytes) = self.connections[id].batch.next() {
-            self.events.push_back(Event::Message { from, bytes });
+            self.events.push_back(create_event(bytes));
             return Ok(true);
         }
         loop {
@@ -143,10 +154,9 @@ impl Engine {
                     (connection.has_carried_message, connection.drained_at) = (true, connection.active_at);
                     if is_batch {
                         connection.batch = self.datagrams.handle_stream_batch(from, bytes);
-                        self.events
-                            .extend(connection.batch.next().map(|bytes| Event::Message { from, bytes }));
+                        self.events.extend(connection.batch.next().map(create_event));
                     } else {
-                        self.events.push_back(Event::Message { from, bytes });
+                        self.events.push_back(create_event(bytes));
                     }
                     return Ok(true);
                 }
@@ -156,6 +166,13 @@ impl Engine {
                     connection.active_at = connection.stream_active_at;
                 }
                 Some(Frame::Control(Control::Hello(hello))) => self.handle_hello(id, from, hello)?,
+                Some(Frame::Control(Control::Parameters(parameters))) => {
+                    connection.instance.parameters = Some(parameters);
+                    self.compare_parameters(id, from);
+                }
+                Some(Frame::Control(Control::DuplicateKey(report))) => {
+                    self.warn_of_own_duplicate_key(from, report)
+                }
                 Some(Frame::Control(Control::Ping(number))) => {
                     connection.queue_control(Control::Pong(number));
                     self.schedule_write(from);
@@ -173,15 +190,16 @@ impl Engine {
         }
     }
 
-    /// Resets the connections whose buffers have been occupied longest. Pausing reads instead would let peers
-    /// that never finish a frame block the large messages of all others.
+    /// Resets the connections whose buffers have been occupied longest, unlisted ones first. Pausing reads instead
+    /// would let peers that never finish a frame block the large messages of all others.
     fn enforce_receive_limit(&mut self) {
         while self.receive_buffer_bytes > self.limits.receive_bytes {
             let holders = self.connections.iter().filter(|(_, connection)| {
                 connection.session.as_ref().is_some_and(|session| session.get_buffered_bytes() > 0)
             });
-            let (id, _) =
-                holders.min_by_key(|(_, connection)| connection.drained_at).expect("a buffer is in use");
+            let (id, _) = holders
+                .min_by_key(|(_, connection)| (connection.peer.is_some(), connection.drained_at))
+                .expect("a buffer is in use");
             self.remove_connection(id, Some(io::Error::other("the receive buffers are full")));
         }
     }

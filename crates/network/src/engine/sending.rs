@@ -6,23 +6,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use tiercert_types::ValidatorIndex;
+use tiercert_types::PeerId;
 
 use super::{Connection, Engine, SocketId, Stage, Timer};
-use crate::{Priority, control::Control, fan_out::MIN_COUNTED_BYTES, session::Payload};
+use crate::{Priority, control::Control, fan_out::MIN_COUNTED_BYTES, peer_slot::PeerSlot, session::Payload};
 
 /// A write to a peer with this many queued bytes is part of a large transfer.
 const MIN_TRANSFER_BYTES: usize = 1 << 20;
 
 impl Engine {
-    pub fn enqueue(&mut self, peer: ValidatorIndex, bytes: Bytes, priority: Priority) {
+    pub fn enqueue(&mut self, to: PeerId, bytes: Bytes, priority: Priority) {
         self.statistics.messages_sent += 1;
-        if !self.is_peer(peer) || bytes.len() > self.limits.message_bytes {
-            tracing::warn!(%peer, length = bytes.len(), "dropped a message with an invalid destination or length");
+        let Some(&peer) = self.slots.get(&to).filter(|_| bytes.len() <= self.limits.message_bytes) else {
+            tracing::warn!(%to, length = bytes.len(), "dropped a message with an invalid destination or length");
             self.statistics.dropped_messages += 1;
             return;
-        }
-        if self.shaper.is_blocked(peer) {
+        };
+        if self.shaper.is_blocked(to) {
             return;
         }
         let now = Instant::now();
@@ -34,7 +34,7 @@ impl Engine {
         let is_unreachable = self.peers[peer].is_unreachable;
         let departure =
             if is_unreachable { now } else { self.shaper.reserve_uplink(bytes.len(), priority, now) };
-        let due = self.shaper.draw_due_time(peer, departure, now);
+        let due = self.shaper.draw_due_time(self.peers[peer].injected_delay, departure, now);
         if let Some(id) = path_id {
             self.datagrams.enqueue(id, &bytes, priority, due, now);
             return self.record_path_activity(id, now);
@@ -45,7 +45,7 @@ impl Engine {
     /// Queues `payload` for TCP. Requires that its lane has capacity.
     pub(super) fn queue_payload(
         &mut self,
-        peer: ValidatorIndex,
+        peer: PeerSlot,
         payload: Payload,
         priority: Priority,
         due: Instant,
@@ -63,7 +63,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn drop_queue(&mut self, peer: ValidatorIndex) {
+    pub(super) fn drop_queue(&mut self, peer: PeerSlot) {
         self.statistics.dropped_messages += self.queues.clear_peer(peer);
         if let Some(id) = self.find_primary(peer) {
             self.close_if_writing_frame(id);
@@ -77,14 +77,14 @@ impl Engine {
         }
     }
 
-    pub(super) fn schedule_write(&mut self, peer: ValidatorIndex) {
+    pub(super) fn schedule_write(&mut self, peer: PeerSlot) {
         if !std::mem::replace(&mut self.peers[peer].needs_write, true) {
             self.peers_to_write.push_back(peer);
         }
     }
 
     /// Writes to all connections of `peer`, and dials it if none is open.
-    pub(super) fn write_to_peer(&mut self, peer: ValidatorIndex) {
+    pub(super) fn write_to_peer(&mut self, peer: PeerSlot) {
         let primary = self.find_primary(peer);
         // In reverse, because a failure removes the connection from the list.
         for index in (0..self.peers[peer].connections.len()).rev() {
@@ -103,7 +103,7 @@ impl Engine {
         self.schedule_dial(peer);
     }
 
-    fn write_frames(&mut self, id: SocketId, peer: ValidatorIndex, is_primary: bool) -> io::Result<()> {
+    fn write_frames(&mut self, id: SocketId, peer: PeerSlot, is_primary: bool) -> io::Result<()> {
         let is_kept = is_primary && self.peers[peer].is_persistent;
         let now = Instant::now();
         self.record_transfer(id, peer, now);
@@ -150,7 +150,7 @@ impl Engine {
         Ok(())
     }
 
-    fn record_transfer(&mut self, id: SocketId, peer: ValidatorIndex, now: Instant) {
+    fn record_transfer(&mut self, id: SocketId, peer: PeerSlot, now: Instant) {
         let Connection { session, transfer_at, .. } = &mut self.connections[id];
         let is_blocked = session.as_ref().is_some_and(|session| session.tls.wants_write());
         if self.queues.get_peer_byte_count(peer) >= MIN_TRANSFER_BYTES

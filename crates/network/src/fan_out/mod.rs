@@ -11,11 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::ValidatorIndex;
-
 pub use self::window::Progress;
 use self::window::Window;
-use crate::datagram::DatagramTransport;
+use crate::{datagram::DatagramTransport, peer_slot::PeerSlot};
 
 /// A smaller message needs no turn, and is not counted.
 pub const MIN_COUNTED_BYTES: usize = 4 << 10;
@@ -25,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct FanOut {
     window: Window,
     /// The peers that wait for a turn, each at most once, with the due time of its message.
-    waiters: VecDeque<(ValidatorIndex, Instant)>,
+    waiters: VecDeque<(PeerSlot, Instant)>,
     poll_at: Instant,
 }
 
@@ -37,7 +35,7 @@ impl FanOut {
     /// Returns whether the message to `peer` that is `due` may be written now. Otherwise `take_turn` returns `peer` later.
     pub fn request_turn(
         &mut self,
-        (peer, due): (ValidatorIndex, Instant),
+        (peer, due): (PeerSlot, Instant),
         read_progress: impl FnMut(usize) -> Option<Progress>,
         datagrams: &DatagramTransport,
         now: Instant,
@@ -56,6 +54,10 @@ impl FanOut {
             self.waiters.push_back((peer, due));
         }
         false
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerSlot) {
+        self.waiters.retain(|&(waiter, _)| waiter != peer);
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -77,7 +79,7 @@ impl FanOut {
     }
 
     /// Returns the next peer that may be written to.
-    pub fn take_turn(&mut self, datagrams: &DatagramTransport, now: Instant) -> Option<ValidatorIndex> {
+    pub fn take_turn(&mut self, datagrams: &DatagramTransport, now: Instant) -> Option<PeerSlot> {
         let &(_, due) = self.waiters.front()?;
         self.is_link_available(due, datagrams, now).then(|| self.waiters.pop_front())?.map(|(peer, _)| peer)
     }

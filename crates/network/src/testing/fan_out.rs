@@ -1,13 +1,12 @@
 //! Applies the [`FanOut`](crate::fan_out::FanOut) to the modelled streams.
 
 use bytes::Bytes;
-use tiercert_types::ValidatorIndex;
 
 use super::{
     VirtualNetwork, VirtualNode,
     stream::{Frame, Stream},
 };
-use crate::{Priority, fan_out::MIN_COUNTED_BYTES};
+use crate::{Priority, fan_out::MIN_COUNTED_BYTES, peer_slot::PeerSlot};
 
 impl VirtualNetwork {
     pub(super) fn send_over_stream(&mut self, from: usize, to: usize, message: Bytes, priority: Priority) {
@@ -20,7 +19,7 @@ impl VirtualNetwork {
     }
 
     fn write_held_messages(&mut self, from: usize, to: usize, mut has_turn: bool) {
-        let (peer, now) = (ValidatorIndex::from_usize(to), self.now);
+        let (peer, now) = (PeerSlot(to), self.now);
         while let VirtualNode { transport, streams, fan_out, held_messages, .. } = &mut self.nodes[from]
             && let Some((_, message)) = held_messages.entry(to).or_default().pop_front_if(|(due, message)| {
                 let read_progress = |id| streams.get_mut(&id).map(Stream::take_progress);
@@ -41,7 +40,7 @@ impl VirtualNetwork {
             && let VirtualNode { transport, fan_out, .. } = &mut self.nodes[node]
             && let Some(peer) = fan_out.take_turn(transport, self.now)
         {
-            self.write_held_messages(node, peer.as_usize(), true);
+            self.write_held_messages(node, peer.0, true);
         }
     }
 }

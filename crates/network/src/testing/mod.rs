@@ -16,13 +16,13 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub use tiercert_emulator::{ExcessPolicy, Links, Path, Topology};
 use tiercert_emulator::{Stage, Transit};
-use tiercert_types::ValidatorIndex;
 
 use self::stream::{Frame, MIN_RETRANSMISSION_TIMEOUT, Segment, Stream};
 use crate::{Network, NetworkStatistics, Priority, fan_out::FanOut};
 pub use crate::{
     datagram::{DatagramTransport, Output, Route},
     limits::Limits,
+    peer_slot::PeerSlot,
 };
 
 /// Both include the header of IPv6.
@@ -37,6 +37,11 @@ impl Network {
     /// Replaces the idle timeout of connections that were persistent or reopened.
     pub fn set_recurring_idle_timeout(&self, timeout: Duration) {
         self.engine.borrow_mut().timeouts.recurring_idle = timeout;
+    }
+
+    /// Replaces the time for which dials fail before their cause is logged.
+    pub fn set_dial_warning_timeout(&self, timeout: Duration) {
+        self.engine.borrow_mut().timeouts.dial_warning = timeout;
     }
 }
 
@@ -122,14 +127,7 @@ impl VirtualNetwork {
                 let secret = random.random();
                 for (node, peer) in [(dialer, acceptor), (acceptor, dialer)] {
                     let route = Route { local: get_address(node, 1).ip(), remote: get_address(peer, 1) };
-                    nodes[node].transport.add_path(
-                        peer,
-                        ValidatorIndex(peer as u32),
-                        &secret,
-                        route,
-                        node == dialer,
-                        now,
-                    );
+                    nodes[node].transport.add_path(peer, PeerSlot(peer), &secret, route, node == dialer, now);
                 }
             }
         }
@@ -167,6 +165,11 @@ impl VirtualNetwork {
         let mut statistics = NetworkStatistics::default();
         self.nodes[node].transport.add_statistics(&mut statistics, self.now);
         statistics
+    }
+
+    /// Returns the number of paths of `node` that have settled on TCP.
+    pub fn count_fallback_paths(&self, node: usize) -> usize {
+        self.nodes[node].transport.iter_fallback_peers().count()
     }
 
     /// Sends `message` as datagrams, and returns whether the path took it.
@@ -328,7 +331,7 @@ impl VirtualNetwork {
         match frame {
             Frame::Message(bytes) => self.arrivals.push((time, from, to, Arrival::Stream(bytes))),
             Frame::Batch(bytes) => {
-                let messages = transport.handle_stream_batch(ValidatorIndex::from_usize(from), bytes);
+                let messages = transport.handle_stream_batch(PeerSlot(from), bytes);
                 self.arrivals.extend(messages.map(|bytes| (time, from, to, Arrival::Stream(bytes))));
             }
             Frame::Probe { race_id } => {
@@ -350,13 +353,13 @@ impl VirtualNetwork {
             }
         }
         for (from, bytes) in self.nodes[node].transport.take_messages() {
-            self.arrivals.push((time, from.as_usize(), node, Arrival::Datagram(bytes)));
+            self.arrivals.push((time, from.0, node, Arrival::Datagram(bytes)));
         }
         self.resume_fan_out(node);
         while let Some(output) = self.nodes[node].transport.take_output() {
             match output {
                 Output::Fallback { peer, bytes, priority, .. } => {
-                    self.send_frame(node, peer.as_usize(), Frame::Batch(bytes), priority)
+                    self.send_frame(node, peer.0, Frame::Batch(bytes), priority)
                 }
                 Output::StreamProbe { path_id, race_id } => {
                     self.send_frame(node, path_id, Frame::Probe { race_id }, Priority::Control)

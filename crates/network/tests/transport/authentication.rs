@@ -3,19 +3,15 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::TcpStream,
-    sync::Arc,
 };
 
 use tiercert_network::{Event, Network, NetworkConfig};
-use tiercert_types::{ByteArray, ValidatorIndex};
+use tiercert_types::ByteArray;
 
-use crate::fixture::{Cluster, derive_key, derive_seed};
+use crate::fixture::{Cluster, get_id};
 
-/// Starts validator 0, and validator 1 with a modified configuration, and lets each send to the other.
-async fn assert_no_delivery(modify: impl FnOnce(&mut NetworkConfig)) {
-    let mut cluster = Cluster::new(3);
-    cluster.start_node(0);
-    cluster.start_node_with(1, modify);
+/// Lets validator 0 and the node at the address of validator 1 send to each other.
+async fn assert_no_delivery(mut cluster: Cluster) {
     cluster.send_control(0, 1, "for the member");
     cluster.send_control(1, 0, "from the outsider");
     cluster
@@ -28,22 +24,25 @@ async fn assert_no_delivery(modify: impl FnOnce(&mut NetworkConfig)) {
         .await;
     cluster.run_for(200).await;
     assert!(cluster.nodes.iter().all(|node| node.messages.is_empty()));
-    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(ValidatorIndex(1))]);
+    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(get_id(1))]);
     assert_eq!(cluster.get_statistics(0).handshakes, 0);
 }
 
 #[tokio::test]
 async fn a_key_outside_the_genesis_exchanges_no_message() {
-    assert_no_delivery(|config| {
-        config.transport_seed = derive_seed(99);
-        Arc::make_mut(&mut config.genesis).validators[1].transport_key = Some(derive_key(99));
-    })
-    .await;
+    let mut cluster = Cluster::new(3);
+    cluster.start_node_with_genesis(0, |genesis| genesis.validators.truncate(2));
+    let address = cluster.get_address(1);
+    cluster.start_node_with(2, |config| config.listen_address = address);
+    assert_no_delivery(cluster).await;
 }
 
 #[tokio::test]
 async fn a_validator_of_another_chain_exchanges_no_message() {
-    assert_no_delivery(|config| Arc::make_mut(&mut config.genesis).chain_id = ByteArray([8; 32])).await;
+    let mut cluster = Cluster::new(3);
+    cluster.start_node(0);
+    cluster.start_node_with(1, |config| config.chain_id = ByteArray([8; 32]));
+    assert_no_delivery(cluster).await;
 }
 
 #[tokio::test]
@@ -53,9 +52,7 @@ async fn a_validator_at_the_address_of_another_does_not_get_its_messages() {
     cluster.start_node(0);
     cluster.start_node_with(2, |config| config.listen_address = address);
     cluster.send_control(0, 1, "for validator 1");
-    cluster
-        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
-        .await;
+    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(get_id(1))]).await;
     cluster.run_for(100).await;
     assert_eq!(cluster.get_payloads(1).len(), 0);
 }
@@ -84,7 +81,7 @@ async fn random_bytes_and_stalled_handshakes_are_disconnected() {
     cluster.send_control(1, 0, "valid");
     cluster.wait_for_messages(0, 1).await;
     cluster.run_until(|_| streams.iter().all(is_closed)).await;
-    assert_eq!(cluster.nodes[0].messages, [(ValidatorIndex(1), "valid".into())]);
+    assert_eq!(cluster.nodes[0].messages, [(get_id(1), "valid".into())]);
     assert_eq!(cluster.get_statistics(0).handshakes, 1);
 }
 
@@ -98,14 +95,7 @@ async fn an_invalid_configuration_gets_an_error_that_names_the_cause() {
         assert!(message.contains(expected), "{message}");
     };
     assert_error("cannot listen for peers on 127.0.0.1", |_| {});
-    assert_error("transport_key of validator 0", |config| config.transport_seed = derive_seed(1));
-    assert_error("transport_key of validator 5", |config| config.index = ValidatorIndex(5));
-    assert_error("validator 1 has no transport_key", |config| {
-        Arc::make_mut(&mut config.genesis).validators[1].transport_key = None
-    });
-    assert_error("same transport_key", |config| {
-        Arc::make_mut(&mut config.genesis).validators[1].transport_key = Some(derive_key(0))
-    });
+    assert_error("protocol_versions is []", |config| config.protocol_versions.clear());
     assert_error("jitter_ms", |config| config.shaping.jitter_ms = f64::NAN);
     assert_error("mbit_s", |config| config.shaping.mbit_s = Some(0.0));
     assert_error("max_message_bytes", |config| config.max_message_bytes = usize::MAX);

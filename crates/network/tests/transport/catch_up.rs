@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use tiercert_network::Priority;
-use tiercert_types::{MAX_BLOCK_BYTES, ValidatorIndex};
+use tiercert_types::MAX_BLOCK_BYTES;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, get_id};
 
 const MIB: usize = 1 << 20;
 const OVERHEAD_BYTES: usize = 256 << 10;
@@ -13,7 +13,7 @@ const LARGEST_BYTES: usize = MAX_BLOCK_BYTES + OVERHEAD_BYTES;
 fn start_nodes(cluster: &mut Cluster, max_block_bytes: usize) {
     for index in 0..cluster.genesis.validators.len() as u32 {
         cluster.start_node_with(index, |config| {
-            config.usual_message_bytes = max_block_bytes + OVERHEAD_BYTES;
+            config.settings.usual_message_bytes = max_block_bytes + OVERHEAD_BYTES;
             config.max_message_bytes = LARGEST_BYTES;
         });
     }
@@ -23,7 +23,7 @@ fn start_nodes(cluster: &mut Cluster, max_block_bytes: usize) {
 fn send_answers(cluster: &Cluster, sizes: &[usize]) {
     for node in &cluster.nodes[1..] {
         for (&size, byte) in sizes.iter().zip(1..) {
-            node.network.enqueue(ValidatorIndex(0), vec![byte; size].into(), Priority::Bulk);
+            node.network.enqueue(get_id(0), vec![byte; size].into(), Priority::Bulk);
         }
         assert_eq!(node.network.get_statistics().dropped_messages, 0, "{sizes:?}");
     }
@@ -33,7 +33,7 @@ async fn assert_answers_arrive(cluster: &mut Cluster, sizes: &[usize]) {
     let server_count = cluster.nodes.len() - 1;
     cluster.wait_for_messages(0, server_count * sizes.len()).await;
     for server in 1..=server_count {
-        let received = cluster.nodes[0].messages.iter().filter(|(from, _)| from.as_usize() == server);
+        let received = cluster.nodes[0].messages.iter().filter(|(from, _)| *from == get_id(server as u32));
         let expected = sizes.iter().zip(1..).map(|(&size, byte)| Bytes::from(vec![byte; size]));
         assert!(received.map(|(_, bytes)| bytes.clone()).eq(expected));
         assert_eq!(cluster.get_statistics(server).handshakes, 1, "no reset for {sizes:?}");
@@ -101,11 +101,7 @@ async fn messages_of_the_largest_size_cost_bounded_memory_on_both_sides() {
     }
     for node_index in 1..11 {
         let limit = cluster.get_statistics(node_index).bytes_sent + 9 * MIB as u64;
-        cluster.nodes[node_index].network.send(
-            ValidatorIndex(0),
-            vec![0; LARGEST_BYTES].into(),
-            Priority::Bulk,
-        );
+        cluster.nodes[node_index].network.send(get_id(0), vec![0; LARGEST_BYTES].into(), Priority::Bulk);
         // One call writes no more than the socket takes, so the frame stays incomplete.
         while cluster.get_statistics(node_index).bytes_sent < limit {
             cluster.nodes[0].drain_events();
@@ -118,7 +114,7 @@ async fn messages_of_the_largest_size_cost_bounded_memory_on_both_sides() {
     let receive_bytes = cluster.get_statistics(0).buffered_bytes;
     assert!(cluster.get_statistics(0).connections < 10 && receive_bytes <= 74 * MIB as u64);
     for to in (1..11).chain(1..11) {
-        cluster.nodes[0].network.enqueue(ValidatorIndex(to), vec![0; LARGEST_BYTES].into(), Priority::Bulk);
+        cluster.nodes[0].network.enqueue(get_id(to), vec![0; LARGEST_BYTES].into(), Priority::Bulk);
         assert!(cluster.get_statistics(0).buffered_bytes - receive_bytes <= 46 * MIB as u64);
     }
 }
@@ -142,9 +138,8 @@ async fn only_bulk_messages_to_another_region_are_dropped_for_a_starved_stored_b
         cluster.connect_nodes(0, to).await;
         cluster.nodes[to as usize].is_paused = true;
         let network = &cluster.nodes[0].network;
-        (0..BULK_COUNT)
-            .for_each(|_| network.enqueue(ValidatorIndex(to), vec![0; 64 << 10].into(), Priority::Bulk));
-        network.enqueue(ValidatorIndex(to), Bytes::from_static(b"stored"), Priority::Stored);
+        (0..BULK_COUNT).for_each(|_| network.enqueue(get_id(to), vec![0; 64 << 10].into(), Priority::Bulk));
+        network.enqueue(get_id(to), Bytes::from_static(b"stored"), Priority::Stored);
         cluster.run_step().await;
         cluster.run_for(1200).await;
         cluster.nodes[to as usize].is_paused = false;

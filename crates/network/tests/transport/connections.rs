@@ -4,23 +4,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tiercert_network::{Event, Priority};
-use tiercert_types::ValidatorIndex;
 
-use crate::fixture::{Cluster, MAX_MESSAGE_BYTES};
+use crate::fixture::{Cluster, MAX_MESSAGE_BYTES, get_id};
 
 #[tokio::test]
 async fn messages_of_every_size_arrive_in_order_and_one_connection_serves_both_directions() {
     let mut cluster = Cluster::start_all(2);
     let sizes = [0, 1, 16_380, 65_531, 65_532, 65_533, 0, 125_000, MAX_MESSAGE_BYTES, 7];
     let expected = sizes.map(|size| (0..size).map(|_| rand::random::<u8>()).collect::<Bytes>());
-    expected
-        .iter()
-        .for_each(|bytes| cluster.nodes[0].network.send(ValidatorIndex(1), bytes.clone(), Priority::Bulk));
+    expected.iter().for_each(|bytes| cluster.nodes[0].network.send(get_id(1), bytes.clone(), Priority::Bulk));
     cluster.wait_for_messages(1, sizes.len()).await;
     assert!(cluster.get_payloads(1) == expected);
     cluster.send_control(1, 0, "answer");
     cluster.wait_for_messages(0, 1).await;
-    assert_eq!(cluster.nodes[0].messages, [(ValidatorIndex(1), "answer".into())]);
+    assert_eq!(cluster.nodes[0].messages, [(get_id(1), "answer".into())]);
     for node in &cluster.nodes {
         let statistics = node.network.get_statistics();
         assert_eq!((statistics.handshakes, statistics.buffered_bytes), (1, 0));
@@ -30,8 +27,8 @@ async fn messages_of_every_size_arrive_in_order_and_one_connection_serves_both_d
 #[tokio::test]
 async fn simultaneous_dials_lose_no_message_and_leave_one_connection() {
     let mut cluster = Cluster::start_all(2);
-    cluster.nodes[0].network.set_persistent_peers(&[ValidatorIndex(1)]);
-    cluster.nodes[1].network.set_persistent_peers(&[ValidatorIndex(0)]);
+    cluster.nodes[0].network.set_persistent_peers(&[get_id(1)]);
+    cluster.nodes[1].network.set_persistent_peers(&[get_id(0)]);
     let expected: Vec<Bytes> = (0..50).map(|index| vec![index; 70_000].into()).collect();
     for bytes in &expected {
         cluster.send_control(0, 1, bytes.clone());
@@ -51,7 +48,7 @@ async fn simultaneous_dials_lose_no_message_and_leave_one_connection() {
 async fn reachability_is_reported_on_change_and_old_messages_are_not_replayed() {
     let mut cluster = Cluster::new(2);
     cluster.start_node(0);
-    cluster.nodes[0].network.set_persistent_peers(&[ValidatorIndex(1)]);
+    cluster.nodes[0].network.set_persistent_peers(&[get_id(1)]);
     cluster.send_control(0, 1, "old");
     cluster.run_for(500).await;
     cluster.start_node(1);
@@ -63,11 +60,7 @@ async fn reachability_is_reported_on_change_and_old_messages_are_not_replayed() 
     cluster.run_until(|cluster| cluster.nodes[0].reachability.len() >= 3).await;
     assert_eq!(
         cluster.nodes[0].reachability,
-        [
-            Event::Unreachable(ValidatorIndex(1)),
-            Event::Reachable(ValidatorIndex(1)),
-            Event::Unreachable(ValidatorIndex(1))
-        ]
+        [Event::Unreachable(get_id(1)), Event::Reachable(get_id(1)), Event::Unreachable(get_id(1))]
     );
 }
 
@@ -77,7 +70,7 @@ async fn idle_connections_close_unless_one_side_is_persistent() {
     cluster.send_control(0, 1, "on demand");
     cluster.send_control(0, 2, "kept by the acceptor");
     cluster.run_until(|cluster| cluster.count_connections() == [2, 1, 1]).await;
-    cluster.nodes[2].network.set_persistent_peers(&[ValidatorIndex(0)]);
+    cluster.nodes[2].network.set_persistent_peers(&[get_id(0)]);
     cluster.run_until(|cluster| cluster.count_connections() == [1, 0, 1]).await;
     let before = cluster.nodes[2].network.get_statistics();
     cluster.run_for(1500).await;
@@ -104,8 +97,7 @@ async fn send_reaches_the_socket_at_once_and_flush_coalesces() {
     cluster.nodes[0].is_paused = true;
     let before = cluster.get_statistics(0);
     cluster.send_control(0, 2, "alone");
-    (0..3)
-        .for_each(|_| cluster.nodes[0].network.enqueue(ValidatorIndex(1), "batch".into(), Priority::Control));
+    (0..3).for_each(|_| cluster.nodes[0].network.enqueue(get_id(1), "batch".into(), Priority::Control));
     cluster.nodes[0].network.flush();
     cluster.wait_for_messages(1, 3).await;
     cluster.wait_for_messages(2, 1).await;
@@ -154,9 +146,9 @@ async fn twins_keep_stable_connections() {
     for (twin, other) in [(0, 1), (1, 0)] {
         let mut cluster = Cluster::start_all(2);
         cluster.start_twin(twin);
-        cluster.nodes[other as usize].network.set_persistent_peers(&[ValidatorIndex(twin)]);
+        cluster.nodes[other as usize].network.set_persistent_peers(&[get_id(twin)]);
         for node_index in [twin as usize, 2] {
-            cluster.nodes[node_index].network.set_persistent_peers(&[ValidatorIndex(other)]);
+            cluster.nodes[node_index].network.set_persistent_peers(&[get_id(other)]);
             cluster.send_control(node_index, other, "from a twin");
         }
         cluster.wait_for_messages(other as usize, 2).await;
@@ -170,7 +162,7 @@ async fn twins_keep_stable_connections() {
 async fn many_holders_of_one_key_get_bounded_connections_and_back_off() {
     let mut cluster = Cluster::start_all(2);
     (0..7).for_each(|_| cluster.start_twin(1));
-    cluster.nodes[1..].iter().for_each(|node| node.network.set_persistent_peers(&[ValidatorIndex(0)]));
+    cluster.nodes[1..].iter().for_each(|node| node.network.set_persistent_peers(&[get_id(0)]));
     let start = Instant::now();
     cluster.run_until(|cluster| cluster.get_statistics(0).handshakes > 8).await;
     cluster.run_for(2000).await;
@@ -191,7 +183,7 @@ async fn host_names_resolve_and_an_invalid_address_is_unreachable() {
     cluster.send_control(0, 2, "lost");
     cluster.wait_for_messages(1, 1).await;
     cluster.run_until(|cluster| !cluster.nodes[0].reachability.is_empty()).await;
-    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(ValidatorIndex(2))]);
+    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(get_id(2))]);
 }
 
 #[tokio::test]
@@ -206,9 +198,6 @@ async fn every_validator_reaches_every_other_at_once() {
         let mut messages = cluster.nodes[index as usize].messages.clone();
         messages.sort();
         let senders = (0..COUNT).filter(|&from| from != index);
-        assert_eq!(
-            messages,
-            senders.map(|from| (ValidatorIndex(from), from.to_string().into())).collect::<Vec<_>>()
-        );
+        assert_eq!(messages, senders.map(|from| (get_id(from), from.to_string().into())).collect::<Vec<_>>());
     }
 }

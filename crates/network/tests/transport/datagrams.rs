@@ -8,14 +8,11 @@ use std::{
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tiercert_network::{Event, Priority};
-use tiercert_types::{
-    ValidatorIndex,
-    development::{Faults, Shaping},
-};
+use tiercert_types::development::Shaping;
 
 use crate::{
     diagnosis::Log,
-    fixture::{Cluster, MAX_MESSAGE_BYTES},
+    fixture::{Cluster, MAX_MESSAGE_BYTES, get_id},
     limits::enter_own_process,
     relay::{Conditions, Relay, start_node, start_relayed, wait_for_paths},
 };
@@ -33,7 +30,7 @@ async fn check_delivery(cluster: &mut Cluster, from: usize, to: usize, sizes: &[
         sizes.iter().enumerate().map(|(seed, &size)| create_payload(seed, size)).collect();
     for bytes in &expected {
         let priority = if bytes.len() > 5000 { Priority::Bulk } else { Priority::Control };
-        cluster.nodes[from].network.send(ValidatorIndex(to as u32), bytes.clone(), priority);
+        cluster.nodes[from].network.send(get_id(to as u32), bytes.clone(), priority);
     }
     cluster.wait_for_messages(to, expected.len()).await;
     cluster.run_until(|cluster| cluster.get_statistics(from).buffered_bytes == 0).await;
@@ -51,7 +48,7 @@ async fn control_and_bulk_between_regions_are_datagrams_and_the_rest_is_tcp() {
     for (from, to) in [(0, 1), (1, 0), (0, 2)] {
         check_delivery(&mut cluster, from, to, &sizes).await;
     }
-    cluster.nodes[0].network.send(ValidatorIndex(1), "stored".into(), Priority::Stored);
+    cluster.nodes[0].network.send(get_id(1), "stored".into(), Priority::Stored);
     cluster.wait_for_messages(1, sizes.len() + 1).await;
     let counts = [0, 1, 2].map(|index| cluster.get_statistics(index).datagram_messages_received as usize);
     assert_eq!(counts, [sizes.len(), sizes.len(), 0]);
@@ -78,7 +75,7 @@ async fn parity_restores_messages_without_any_feedback() {
     let conditions = Conditions { loss_rate: 0.01, is_return_blocked: true, ..Conditions::default() };
     let (mut cluster, relay) = start_relayed(2, conditions).await;
     for seed in 0..100 {
-        cluster.nodes[0].network.send(ValidatorIndex(1), create_payload(seed, 15_000), Priority::Bulk);
+        cluster.nodes[0].network.send(get_id(1), create_payload(seed, 15_000), Priority::Bulk);
         // The sender is not driven until it receives, so it repairs nothing.
         while relay.link.lock().unwrap().packet_count < 14 * (seed + 1) {
             cluster.nodes[0].network.flush();
@@ -172,9 +169,7 @@ async fn a_restarted_peer_gets_a_new_path_and_its_messages_are_no_duplicates() {
         cluster.wait_for_messages(1, 1).await;
     }
     cluster.nodes.pop();
-    cluster
-        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
-        .await;
+    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(get_id(1))]).await;
     assert_eq!(cluster.get_statistics(0).datagram_paths, 0);
 }
 
@@ -226,7 +221,7 @@ async fn a_datagram_that_crosses_an_idle_close_is_not_lost() {
     cluster.send_control(0, 1, "opens the connection");
     wait_for_paths(&mut cluster, 1).await;
     cluster.wait_for_messages(1, 1).await;
-    cluster.nodes[0].network.set_faults(&Faults { delay_ms: 4500, ..Faults::default() });
+    cluster.nodes[0].network.set_faults(&[], 4500);
     let start = Instant::now();
     check_delivery(&mut cluster, 0, 1, &[100, 20_000]).await;
     assert!(start.elapsed() >= Duration::from_millis(4500));
@@ -243,10 +238,10 @@ async fn faults_and_the_rate_cap_apply_to_datagrams() {
     start_node(&mut cluster, 1);
     cluster.connect_nodes(0, 1).await;
     wait_for_paths(&mut cluster, 1).await;
-    cluster.nodes[0].network.set_faults(&Faults { blocked_peers: vec![1], ..Faults::default() });
+    cluster.nodes[0].network.set_faults(&[get_id(1)], 0);
     cluster.send_control(0, 1, "blocked");
     for (delay_ms, size) in [(200, 100), (0, 200_000)] {
-        cluster.nodes[0].network.set_faults(&Faults { delay_ms, ..Faults::default() });
+        cluster.nodes[0].network.set_faults(&[], delay_ms);
         let (start, message_count) = (Instant::now(), cluster.nodes[1].messages.len());
         cluster.send_control(0, 1, create_payload(0, size));
         cluster.wait_for_messages(1, message_count + 1).await;
@@ -262,8 +257,8 @@ async fn control_leaves_before_bulk_and_one_flush_shares_packets() {
     let packet_count = relay.link.lock().unwrap().packet_count;
     let (bulk, control) = ([1, 2].map(|seed| create_payload(seed, 2000)), vec![create_payload(0, 20); 50]);
     let network = &cluster.nodes[0].network;
-    bulk.iter().for_each(|bytes| network.enqueue(ValidatorIndex(1), bytes.clone(), Priority::Bulk));
-    control.iter().for_each(|bytes| network.enqueue(ValidatorIndex(1), bytes.clone(), Priority::Control));
+    bulk.iter().for_each(|bytes| network.enqueue(get_id(1), bytes.clone(), Priority::Bulk));
+    control.iter().for_each(|bytes| network.enqueue(get_id(1), bytes.clone(), Priority::Control));
     cluster.wait_for_messages(1, 52).await;
     assert_eq!(cluster.get_payloads(1), [&control[..], &bulk].concat());
     assert!(relay.link.lock().unwrap().packet_count - packet_count < 25);
@@ -273,7 +268,7 @@ async fn control_leaves_before_bulk_and_one_flush_shares_packets() {
 async fn unacknowledged_messages_are_bounded() {
     let (cluster, _relay) = start_relayed(2, Conditions { loss_rate: 1.0, ..Conditions::default() }).await;
     for _ in 0..400 {
-        cluster.nodes[0].network.enqueue(ValidatorIndex(1), vec![0; 100_000].into(), Priority::Bulk);
+        cluster.nodes[0].network.enqueue(get_id(1), vec![0; 100_000].into(), Priority::Bulk);
     }
     let statistics = cluster.get_statistics(0);
     assert!(statistics.buffered_bytes <= 4 * MAX_MESSAGE_BYTES as u64, "{statistics:?}");

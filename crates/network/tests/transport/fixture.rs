@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    sync::Arc,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -10,20 +10,26 @@ use bytes::Bytes;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use socket2::{Domain, Socket, Type};
 use tiercert_network::{
-    Event, Network, NetworkConfig, NetworkStatistics, Priority, SUPPORTED_PROTOCOL_VERSIONS,
+    EpochSettings, Event, Network, NetworkConfig, NetworkStatistics, PeerInfo, Priority,
+    SUPPORTED_PROTOCOL_VERSIONS,
 };
-use tiercert_types::{ByteArray, Genesis, GenesisValidator, TransportKey, ValidatorIndex};
+use tiercert_types::{ByteArray, EpochInfo, Genesis, GenesisValidator, PeerId};
 
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub fn derive_seed(index: u32) -> [u8; 32] {
-    tiercert_types::Hash::compute(&[&index.to_be_bytes()]).0
-}
+/// Ascending, so that the order of the indices decides each tie-break.
+static KEYS: LazyLock<Vec<(PeerId, [u8; 32])>> = LazyLock::new(|| {
+    let mut keys = Vec::from_iter((0..=u8::MAX).map(|byte| {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&[byte; 32]).unwrap();
+        (PeerId(ByteArray(pair.public_key().as_ref().try_into().unwrap())), [byte; 32])
+    }));
+    keys.sort();
+    keys
+});
 
-pub fn derive_key(index: u32) -> TransportKey {
-    let pair = Ed25519KeyPair::from_seed_unchecked(&derive_seed(index)).unwrap();
-    ByteArray(pair.public_key().as_ref().try_into().unwrap())
+pub fn get_id(index: u32) -> PeerId {
+    KEYS[index as usize].0
 }
 
 /// Returns a bound socket that refuses connections, and lets a listener bind the same port.
@@ -37,7 +43,7 @@ pub fn reserve_port() -> (Socket, SocketAddr) {
 
 pub struct Node {
     pub network: Network,
-    pub messages: Vec<(ValidatorIndex, Bytes)>,
+    pub messages: Vec<(PeerId, Bytes)>,
     pub reachability: Vec<Event>,
     /// A paused node is not driven, like a stopped process.
     pub is_paused: bool,
@@ -75,7 +81,7 @@ impl Cluster {
             address: address.to_string(),
             vote_key: ByteArray::default(),
             proof_of_possession: None,
-            transport_key: Some(derive_key(index)),
+            transport_key: Some(get_id(index).0),
             share_keys: Vec::new(),
             initial_host: None,
             digest: None,
@@ -109,13 +115,12 @@ impl Cluster {
 
     pub fn create_config(&self, index: u32) -> NetworkConfig {
         NetworkConfig {
-            genesis: Arc::new(self.genesis.clone()),
-            index: ValidatorIndex(index),
-            transport_seed: derive_seed(index),
+            chain_id: self.genesis.chain_id,
+            transport_seed: KEYS[index as usize].1,
             listen_address: self.get_address(index),
             protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
             max_message_bytes: MAX_MESSAGE_BYTES,
-            usual_message_bytes: MAX_MESSAGE_BYTES,
+            settings: EpochSettings::new(&EpochInfo::from(&self.genesis), MAX_MESSAGE_BYTES),
             shaping: Default::default(),
             use_datagrams: false,
         }
@@ -133,12 +138,25 @@ impl Cluster {
     pub fn start_node_with(&mut self, index: u32, modify: impl FnOnce(&mut NetworkConfig)) {
         let mut config = self.create_config(index);
         modify(&mut config);
-        let network = Network::start(config).unwrap();
+        let mut network = Network::start(config).unwrap();
+        network.set_peers(&self.list_peers());
         self.nodes.push(Node { network, messages: Vec::new(), reachability: Vec::new(), is_paused: false });
     }
 
+    /// Starts validator `index` with a genesis that only it has.
+    pub fn start_node_with_genesis(&mut self, index: u32, modify: impl FnOnce(&mut Genesis)) {
+        let original = self.genesis.clone();
+        modify(&mut self.genesis);
+        self.start_node(index);
+        self.genesis = original;
+    }
+
+    pub fn list_peers(&self) -> Vec<PeerInfo> {
+        PeerInfo::list_members(&EpochInfo::from(&self.genesis))
+    }
+
     pub fn send_control(&self, node_index: usize, to: u32, payload: impl Into<Bytes>) {
-        self.nodes[node_index].network.send(ValidatorIndex(to), payload.into(), Priority::Control);
+        self.nodes[node_index].network.send(get_id(to), payload.into(), Priority::Control);
     }
 
     pub fn get_payloads(&self, node_index: usize) -> Vec<Bytes> {
@@ -152,7 +170,7 @@ impl Cluster {
     /// Connects two nodes, and makes `to` persistent for `node_index`.
     pub async fn connect_nodes(&mut self, node_index: usize, to: u32) {
         let total = self.count_connections().iter().sum::<u64>();
-        self.nodes[node_index].network.set_persistent_peers(&[ValidatorIndex(to)]);
+        self.nodes[node_index].network.set_persistent_peers(&[get_id(to)]);
         self.run_until(|cluster| cluster.count_connections().iter().sum::<u64>() >= total + 2).await;
     }
 

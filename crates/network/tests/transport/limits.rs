@@ -12,11 +12,10 @@ use bytes::Bytes;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tiercert_network::{Event, Priority};
-use tiercert_types::ValidatorIndex;
 
 use crate::{
     authentication::{is_closed, open_stream},
-    fixture::{Cluster, MAX_MESSAGE_BYTES},
+    fixture::{Cluster, MAX_MESSAGE_BYTES, get_id},
 };
 
 const LANE_BYTES: u64 = 4 << 20;
@@ -47,9 +46,7 @@ async fn an_oversized_message_is_refused_by_sender_and_receiver() {
 #[tokio::test]
 async fn control_overtakes_a_full_bulk_queue() {
     let mut cluster = start_star(2).await;
-    (0..200).for_each(|_| {
-        cluster.nodes[0].network.send(ValidatorIndex(1), vec![0; 50_000].into(), Priority::Bulk)
-    });
+    (0..200).for_each(|_| cluster.nodes[0].network.send(get_id(1), vec![0; 50_000].into(), Priority::Bulk));
     let statistics = cluster.get_statistics(0);
     assert!(statistics.dropped_messages > 0 && statistics.buffered_bytes <= LANE_BYTES, "{statistics:?}");
     cluster.send_control(0, 1, "vote");
@@ -65,7 +62,7 @@ async fn peers_that_never_read_cost_bounded_memory_and_block_nobody() {
     cluster.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
     for round in 1..=40 {
         for to in 1..10 {
-            cluster.nodes[0].network.send(ValidatorIndex(to), vec![0; 200_000].into(), Priority::Bulk);
+            cluster.nodes[0].network.send(get_id(to), vec![0; 200_000].into(), Priority::Bulk);
             assert!(cluster.get_statistics(0).buffered_bytes <= TOTAL_BYTES);
         }
         cluster.wait_for_messages(1, round).await;
@@ -77,8 +74,7 @@ async fn peers_that_never_read_cost_bounded_memory_and_block_nobody() {
 async fn a_payload_that_is_fanned_out_is_charged_once() {
     let mut cluster = start_star(13).await;
     let block = Bytes::from(vec![1; MAX_MESSAGE_BYTES]);
-    (1..13)
-        .for_each(|to| cluster.nodes[0].network.enqueue(ValidatorIndex(to), block.clone(), Priority::Bulk));
+    (1..13).for_each(|to| cluster.nodes[0].network.enqueue(get_id(to), block.clone(), Priority::Bulk));
     assert!(cluster.get_statistics(0).buffered_bytes < 2 * MAX_MESSAGE_BYTES as u64);
     cluster.run_until(|cluster| cluster.nodes[1..].iter().all(|node| node.messages.len() == 1)).await;
     assert_eq!(cluster.get_statistics(0).buffered_bytes, 0);
@@ -87,8 +83,7 @@ async fn a_payload_that_is_fanned_out_is_charged_once() {
 #[tokio::test]
 async fn a_flooding_peer_starves_nobody_and_gets_backpressure() {
     let mut cluster = start_star(3).await;
-    (0..20_000)
-        .for_each(|_| cluster.nodes[1].network.enqueue(ValidatorIndex(0), "flood".into(), Priority::Control));
+    (0..20_000).for_each(|_| cluster.nodes[1].network.enqueue(get_id(0), "flood".into(), Priority::Control));
     cluster.nodes[1].network.flush();
     cluster.send_control(2, 0, "vote");
     // Both sockets are readable before the receiver runs.
@@ -100,7 +95,7 @@ async fn a_flooding_peer_starves_nobody_and_gets_backpressure() {
         };
         senders.push(from);
     }
-    assert!(senders.contains(&ValidatorIndex(2)), "{senders:?}");
+    assert!(senders.contains(&get_id(2)), "{senders:?}");
     assert!(cluster.get_statistics(0).buffered_bytes <= 32 << 10);
     cluster.wait_for_messages(0, 20_001 - senders.len()).await;
 }
@@ -121,9 +116,7 @@ async fn incomplete_frames_cost_bounded_memory_and_block_nobody() {
     }
     assert!(cluster.get_statistics(0).connections < 13, "the limit was reached");
     cluster.send_control(1, 0, vec![1; MAX_MESSAGE_BYTES]);
-    cluster
-        .run_until(|cluster| cluster.nodes[0].messages.iter().any(|(from, _)| *from == ValidatorIndex(1)))
-        .await;
+    cluster.run_until(|cluster| cluster.nodes[0].messages.iter().any(|(from, _)| *from == get_id(1))).await;
 }
 
 /// Runs the calling test in a process of its own, and returns its output. Returns `None` in that process.
@@ -186,7 +179,7 @@ async fn capture_client_hello(cluster: &mut Cluster) -> Vec<u8> {
         };
         streams.find_map(read_hello).unwrap()
     });
-    cluster.nodes[1].network.set_persistent_peers(&[ValidatorIndex(2)]);
+    cluster.nodes[1].network.set_persistent_peers(&[get_id(2)]);
     cluster.run_until(|_| reader.is_finished()).await;
     cluster.nodes[1].network.set_persistent_peers(&[]);
     reader.join().unwrap()
@@ -207,7 +200,7 @@ async fn assert_delivery_behind_unfinished_handshakes(get_source: fn(u8) -> [u8;
     let _sockets = Vec::from_iter((0..250).map(start_handshake));
     cluster.send_control(1, 0, "valid");
     let has_failed =
-        |cluster: &Cluster| cluster.nodes[1].reachability.contains(&Event::Unreachable(ValidatorIndex(0)));
+        |cluster: &Cluster| cluster.nodes[1].reachability.contains(&Event::Unreachable(get_id(0)));
     cluster.run_until(|cluster| has_failed(cluster) || !cluster.nodes[0].messages.is_empty()).await;
     assert!(!has_failed(&cluster), "the dial timed out behind unfinished handshakes");
 }
@@ -256,7 +249,7 @@ async fn descriptor_exhaustion_is_survived() {
     set_descriptor_limit(128);
     cluster.send_control(1, 0, "accepted later");
     let files: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
-    cluster.nodes[2].network.set_persistent_peers(&[ValidatorIndex(0)]);
+    cluster.nodes[2].network.set_persistent_peers(&[get_id(0)]);
     cluster.run_for(300).await;
     assert_eq!(cluster.count_connections(), [0, 0, 0]);
     drop(files);

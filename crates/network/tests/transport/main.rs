@@ -10,6 +10,7 @@ mod fan_out;
 mod faulty_peers;
 mod fixture;
 mod limits;
+mod membership;
 mod names;
 mod partition;
 mod relay;

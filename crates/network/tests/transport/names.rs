@@ -10,9 +10,8 @@ use std::{
 
 use libc::addrinfo;
 use tiercert_network::Event;
-use tiercert_types::ValidatorIndex;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, get_id};
 
 static BLOCKED_LOOKUP_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -78,7 +77,7 @@ async fn lookups_that_never_return_block_no_other_and_are_reported_as_unreachabl
     (1..2 + BLOCKED_COUNT).rev().for_each(|to| cluster.send_control(0, to, "by name"));
     cluster.wait_for_messages(1, 1).await;
     cluster.run_until(|cluster| cluster.nodes[0].reachability.len() == BLOCKED_COUNT as usize).await;
-    assert!(!cluster.nodes[0].reachability.contains(&Event::Unreachable(ValidatorIndex(1))));
+    assert!(!cluster.nodes[0].reachability.contains(&Event::Unreachable(get_id(1))));
     assert_eq!(
         BLOCKED_LOOKUP_COUNT.load(Ordering::Relaxed),
         BLOCKED_COUNT as usize,

@@ -4,10 +4,9 @@ use std::{fs, net::SocketAddr, os::fd::BorrowedFd, time::Instant};
 
 use socket2::{SockFilter, SockRef, Type};
 use tiercert_network::Event;
-use tiercert_types::ValidatorIndex;
 
 use crate::{
-    fixture::Cluster,
+    fixture::{Cluster, get_id},
     relay::{start_node, wait_for_paths},
 };
 
@@ -43,9 +42,7 @@ async fn a_silent_partition_is_reported_and_traffic_resumes_after_it() {
     set_packet_loss(cluster.get_address(1), true);
     let start = Instant::now();
     cluster.send_control(0, 1, "lost");
-    cluster
-        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
-        .await;
+    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(get_id(1))]).await;
     println!("detection: {:?}", start.elapsed());
     cluster.run_for(rand::random_range(0..3000)).await;
 
@@ -58,10 +55,7 @@ async fn a_silent_partition_is_reported_and_traffic_resumes_after_it() {
     cluster.send_control(1, 0, "answer");
     cluster.wait_for_messages(0, 1).await;
     assert_eq!(cluster.get_payloads(1), ["healed"]);
-    assert_eq!(
-        cluster.nodes[0].reachability,
-        [Event::Unreachable(ValidatorIndex(1)), Event::Reachable(ValidatorIndex(1))]
-    );
+    assert_eq!(cluster.nodes[0].reachability, [Event::Unreachable(get_id(1)), Event::Reachable(get_id(1))]);
     cluster.run_until(|cluster| cluster.count_connections() == [1, 1]).await;
 }
 
@@ -84,9 +78,7 @@ async fn assert_idle_partition_is_noticed() {
     cluster.run_for(500).await;
     set_packet_loss(cluster.get_address(1), true);
     cluster.run_until(|cluster| cluster.count_connections() == [0, 0]).await;
-    cluster
-        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
-        .await;
+    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(get_id(1))]).await;
 }
 
 /// Each of three peers is silent for less than one allowed round trip: after a SYN, a ClientHello or a message.
@@ -154,9 +146,7 @@ async fn assert_path_in_use_survives_a_short_outage_but_not_a_partition() {
     assert_eq!((cluster.nodes[1].messages.len(), cluster.get_statistics(0).handshakes), (message_count, 1));
     set_packet_loss(cluster.get_address(1), true);
     cluster.send_control(0, 1, "lost");
-    cluster
-        .run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(ValidatorIndex(1))])
-        .await;
+    cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(get_id(1))]).await;
 }
 
 /// These cases mostly wait, so they share one test thread.

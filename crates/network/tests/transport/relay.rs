@@ -10,10 +10,9 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use socket2::{SockRef, Socket};
-use tiercert_types::ValidatorIndex;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::fixture::{Cluster, reserve_port};
+use crate::fixture::{Cluster, get_id, reserve_port};
 
 #[derive(Clone, Copy, Default)]
 pub struct Conditions {
@@ -80,7 +79,7 @@ pub async fn start_relayed(validator_count: u32, conditions: Conditions) -> (Clu
     let mut cluster = Cluster::new(validator_count);
     let relay = Relay::insert(&mut cluster, Conditions::default());
     (0..validator_count).for_each(|index| start_node(&mut cluster, index));
-    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..validator_count).map(ValidatorIndex)));
+    cluster.nodes[0].network.set_persistent_peers(&Vec::from_iter((1..validator_count).map(get_id)));
     wait_for_paths(&mut cluster, (validator_count / 2).into()).await;
     relay.set_conditions(conditions);
     (cluster, relay)

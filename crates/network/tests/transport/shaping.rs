@@ -4,10 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tiercert_network::Priority;
-use tiercert_types::ValidatorIndex;
-use tiercert_types::development::{Faults, Shaping};
+use tiercert_types::development::Shaping;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, get_id};
 
 /// Starts three validators, of which validator 0 has `shaping`.
 fn start_shaped(shaping: Shaping) -> Cluster {
@@ -33,7 +32,7 @@ async fn delay_follows_the_region_and_setup_pays_its_round_trips() {
         assert!(measure_delivery(&mut cluster, to).await >= 5 * delay);
         assert!(measure_delivery(&mut cluster, to).await >= delay);
     }
-    cluster.nodes[0].network.set_faults(&Faults { delay_ms: 100, ..Faults::default() });
+    cluster.nodes[0].network.set_faults(&[], 100);
     assert!(measure_delivery(&mut cluster, 1).await >= Duration::from_millis(250));
     assert_eq!(cluster.nodes[0].reachability, []);
 }
@@ -56,7 +55,7 @@ async fn the_rate_cap_covers_all_peers_together_and_control_overtakes_bulk() {
     let mut cluster = start_shaped(Shaping { mbit_s: Some(8.0), ..Shaping::default() });
     let start = Instant::now();
     for to in [2, 1] {
-        cluster.nodes[0].network.send(ValidatorIndex(to), vec![0; 250_000].into(), Priority::Bulk);
+        cluster.nodes[0].network.send(get_id(to), vec![0; 250_000].into(), Priority::Bulk);
     }
     cluster.send_control(0, 1, "vote");
     cluster.wait_for_messages(1, 2).await;
@@ -67,12 +66,12 @@ async fn the_rate_cap_covers_all_peers_together_and_control_overtakes_bulk() {
 #[tokio::test]
 async fn a_blocked_peer_gets_nothing_and_stays_reachable() {
     let mut cluster = Cluster::start_all(2);
-    cluster.nodes[0].network.set_faults(&Faults { blocked_peers: vec![1, 999], ..Faults::default() });
+    cluster.nodes[0].network.set_faults(&[get_id(1), get_id(99)], 0);
     cluster.send_control(0, 1, "blocked");
     cluster.send_control(1, 0, "other direction");
     cluster.wait_for_messages(0, 1).await;
     cluster.send_control(0, 1, "blocked on an open connection");
-    cluster.nodes[0].network.set_faults(&Faults::default());
+    cluster.nodes[0].network.set_faults(&[], 0);
     cluster.send_control(0, 1, "healed");
     cluster.wait_for_messages(1, 1).await;
     assert_eq!(cluster.get_payloads(1), ["healed"]);

@@ -1,9 +1,8 @@
 //! Slow peers and intermittent traffic cause no further handshakes.
 
 use tiercert_network::Priority;
-use tiercert_types::ValidatorIndex;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, get_id};
 
 async fn assert_closed_window_is_not_reset() {
     let mut cluster = Cluster::start_all(2);
@@ -11,7 +10,7 @@ async fn assert_closed_window_is_not_reset() {
     cluster.nodes[1].is_paused = true;
     let mut message_count = 0;
     while cluster.get_statistics(0).buffered_bytes < 300_000 {
-        cluster.nodes[0].network.send(ValidatorIndex(1), vec![0; 50_000].into(), Priority::Bulk);
+        cluster.nodes[0].network.send(get_id(1), vec![0; 50_000].into(), Priority::Bulk);
         message_count += 1;
         cluster.run_step().await;
     }

@@ -174,11 +174,11 @@ fn delayed_blocked_or_truncating_udp_yields_to_tcp_until_it_is_repaired() {
             send_bursts(network, 17_000, 3);
             let result = send_bursts(network, 17_000, 120);
             assert_eq!((result.datagram_fraction, result.fallback_count), (0.0, 0));
-            assert_eq!(network.get_statistics(0).fallback_validators.len(), PEER_COUNT);
+            assert_eq!(network.count_fallback_paths(0), PEER_COUNT);
             change_paths(network, |path| (path.udp_delay, path.udp_mtu) = (Duration::ZERO, None));
             send_bursts(network, 100, 42);
             assert_eq!(send_bursts(network, 17_000, 1).datagram_fraction, 1.0);
-            assert_eq!(network.get_statistics(0).fallback_validators, []);
+            assert_eq!(network.count_fallback_paths(0), 0);
         });
     }
 }
@@ -261,7 +261,7 @@ fn a_paused_peer_costs_one_repetition_and_is_no_fallback() {
     run_seeds(Path::default(), |network| {
         network.nodes[1].paused_until = network.get_time() + 60 * INTERVAL;
         send_bursts(network, 17_000, 59);
-        assert_eq!(network.get_statistics(0).fallback_validators, []);
+        assert_eq!(network.count_fallback_paths(0), 0);
         send_bursts(network, 17_000, 2);
         assert_eq!(send_bursts(network, 17_000, 4).datagram_fraction, 1.0);
         let statistics = network.get_statistics(0);

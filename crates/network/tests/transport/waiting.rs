@@ -7,9 +7,8 @@ use std::{
 };
 
 use tiercert_network::Priority;
-use tiercert_types::ValidatorIndex;
 
-use crate::fixture::{Cluster, TEST_TIMEOUT};
+use crate::fixture::{Cluster, TEST_TIMEOUT, get_id};
 
 #[test]
 fn wait_ends_at_its_deadline_also_when_repeated() {
@@ -55,7 +54,7 @@ fn waits_alone_drive_a_dial_and_a_delayed_message() {
     let [sender, receiver] = &mut cluster.nodes[..] else { unreachable!() };
     let (deadline, is_delivered) = (Instant::now() + TEST_TIMEOUT, AtomicBool::new(false));
     let waker = sender.network.get_waker();
-    sender.network.send(ValidatorIndex(1), "message".into(), Priority::Control);
+    sender.network.send(get_id(1), "message".into(), Priority::Control);
     thread::scope(|scope| {
         scope.spawn(|| {
             while !is_delivered.load(SeqCst) {
