@@ -9,6 +9,7 @@
 mod adversary;
 pub mod campaign;
 mod checker;
+pub mod comparison;
 mod config;
 mod control;
 mod correct_views;

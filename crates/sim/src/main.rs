@@ -8,6 +8,7 @@ use clap::{Parser, Subcommand};
 use tiercert_sim::{
     SECOND,
     campaign::{Options, run_seeds},
+    comparison,
     model::{ChainModel, ConformanceModel, Outcome, ScheduleModel, WindowModel, check_model},
 };
 
@@ -43,6 +44,8 @@ enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// Print the latency, the refusals and the cost of the data path under a fixed list of loads and faults.
+    Compare(comparison::Options),
 }
 
 #[derive(Subcommand)]
@@ -88,6 +91,15 @@ fn check_seeds(
     failures.is_empty()
 }
 
+fn print_comparison(options: &comparison::Options, thread_count: usize) -> bool {
+    let Some(table) = comparison::measure_cases(options, thread_count) else {
+        eprintln!("no case has a name that contains one of {:?}", options.filters);
+        return false;
+    };
+    print!("{}", table.text);
+    !table.has_violation
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let has_passed = match arguments.command {
@@ -100,6 +112,7 @@ fn main() -> ExitCode {
         Command::Seeds { first, count, max_failures, options } => {
             check_seeds(first..first.saturating_add(count), options, arguments.threads.into(), max_failures)
         }
+        Command::Compare(options) => print_comparison(&options, arguments.threads.into()),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
