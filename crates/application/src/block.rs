@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tiercert_types::{
-    ApplicationEvent, EventAttribute, Execution, Hash, MAX_APP_HASH_BYTES, SKIPPED_CODE, TransactionResult,
-    UnverifiedResult, build_results_tree,
+    ApplicationEvent, EventAttribute, Execution, ExecutionVote, Hash, MAX_APP_HASH_BYTES, SKIPPED_CODE,
+    TransactionResult, UnverifiedResult, build_results_tree,
 };
 
 use crate::{
@@ -12,7 +12,6 @@ use crate::{
     genesis::convert_to_timestamp,
     interface::ApplicationBlock,
     results_log::Record,
-    status::ExecutionVote,
 };
 
 const PROPOSER_ADDRESS_BYTES: usize = 20;

@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Instant};
 
 use tendermint_proto::v0_38::types::ConsensusParams;
+use tiercert_types::ExecutionVote;
 use tokio::{sync::Mutex, time::timeout};
 
 use crate::{
@@ -15,7 +16,7 @@ use crate::{
     handshake::Position,
     mempool::Mempool,
     shared::Shared,
-    status::{ExecutionCost, ExecutionVote, Phase, Status},
+    status::{ExecutionCost, Phase, Status},
 };
 
 pub(crate) struct Executor<'a> {

@@ -242,6 +242,12 @@ fn check_options(options: &Options) -> Result<(), String> {
             "the application's genesis has the hash {actual}, but the chain's application.genesis_hash is {expected}"
         ));
     }
+    let (actual, expected) = (options.settings.initial_height, options.genesis.get_initial_height());
+    if actual != expected {
+        return Err(format!(
+            "the chain's application.initial_height is {actual}, but the application's genesis has {expected}"
+        ));
+    }
     if options.max_pending_checks == 0 {
         return Err("max_pending_checks is 0, expected at least 1".into());
     }

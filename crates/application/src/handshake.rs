@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use tiercert_types::Hash;
+use tiercert_types::{ExecutionVote, Hash};
 use tokio::time::timeout;
 
 use crate::{
@@ -12,7 +12,6 @@ use crate::{
     },
     error::{Failure, compare_app_hash},
     shared::Shared,
-    status::ExecutionVote,
 };
 
 /// What CometBFT 0.38 reports in Info.

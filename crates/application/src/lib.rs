@@ -35,4 +35,4 @@ pub use genesis::{ApplicationGenesis, GenesisError};
 pub use handle::{Application, CertifiedResults};
 pub use interface::{ApplicationBlock, Node, Options, Progress, ReadError};
 pub use process::{ApplicationCommand, CommandError};
-pub use status::{ApplicationState, ExecutionCost, ExecutionVote, Status};
+pub use status::{ApplicationState, ExecutionCost, Status};

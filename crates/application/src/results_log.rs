@@ -13,9 +13,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tiercert_types::{ApplicationEvent, Hash, TransactionResult};
-
-use crate::status::ExecutionVote;
+use tiercert_types::{ApplicationEvent, ExecutionVote, Hash, TransactionResult};
 
 /// About an hour of blocks, with an index of 160 KiB.
 const SEGMENT_HEIGHT_COUNT: u64 = 8192;

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Execution, Hash};
+use tiercert_types::{ExecutionVote, MAX_UNCERTIFIED_COUNT};
 
 use crate::interface::Progress;
 
 /// The chain has at most this many uncertified application blocks, so an application that lags more is behind a quorum.
-const MAX_READY_LAG: u64 = 8;
+const MAX_READY_LAG: u64 = MAX_UNCERTIFIED_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ApplicationState {
@@ -17,14 +16,6 @@ pub enum ApplicationState {
     Replaying,
     Disconnected,
     Diverged,
-}
-
-/// The subject of an execution vote.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ExecutionVote {
-    /// The hash of the previous execution, or `chain_id` for the first.
-    pub previous_hash: Hash,
-    pub execution: Execution,
 }
 
 /// What a block took, from the read of the block to the end of Commit.

@@ -32,6 +32,7 @@ pub fn create_options(directory: &Path, genesis_text: &str) -> Options {
         genesis_time_ms: GENESIS_TIME_MS,
         settings: GenesisApplication {
             genesis_hash: genesis.compute_hash(),
+            initial_height: genesis.get_initial_height(),
             max_block_gas: genesis.get_max_block_gas(),
             skip_heights: Vec::new(),
         },

@@ -11,6 +11,9 @@ use crate::{Epoch, Hash, Height};
 const VERSION_PREFIX: [u8; 8] = [5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
 const METADATA_TAG: &[u8] = b"tiercert/v1/metadata";
 
+/// The most application blocks whose results are not yet certified. It bounds the backlog after any outage.
+pub const MAX_UNCERTIFIED_COUNT: u64 = 8;
+
 /// The position of a block in its epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum BlockKind {
@@ -45,13 +48,59 @@ impl Execution {
     }
 }
 
+/// The subject of an execution vote.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionVote {
+    /// The hash of the previous execution, or `chain_id` for the first.
+    pub previous_hash: Hash,
+    pub execution: Execution,
+}
+
+impl ExecutionVote {
+    /// Returns the digest that a validator of `epoch` signs.
+    pub fn compute_digest(&self, chain_id: &Hash, epoch: Epoch) -> Hash {
+        Hash::compute(&[
+            b"tiercert/v1/execute",
+            &chain_id.0,
+            &epoch.0.to_be_bytes(),
+            &self.previous_hash.0,
+            &self.execution.compute_hash().0,
+        ])
+    }
+}
+
+/// How far a block and its ancestors have ordered application blocks, and certified their results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ApplicationCounters {
+    /// The first block with a given `app_height` is the one that the application executes.
+    pub app_height: u64,
+    pub certified_app_height: u64,
+    /// The hash of the execution at `certified_app_height`.
+    pub last_execution_hash: Hash,
+}
+
+impl ApplicationCounters {
+    /// Those of the first block's parent. `initial_height` is at least 1.
+    pub fn for_genesis(chain_id: Hash, initial_height: u64) -> Self {
+        let app_height = initial_height - 1;
+        Self { app_height, certified_app_height: app_height, last_execution_hash: chain_id }
+    }
+
+    pub fn get_uncertified_count(&self) -> u64 {
+        self.app_height - self.certified_app_height
+    }
+}
+
 /// A block with metadata before version 5 has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Commitments {
     pub kind: BlockKind,
     /// The digest of the block's system data, if it has any.
     pub system_hash: Option<Hash>,
+    /// The results that this block certifies.
     pub executions: Vec<Execution>,
+    /// Present exactly if the chain has an application.
+    pub application: Option<ApplicationCounters>,
 }
 
 /// Returns the `metadata_hash` of version 5. `next_epoch_hash` is zero except in a last block.
@@ -68,7 +117,7 @@ pub fn compute_metadata_hash(
 impl Commitments {
     pub fn new(kind: BlockKind, system_data: &[u8]) -> Self {
         let system_hash = (!system_data.is_empty()).then(|| Hash::compute(&[system_data]));
-        Self { kind, system_hash, executions: Vec::new() }
+        Self { kind, system_hash, ..Self::default() }
     }
 
     /// Returns metadata of version 5 that ends with `schedule_fields`.

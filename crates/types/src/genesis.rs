@@ -48,12 +48,21 @@ pub struct Genesis {
 pub struct GenesisApplication {
     /// The digest of the application's own genesis. The chain id covers only this field.
     pub genesis_hash: Hash,
+    /// The first `app_height`. It repeats the application's genesis, against which each node checks it.
+    #[serde(default = "GenesisApplication::get_default_initial_height")]
+    pub initial_height: u64,
     /// The most gas of one block's transactions. If absent, there is no limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_block_gas: Option<u64>,
     /// The application heights that execute without their transactions.
     #[serde(default)]
     pub skip_heights: Vec<u64>,
+}
+
+impl GenesisApplication {
+    fn get_default_initial_height() -> u64 {
+        1
+    }
 }
 
 /// A node needs the address and all keys. A compact genesis has only `index`, `region`, `vote_key` and `digest`.

@@ -34,7 +34,10 @@ pub use certificate::{
     TransactionProof,
 };
 pub use chain_id::{ChainIdMismatch, GenesisCoverage};
-pub use commitments::{BlockKind, Commitments, Execution, compute_metadata_hash};
+pub use commitments::{
+    ApplicationCounters, BlockKind, Commitments, Execution, ExecutionVote, MAX_UNCERTIFIED_COUNT,
+    compute_metadata_hash,
+};
 pub use drain::{DrainError, DrainState};
 pub use epoch::{
     EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,

@@ -12,14 +12,18 @@ pub const SUCCESS_CODE: u32 = 0;
 pub const SKIPPED_CODE: u32 = u32::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TransactionResult {
     pub id: Hash,
     pub code: u32,
     #[serde(with = "decimal")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^-?[0-9]+$"))]
     pub gas_wanted: i64,
     #[serde(with = "decimal")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^-?[0-9]+$"))]
     pub gas_used: i64,
     #[serde(with = "const_hex::serde::no_prefix")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^([0-9a-f]{2})*$"))]
     pub data: Vec<u8>,
     #[serde(default)]
     pub unverified: UnverifiedResult,
@@ -27,6 +31,7 @@ pub struct TransactionResult {
 
 /// The fields that no hash covers. They may differ between nodes, and a node can forge them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct UnverifiedResult {
     pub log: String,
     pub info: String,
@@ -35,6 +40,7 @@ pub struct UnverifiedResult {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ApplicationEvent {
     #[serde(rename = "type")]
     pub kind: String,
@@ -42,6 +48,7 @@ pub struct ApplicationEvent {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct EventAttribute {
     pub key: String,
     pub value: String,
@@ -80,6 +87,7 @@ pub enum ResultProofError {
 
 /// An execution, and the later block that certifies it. It is not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ExecutionProof {
     pub app_height: u64,
     /// The height of the executed block.
@@ -87,6 +95,7 @@ pub struct ExecutionProof {
     pub transaction_count: u32,
     pub results_root: Hash,
     #[serde(with = "const_hex::serde::no_prefix")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^([0-9a-f]{2})*$"))]
     pub app_hash: Vec<u8>,
     /// This and the following fields are those of the certifying block.
     pub protocol_hash: Hash,
@@ -139,6 +148,7 @@ impl ExecutionProof {
 
 /// A result's RFC 6962 audit path in a certified execution. It is not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ResultProof {
     #[serde(flatten)]
     pub result: TransactionResult,
