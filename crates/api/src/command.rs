@@ -5,6 +5,7 @@ use std::time::Duration;
 use tiercert_types::{
     ClientId, Hash, Refusal, Transaction,
     development::{Diagnostics, Faults},
+    replication::NonceReceipt,
 };
 use tokio::{
     sync::{
@@ -30,6 +31,11 @@ pub enum Command {
         client: ClientId,
         reply: oneshot::Sender<std::result::Result<(), Refusal>>,
     },
+    /// Passes a follower's nonce towards the next blocks. `reply` must be dropped if none covers it in time.
+    RelayNonce {
+        nonce: Hash,
+        reply: oneshot::Sender<NonceReceipt>,
+    },
     SetFaults(Faults),
     ResetMaxima,
     GetDiagnostics {
@@ -37,6 +43,7 @@ pub enum Command {
     },
 }
 
+#[derive(Clone)]
 pub(crate) struct CommandSender(pub mpsc::Sender<Command>);
 
 impl CommandSender {

@@ -104,7 +104,7 @@ impl From<Refusal> for ApiError {
         let code = match refusal {
             Refusal::Overloaded => ErrorCode::Overloaded,
             Refusal::NoQuorum => ErrorCode::NoQuorum,
-            Refusal::Syncing => ErrorCode::Syncing,
+            Refusal::Syncing | Refusal::NoUpstream => ErrorCode::Syncing,
         };
         code.with_message(refusal.to_string())
     }

@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, Finality, Hash, Height, Level, merkle};
+use tiercert_types::{Block, Epoch, EpochProof, Finality, Hash, Height, Level, merkle};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -58,6 +58,8 @@ pub(crate) struct History {
     trees: Mutex<VecDeque<(Height, Arc<OnceCell<ProofTree>>)>>,
     /// The newest height for which a path was requested, and the number of those requests.
     direct_paths: Mutex<(Height, usize)>,
+    /// That of the newest requested epoch, which all clients need at once.
+    epoch_proof: Mutex<(Epoch, Arc<OnceCell<EpochProof>>)>,
 }
 
 impl History {
@@ -70,6 +72,7 @@ impl History {
             tree_jobs: JobQueue::new("proof trees"),
             trees: Mutex::default(),
             direct_paths: Mutex::default(),
+            epoch_proof: Mutex::default(),
         }
     }
 
@@ -79,6 +82,25 @@ impl History {
         }
         let (_reservation, ledger) = (self.queued_reads.reserve(1)?, self.ledger.clone());
         self.finality_jobs.run_job_within(MAX_READ_DELAY, move || read_finality(&ledger, height, level)).await
+    }
+
+    /// The proof hashes all share keys of `epoch`, which costs as much as a block.
+    pub async fn get_epoch_proof(&self, epoch: Epoch) -> Result<EpochProof> {
+        let cell = match &mut *self.epoch_proof.lock() {
+            (cached_epoch, _) if epoch < *cached_epoch => Arc::default(),
+            (cached_epoch, cell) => {
+                if std::mem::replace(cached_epoch, epoch) < epoch {
+                    *cell = Arc::default();
+                }
+                cell.clone()
+            }
+        };
+        let load_proof = async || {
+            let (_reservation, ledger) = (self.queued_reads.reserve(1)?, self.ledger.clone());
+            let job = move || Ok(ledger.load_epoch_start(epoch)?.to_proof());
+            self.block_jobs.run_job_within(MAX_READ_DELAY, job).await
+        };
+        cell.get_or_try_init(load_proof).await.cloned()
     }
 
     /// Returns the index and the audit path of `id` in the block at `height`.

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tiercert_storage::Reader;
 use tiercert_types::{
-    Aggregate, Block, Finality, FullCertificate, Genesis, Hash, Header, Health, Height, Level,
-    NotReadyReason, SavedCertificate, State, Status, TransactionIndex, ValidatorIndex,
+    Aggregate, Block, Epoch, EpochInfo, EpochStart, Finality, FullCertificate, Genesis, Hash, Header, Health,
+    Height, Level, NotReadyReason, Role, SavedCertificate, State, Status, TransactionIndex, ValidatorIndex,
 };
 use tokio::{sync::Notify, time::timeout_at};
 
@@ -77,6 +77,11 @@ struct Chain {
     finalities: VecDeque<Arc<RecentFinality>>,
     blocks: VecDeque<Arc<Block>>,
     saved: Option<SavedCertificate>,
+    epoch_info: Arc<EpochInfo>,
+    /// The latest epoch's start, and any earlier ones that storage does not serve yet.
+    epoch_starts: Vec<Arc<EpochStart>>,
+    /// `None` on a follower.
+    validator_index: Option<ValidatorIndex>,
 }
 
 impl Chain {
@@ -124,18 +129,17 @@ pub struct Ledger {
     published: [Notify; 3],
     pub(crate) clock: Clock,
     pub(crate) latencies: Latencies,
-    validator_index: ValidatorIndex,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     chain: Mutex<Chain>,
 }
 
 impl Ledger {
-    /// Starts at the tip of `reader`, in the state `syncing`.
+    /// Starts at the tip of `reader`, in epoch 0 and in the state `syncing`. A follower has no `validator_index`.
     ///
     /// The caller inserts each block into `transaction_index` before publishing it.
     pub fn new(
         genesis: Arc<Genesis>,
-        validator_index: ValidatorIndex,
+        validator_index: impl Into<Option<ValidatorIndex>>,
         reader: Reader,
         transaction_index: Arc<RwLock<TransactionIndex>>,
         saved: Option<SavedCertificate>,
@@ -143,6 +147,7 @@ impl Ledger {
         let tip_height = reader.get_tip_height();
         let saved_height = saved.as_ref().map_or(Height::ZERO, |saved| saved.get_height().min(tip_height));
         let (clock, next_slot_time_ms) = (Clock::new(&genesis), genesis.genesis_time_ms);
+        let epoch_info = Arc::new(EpochInfo::from(&*genesis));
         Arc::new(Self {
             genesis,
             reader,
@@ -150,7 +155,6 @@ impl Ledger {
             published: Default::default(),
             latencies: Latencies::new(&clock),
             clock,
-            validator_index,
             transaction_index,
             chain: Mutex::new(Chain {
                 heights: [tip_height, tip_height, saved_height],
@@ -163,6 +167,9 @@ impl Ledger {
                 finalities: VecDeque::new(),
                 blocks: VecDeque::new(),
                 saved,
+                epoch_info,
+                epoch_starts: Vec::new(),
+                validator_index: validator_index.into(),
             }),
         })
     }
@@ -212,6 +219,23 @@ impl Ledger {
         });
     }
 
+    /// Call it before any certificate of the epoch is published, and at the start for the latest stored epoch.
+    pub fn publish_epoch(&self, start: Arc<EpochStart>) {
+        let (stored_epoch, mut chain) = (self.reader.get_epoch(), self.chain.lock());
+        chain.epoch_starts.retain(|start| start.info.epoch > stored_epoch);
+        chain.epoch_info = start.info.clone();
+        chain.epoch_starts.push(start);
+    }
+
+    /// `None` makes the role that of a follower.
+    pub fn set_validator_index(&self, validator_index: Option<ValidatorIndex>) {
+        self.chain.lock().validator_index = validator_index;
+    }
+
+    pub fn get_epoch_info(&self) -> Arc<EpochInfo> {
+        self.chain.lock().epoch_info.clone()
+    }
+
     /// Call it after the heights that `health` vouches for are published. It allocates only if `health` changed.
     ///
     /// From `ready_until` on, `ready` is reported as `no_quorum`, also if the protocol thread is paused or blocked.
@@ -254,14 +278,16 @@ impl Ledger {
         // Readiness, which has its own expiry, shows a quorum and no more.
         let is_outdated = is_blocked && progress.state != State::Ready;
         let (max_margin, down_validators) = match is_outdated {
-            true => (-1, (0..self.genesis.validators.len() as u32).collect()),
+            true => (-1, (0..chain.epoch_info.members.len() as u32).collect()),
             false => (
                 if is_blocked { 0 } else { i64::MAX },
                 health.down_validators.iter().map(|index| index.0).collect(),
             ),
         };
-        let status = Status {
-            index: self.validator_index.0,
+        let mut status = Status {
+            index: chain.validator_index.map_or(u32::MAX, |index| index.0),
+            role: chain.validator_index.map_or(Role::Follower, |_| Role::Validator),
+            epoch: chain.epoch_info.epoch.0,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             state: progress.state,
             voting: health.is_voting && !chain.is_shutting_down && !is_outdated,
@@ -276,6 +302,9 @@ impl Ledger {
             vote_log: chain.health_updated_at.map(|_| health.vote_log),
             drain: health.drain,
         };
+        if status.role == Role::Follower {
+            (status.down_validators, status.quorum_margin, status.vote_log) = Default::default();
+        }
         (progress, status)
     }
 
@@ -360,6 +389,19 @@ impl Ledger {
             Some(block) => Ok(block),
             None => Ok(require_stored(height, self.reader.read_final(height))?.block),
         }
+    }
+
+    /// Returns the start of a published `epoch` above 0. It may read from storage.
+    pub(crate) fn load_epoch_start(&self, epoch: Epoch) -> Result<Arc<EpochStart>> {
+        let recent = self.chain.lock().epoch_starts.iter().find(|start| start.info.epoch == epoch).cloned();
+        recent.or_else(|| self.reader.read_epoch_start(epoch).ok()?.map(Arc::new)).ok_or_else(|| {
+            ErrorCode::Syncing
+                .with_message(format!("epoch {epoch} is unreadable until it is repaired from peers"))
+        })
+    }
+
+    pub(crate) fn get_saved(&self) -> Option<SavedCertificate> {
+        self.chain.lock().saved.clone()
     }
 
     /// Returns the header of a published `height`. It may read from storage.

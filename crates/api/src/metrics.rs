@@ -14,8 +14,8 @@ use prometheus_client::{
 };
 use serde::Serialize;
 use tiercert_types::{
-    Genesis, Level, NotReadyReason, State, Status,
-    development::{PeerPath, Statistics, TransportStatistics},
+    EpochInfo, Level, NotReadyReason, Role, State, Status,
+    development::{FollowerStatistics, PeerPath, Statistics, TransportStatistics},
 };
 
 use crate::{error::ErrorCode, state::ApiState};
@@ -52,8 +52,13 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
     );
     if let Some(statistics) = statistics {
         register_protocol(own_registry, statistics);
-        register_transport(own_registry, &statistics.transport);
-        register_paths(own_registry, &statistics.transport.paths, &api.ledger.genesis);
+        match &statistics.follower {
+            Some(follower) => register_follower(own_registry, follower),
+            None => {
+                register_transport(own_registry, &statistics.transport);
+                register_paths(own_registry, &statistics.transport.paths, &api.ledger.get_epoch_info());
+            }
+        }
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
@@ -126,6 +131,7 @@ fn register_chain(registry: &mut Registry, api: &ApiState, status: &Status) {
     register_gauges(
         registry,
         [
+            ("epoch", "The latest epoch that the node has entered", status.epoch),
             ("combine_backlog", "Heights that are preliminary but not yet full", backlog),
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
         ],
@@ -146,7 +152,7 @@ fn register_health(registry: &mut Registry, api: &ApiState, status: &Status) {
     register_gauges(
         registry,
         [
-            ("voting", "Whether the validator votes", status.voting.into()),
+            ("follower", "Whether the node is a follower", (status.role == Role::Follower).into()),
             ("draining", "Whether the validator is draining or drained", status.drain.is_some().into()),
             (
                 "down_validators",
@@ -160,8 +166,12 @@ fn register_health(registry: &mut Registry, api: &ApiState, status: &Status) {
         "1 for each validator that is down",
         build_validator_flags(&status.down_validators),
     );
-    let margin = ConstGauge::new(status.quorum_margin.unwrap_or_default());
-    registry.register("quorum_margin", "The number of further failures that finality survives", margin);
+    if status.role == Role::Validator {
+        register_gauges(registry, [("voting", "Whether the validator votes", status.voting.into())]);
+    }
+    if let Some(margin) = status.quorum_margin.map(ConstGauge::new) {
+        registry.register("quorum_margin", "The number of further failures that finality survives", margin);
+    }
     let wait_ms = api.ledger.genesis.genesis_time_ms.saturating_sub(api.ledger.clock.get_time_ms());
     for (name, help, milliseconds) in [
         (
@@ -194,6 +204,23 @@ fn register_http(registry: &mut Registry, api: &ApiState) {
     register_gauges(registry, gauges.map(|(name, help, value)| (name, help, value as u64)));
 }
 
+fn register_follower(registry: &mut Registry, follower: &FollowerStatistics) {
+    for (name, help, counts) in [
+        ("upstream_failures", "Replication streams that failed or were abandoned", &follower.failure_counts),
+        (
+            "upstream_invalid_streams",
+            "Replication streams that failed verification",
+            &follower.invalid_counts,
+        ),
+    ] {
+        registry.register(name, help, build_counters("upstream", counts.iter().copied().enumerate()));
+    }
+    let current = build_gauges("upstream", [(follower.current_upstream, 1)]);
+    registry.register("upstream_current", "1 for the upstream that serves the replication stream", current);
+    let byte_count = ConstCounter::new(follower.received_bytes);
+    registry.register("upstream_received_bytes", "Bytes of replication streams received", byte_count);
+}
+
 fn register_transport(registry: &mut Registry, transport: &TransportStatistics) {
     for (name, condition, peers) in [
         ("tcp_fallback", "in another region that is reached over TCP", &transport.fallback_validators),
@@ -219,10 +246,12 @@ fn register_transport(registry: &mut Registry, transport: &TransportStatistics) 
 }
 
 /// Summarizes `paths` by region, since a series for each peer would make 100,000 in a cluster of 1,000.
-fn register_paths(registry: &mut Registry, paths: &[PeerPath], genesis: &Genesis) {
+fn register_paths(registry: &mut Registry, paths: &[PeerPath], info: &EpochInfo) {
     let [counts, round_trips, slow_round_trips] = [(); 3].map(|()| FloatGauges::default());
-    let get_region = |path: &PeerPath| &genesis.validators[path.peer as usize].region;
+    let get_region = |path: &PeerPath| &info.members[path.peer as usize].region;
     let (mut paths, mut slow_paths) = (paths.to_vec(), Vec::new());
+    // The epoch may have changed since `paths` was listed.
+    paths.retain(|path| (path.peer as usize) < info.members.len());
     paths.sort_by_key(|path| (get_region(path), path.round_trip_us));
     for group in paths.chunk_by(|first, second| get_region(first) == get_region(second)) {
         let region = get_region(&group[0]);

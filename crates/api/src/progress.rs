@@ -27,6 +27,10 @@ impl Progress {
         self.heights[level as usize]
     }
 
+    pub fn is_shutting_down(&self) -> bool {
+        self.state != State::Ready && self.not_ready_reason.is_none()
+    }
+
     pub fn ensure_ready(&self) -> Result<()> {
         match (self.state, self.not_ready_reason) {
             (State::Ready, _) => Ok(()),

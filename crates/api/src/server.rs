@@ -3,6 +3,7 @@
 use std::{
     collections::{BinaryHeap, HashMap},
     io,
+    net::IpAddr,
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -25,7 +26,7 @@ use tokio::{
 use crate::{
     command::Command,
     connection::{Connection, handle_request},
-    forwarded::find_forwarded_address,
+    forwarded::{find_forwarded_address, is_trusted},
     http2::{BUFFER_BYTES, serve_http2},
     ledger::Ledger,
     routes::{LocalClient, build_router},
@@ -49,13 +50,14 @@ pub async fn serve(
     ledger: Arc<Ledger>,
     commands: mpsc::Sender<Command>,
     limits: Limits,
+    trusted_proxies: Vec<IpAddr>,
     shutdown: impl Future,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     let listener = TcpListener::from_std(listener)?;
     let api = Arc::new(ApiState::new(ledger, commands, limits));
-    let mut server = Server::new(api.clone());
+    let mut server = Server::new(api.clone(), trusted_proxies.into());
     let run = async {
         tokio::select! {
             () = server.accept_connections(listener) => {}
@@ -85,6 +87,8 @@ async fn wait_for_exhaustion(api: &ApiState) {
 struct Server {
     api: Arc<ApiState>,
     router: axum::Router,
+    /// Like this machine itself, these addresses may name the client of a request.
+    trusted_proxies: Arc<[IpAddr]>,
     /// One task for each open socket.
     tasks: JoinSet<()>,
     /// The connections that have not been told to close.
@@ -92,9 +96,9 @@ struct Server {
 }
 
 impl Server {
-    fn new(api: Arc<ApiState>) -> Self {
+    fn new(api: Arc<ApiState>, trusted_proxies: Arc<[IpAddr]>) -> Self {
         let router = build_router(api.clone());
-        Self { api, router, tasks: JoinSet::new(), connections: HashMap::new() }
+        Self { api, router, trusted_proxies, tasks: JoinSet::new(), connections: HashMap::new() }
     }
 
     /// Never returns. Sets no timer while there is no connection.
@@ -152,13 +156,17 @@ impl Server {
         let addresses = socket.peer_addr().ok().zip(socket.local_addr().ok());
         let local_client = addresses.and_then(|(peer, own)| LocalClient::from_addresses(peer.ip(), own.ip()));
         let (router, shared) = (self.router.clone(), connection.clone());
+        let trusted_proxies = self.trusted_proxies.clone();
+        let is_proxy = local_client.is_some()
+            || addresses.is_some_and(|(peer, _)| is_trusted(peer.ip(), &trusted_proxies));
         let handle = self.tasks.spawn(async move {
             let mut socket = shared.meter_socket(socket);
             let service = |mut request: Request<Body>| {
                 if let Some(local_client) = local_client {
                     request.extensions_mut().insert(local_client);
                 }
-                let forwarded = local_client.and_then(|_| find_forwarded_address(request.headers()));
+                let forwarded =
+                    is_proxy.then(|| find_forwarded_address(request.headers(), &trusted_proxies)).flatten();
                 let address = forwarded.or(addresses.map(|(peer, _)| peer.ip()));
                 request.extensions_mut().insert(address.map(ClientId::from).unwrap_or_default());
                 let guard = shared.begin_request(&mut request);

@@ -14,7 +14,9 @@ use crate::{
     history::History,
     ledger::Ledger,
     memory::ConnectionMemory,
+    nonces::NonceBatcher,
     replay::Replays,
+    replication_frames::Replication,
     uploads::Uploads,
     waits::Waits,
 };
@@ -50,6 +52,8 @@ pub(crate) struct ApiState {
     pub streams: Arc<Budget>,
     pub open_waits: Arc<Budget>,
     pub replays: Arc<Replays>,
+    pub replication: Replication,
+    pub nonces: NonceBatcher,
     /// Indexed by [`ErrorCode`].
     pub error_counts: [Counter; ErrorCode::TABLE.len()],
     pub eviction_count: Counter,
@@ -69,7 +73,7 @@ impl ApiState {
         let connection_limit = compute_connection_limit(
             limits.max_connections,
             descriptor_limit.unwrap_or(u64::MAX),
-            ledger.genesis.validators.len(),
+            ledger.get_epoch_info().members.len(),
         );
         let request_limit =
             limits.max_streams.saturating_add(limits.max_waits).saturating_add(MAX_SHORT_REQUESTS);
@@ -90,6 +94,8 @@ impl ApiState {
             streams: Budget::new("streams", limits.max_streams),
             open_waits: Budget::new("waits", limits.max_waits),
             replays: Replays::new(ledger.clone(), max_replay_bytes),
+            replication: Replication::new(limits.max_connection_bytes),
+            nonces: NonceBatcher::default(),
             error_counts: Default::default(),
             eviction_count: Counter::default(),
             ledger,

@@ -27,7 +27,7 @@ use crate::{
 };
 
 const HEARTBEAT: Bytes = Bytes::from_static(b": heartbeat\n\n");
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Subscriber {
     api: Arc<ApiState>,

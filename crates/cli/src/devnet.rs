@@ -13,8 +13,8 @@ use signal_hook::consts::SIGHUP;
 use tiercert_bench::scenario::Scenario;
 use tiercert_client::Height;
 use tiercert_devnet::{
-    Cluster, ClusterSpec, DevnetDirectory, Error, Layout, PortRange, check_resources, fetch_diagnostics,
-    fetch_status, is_hangup_ignored,
+    Cluster, ClusterSpec, DevnetDirectory, Error, Layout, MAX_FOLLOWER_COUNT, PortRange, check_resources,
+    fetch_diagnostics, fetch_status, is_hangup_ignored,
 };
 use tiercert_types::ValidatorIndex;
 use tiercert_types::{State, Status};
@@ -40,6 +40,9 @@ pub struct DevnetArguments {
     /// The number of validators, from 4 to 4000 [default: that of DIR, else of the scenario, else 10].
     #[arg(long, value_name = "N")]
     validators: Option<usize>,
+    /// The number of followers. Follower j gets the index N+j and the API port P+2N+j [default: that of DIR, else 0].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=MAX_FOLLOWER_COUNT as i64))]
+    followers: Option<u16>,
     /// The directory of the chain. If it holds one already, that chain resumes.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
@@ -66,7 +69,10 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         check_resumption(&arguments, &scenario, spec).map_err(BadInput::wrap)?;
     }
     let validator_count = stored_spec.as_ref().map_or(scenario.validators, |spec| spec.validators.len());
-    check_resources(&arguments.dir, validator_count, validator_count, 0)?;
+    let requested_count = arguments.followers.map_or(0, usize::from);
+    let follower_count = stored_spec.as_ref().map_or(requested_count, |spec| spec.followers.len());
+    let node_count = validator_count + follower_count;
+    check_resources(&arguments.dir, node_count, node_count, 0)?;
     let core_count = thread::available_parallelism()?.get();
     if validator_count > MAX_VALIDATORS_PER_CORE * core_count {
         warn!(
@@ -74,7 +80,7 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         );
     }
     let base_port = stored_spec.as_ref().map_or(arguments.base_port, get_base_port);
-    let ports = PortRange::reserve(2 * validator_count, base_port)?;
+    let ports = PortRange::reserve(2 * validator_count + follower_count, base_port)?;
     let layout = if let Some(spec) = &stored_spec {
         info!("resuming the chain of {validator_count} validators in {}", arguments.dir.display());
         let layout = Layout::read(&arguments.dir, spec, &spec.get_indices())?;
@@ -87,7 +93,11 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
             "creating {validator_count} validators with share width {share_width} in {}",
             arguments.dir.display()
         );
-        let spec = ClusterSpec { share_width, ..ClusterSpec::new_local(scenario.assign_regions(), &ports) };
+        let mut spec =
+            ClusterSpec { share_width, ..ClusterSpec::new_local(scenario.assign_regions(), &ports) };
+        spec.add_local_followers(
+            (0..follower_count).map(|offset| ports.get_port(2 * validator_count + offset)),
+        );
         directory.create_chain(&scenario.configure_cluster(spec))?
     };
     let mut cluster = Cluster::start(tiercert_devnet::RUNNING_EXECUTABLE.as_ref(), layout)?;
@@ -157,6 +167,10 @@ fn check_resumption(
             && scenario.combine.share_width.is_none_or(|width| width == spec.share_width);
     let conflict = if is_count_given && scenario.validators != validator_count {
         format!("{validator_count} validators, not {}", scenario.validators)
+    } else if let Some(count) =
+        arguments.followers.filter(|&count| usize::from(count) != spec.followers.len())
+    {
+        format!("{} followers, not {count}", spec.followers.len())
     } else if let Some((requested, stored)) = arguments.base_port.zip(get_base_port(spec))
         && requested != stored
     {
@@ -191,7 +205,7 @@ fn supervise_cluster(cluster: &mut Cluster, json: bool, is_interrupted: &AtomicB
     }
     let manifest = cluster.write_manifest()?;
     let mut api_urls = manifest.validators.iter().map(|validator| &validator.api_url).cycle().peekable();
-    match manifest.validators.iter().find(|validator| validator.pid.is_some()) {
+    match manifest.followers.iter().chain(&manifest.validators).find(|validator| validator.pid.is_some()) {
         Some(validator) if !json => print_instructions(cluster.get_layout(), &validator.api_url)?,
         _ => print_json(&manifest)?,
     }

@@ -39,7 +39,7 @@ struct Arguments {
 enum Command {
     /// Run a local cluster in the foreground, one process per validator.
     Devnet(devnet::DevnetArguments),
-    /// Run one validator until SIGINT or SIGTERM.
+    /// Run one validator or follower until SIGINT or SIGTERM.
     Node(node::NodeArguments),
     /// Take a running validator out of voting, and succeed once the chain has shown that it may be stopped.
     Drain(drain::DrainArguments),
@@ -47,7 +47,7 @@ enum Command {
     Keygen(setup::KeygenArguments),
     /// As the trusted dealer, turn a roster into a genesis and the threshold shares.
     Genesis(setup::GenesisArguments),
-    /// Write one validator's configuration and its first vote log, once.
+    /// Write a follower's configuration, or a validator's with its first vote log, once.
     Init(setup::InitArguments),
     /// Change a validator's address in this validator's genesis.
     SetAddress(setup::SetAddressArguments),

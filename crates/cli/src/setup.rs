@@ -6,7 +6,8 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_config::{
-    AddressChange, CONFIG_FILE, ChainSettings, EntryLabels, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE,
+    AddressChange, CONFIG_FILE, ChainSettings, EntryLabels, FollowerOptions, GENESIS_FILE, InitOptions,
+    ROSTER_ENTRY_FILE,
 };
 use tiercert_dkg::RegionMargin;
 use tiercert_types::Parameters;
@@ -65,15 +66,18 @@ pub struct GenesisArguments {
 
 #[derive(Args)]
 pub struct InitArguments {
-    /// The directory into which `keygen` wrote. It receives config.toml, genesis.json and share.key.
+    /// The node's directory, with any keys from `keygen`. It receives config.toml, genesis.json and any share.key.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
     /// The dealer's genesis.json.
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     /// This validator's share from the dealer.
-    #[arg(long, value_name = "FILE")]
-    share: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "upstreams")]
+    share: Option<PathBuf>,
+    /// Instead of --share: set up a follower of the nodes with these API URLs, the nearest first.
+    #[arg(long = "upstream", num_args = 1.., value_name = "URL", conflicts_with = "share")]
+    upstreams: Vec<String>,
     /// The directory for votes and blocks [default: DIR/data].
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -185,7 +189,13 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
 }
 
 pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
-    let InitArguments { dir, genesis, share, data_dir, listen_address, api_address, json } = arguments;
+    let InitArguments { dir, genesis, share, upstreams, data_dir, listen_address, api_address, json } =
+        arguments;
+    let Some(share) = share else {
+        let options =
+            FollowerOptions { directory: dir, genesis, upstreams, data_dir, listen_address, api_address };
+        return initialize_follower(&options, json);
+    };
     let config_path = dir.join(CONFIG_FILE);
     let options = InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address };
     let result = tiercert_config::initialize_validator(&options)?;
@@ -198,7 +208,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     }
     if json {
         return print_json(&json!({
-            "index": result.config.index,
+            "index": result.index,
             "chain_id": result.config.chain_id,
             "config": config_path.to_string_lossy(),
             "first_log_written": result.is_first_log_written,
@@ -207,9 +217,23 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     print_line(format_args!(
         "Validator {} of chain {} is initialized.\nBack up the keys in {}, and delete every other copy of the share.\n\
          Start it with: tiercert node --config {}",
-        result.config.index,
+        result.index,
         result.config.chain_id,
         options.directory.display(),
+        config_path.display()
+    ))
+}
+
+fn initialize_follower(options: &FollowerOptions, json: bool) -> anyhow::Result<()> {
+    tiercert_client::Endpoints::new(&options.upstreams, tiercert_client::Options::default())
+        .map_err(crate::exit::BadInput::wrap)?;
+    let chain_id = tiercert_config::initialize_follower(options)?.chain_id;
+    let config_path = options.directory.join(CONFIG_FILE);
+    if json {
+        return print_json(&json!({ "chain_id": chain_id, "config": config_path.to_string_lossy() }));
+    }
+    print_line(format_args!(
+        "A follower of chain {chain_id} is initialized.\nStart it with: tiercert node --config {}",
         config_path.display()
     ))
 }

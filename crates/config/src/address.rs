@@ -52,26 +52,27 @@ pub fn change_address(
     for validator in &genesis.validators {
         check_address_spellings([&validator.address, address]).map_err(Error::Invalid)?;
     }
-    let is_own = index == config.index;
-    if is_own {
-        let (current, default) = (config.listen_address, derive_listen_address(address));
+    let is_own = Some(index) == config.index;
+    if let Some(current) = config.listen_address.filter(|_| is_own) {
+        let default = derive_listen_address(address);
         let old_default = derive_listen_address(&old_address);
         let is_default = [old_default, default].contains(&current)
             || (current.ip().is_unspecified() && current.port() == old_default.port());
-        config.listen_address = listen_address.or(is_default.then_some(default)).ok_or_else(|| {
+        let listen_address = listen_address.or(is_default.then_some(default)).ok_or_else(|| {
             let cause =
                 format!("listen_address is {current}, which is not the default: pass --listen-address");
             Error::reject_file(config_path, cause)
         })?;
+        config.listen_address = Some(listen_address);
         config.check(&genesis).map_err(Error::Invalid)?;
-        replace_listen_address(config_path, config.listen_address)?;
+        replace_listen_address(config_path, listen_address)?;
     } else if listen_address.is_some() {
-        let cause =
-            format!("--listen-address is for validator {index}, and this is validator {}", config.index);
+        let own_name = config.index.map_or("a follower".into(), |own_index| format!("validator {own_index}"));
+        let cause = format!("--listen-address is for validator {index}, and this is {own_name}");
         return Err(Error::reject_file(config_path, cause));
     }
     replace_json(&config.genesis, &genesis)?;
-    Ok(AddressChange { old_address, listen_address: is_own.then_some(config.listen_address) })
+    Ok(AddressChange { old_address, listen_address: config.listen_address.filter(|_| is_own) })
 }
 
 /// Keeps the rest of the file, with its comments.

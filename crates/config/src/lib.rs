@@ -1,7 +1,7 @@
 //! The files of an operator: keys, roster, genesis and validator configuration.
 //!
 //! The setup is [`generate_keys`] by each operator, [`create_genesis`] by the dealer, and [`initialize_validator`]
-//! by each operator. A validator then starts from [`load_validator`].
+//! by each operator. A follower needs only [`initialize_follower`]. Both start from [`load_node`].
 
 #![forbid(unsafe_code)]
 
@@ -10,6 +10,7 @@ mod ceremony;
 mod change;
 mod error;
 mod file;
+mod follower;
 mod genesis;
 mod keys;
 mod node;
@@ -25,12 +26,14 @@ pub use error::{Error, Result};
 pub use file::{
     read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,
 };
+pub use follower::{FollowerOptions, initialize_follower, install_follower};
 pub use genesis::{GENESIS_FILE, read_client_genesis, read_genesis};
 pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use roster::read_roster;
 pub use setup::{
-    InitOptions, Initialization, ValidatorSetup, initialize_validator, install_validator, load_validator,
+    FollowerSetup, InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator,
+    install_validator, load_node, load_validator,
 };
 pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;

@@ -1,7 +1,7 @@
-//! A validator's configuration file.
+//! The configuration file of a validator or a follower.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -29,6 +29,7 @@ const COMMENTS: &[(&str, &str)] = &[
     ("index =", "This validator's index in the genesis. Relative paths are relative to this file."),
     ("genesis =", "The chain's genesis. Only its addresses and parameters may change after `tiercert init`."),
     ("chain_id =", "The digest of the genesis whose proofs of possession `tiercert init` verified."),
+    ("upstreams =", "The API URLs of the nodes to follow, the nearest first. None of them is trusted."),
     ("vote_key =", "The secrets. Back them up with this file, and never run two validators with them."),
     (
         "data_dir =",
@@ -47,17 +48,22 @@ const COMMENTS: &[(&str, &str)] = &[
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
-    pub index: u32,
+    /// The index in the genesis. A node without one starts as a follower.
+    pub index: Option<u32>,
     pub genesis: PathBuf,
     pub chain_id: Hash,
-    pub vote_key: PathBuf,
-    pub transport_key: PathBuf,
-    pub share_key: PathBuf,
+    /// The API URLs from which a follower copies the chain.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub upstreams: Vec<String>,
+    /// A node with `vote_key` also has `transport_key` and `listen_address`. One with `index` also has `share_key`.
+    pub vote_key: Option<PathBuf>,
+    pub transport_key: Option<PathBuf>,
+    pub share_key: Option<PathBuf>,
     pub data_dir: PathBuf,
     /// See [`Self::get_floor_path`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub floor_file: Option<PathBuf>,
-    pub listen_address: SocketAddr,
+    pub listen_address: Option<SocketAddr>,
     #[serde(default)]
     pub api: ApiConfig,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -68,12 +74,19 @@ pub struct NodeConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
     pub address: SocketAddr,
+    /// The proxies and followers on other machines whose `X-Forwarded-For` names the client.
+    #[serde(skip_serializing_if = "is_default")]
+    pub trusted_proxies: Vec<IpAddr>,
     pub limits: Limits,
 }
 
 impl Default for ApiConfig {
     fn default() -> Self {
-        Self { address: ([127, 0, 0, 1], 8600).into(), limits: Limits::default() }
+        Self {
+            address: ([127, 0, 0, 1], 8600).into(),
+            trusted_proxies: Vec::new(),
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -112,15 +125,28 @@ impl NodeConfig {
     /// Returns the configuration of a validator whose files all have their default names in one directory.
     pub fn new(index: u32, chain_id: Hash, listen_address: SocketAddr) -> Self {
         Self {
-            index,
+            index: Some(index),
+            vote_key: Some(VOTE_KEY_FILE.into()),
+            transport_key: Some(TRANSPORT_KEY_FILE.into()),
+            share_key: Some(SHARE_KEY_FILE.into()),
+            listen_address: Some(listen_address),
+            ..Self::for_follower(chain_id, Vec::new())
+        }
+    }
+
+    /// Returns the configuration of a follower without keys.
+    pub fn for_follower(chain_id: Hash, upstreams: Vec<String>) -> Self {
+        Self {
+            index: None,
             genesis: GENESIS_FILE.into(),
             chain_id,
-            vote_key: VOTE_KEY_FILE.into(),
-            transport_key: TRANSPORT_KEY_FILE.into(),
-            share_key: SHARE_KEY_FILE.into(),
+            upstreams,
+            vote_key: None,
+            transport_key: None,
+            share_key: None,
             data_dir: DATA_DIRECTORY.into(),
             floor_file: None,
-            listen_address,
+            listen_address: None,
             api: ApiConfig::default(),
             development: DevelopmentConfig::default(),
         }
@@ -133,23 +159,26 @@ impl NodeConfig {
         if let Some((name, _)) = config.iter_paths_mut().find(|(_, path)| path.as_os_str().is_empty()) {
             return Err(Error::reject_file(path, format!("{name} must not be empty")));
         }
+        config.check_role().map_err(|cause| Error::reject_file(path, cause))?;
         Ok(config.resolve_paths(path.parent().unwrap_or(Path::new(""))))
     }
 
-    /// The file that keeps the validator's latest floor outside the data directory.
+    /// The file that keeps the validator's latest floor outside the data directory. A node without keys uses none.
     pub fn get_floor_path(&self) -> PathBuf {
-        self.floor_file.clone().unwrap_or_else(|| self.vote_key.with_added_extension("floor"))
+        let get_default = || self.vote_key.clone().unwrap_or_default().with_added_extension("floor");
+        self.floor_file.clone().unwrap_or_else(get_default)
     }
 
     fn iter_paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let paths = [
-            ("genesis", &mut self.genesis),
-            ("vote_key", &mut self.vote_key),
-            ("transport_key", &mut self.transport_key),
-            ("share_key", &mut self.share_key),
-            ("data_dir", &mut self.data_dir),
+            ("genesis", Some(&mut self.genesis)),
+            ("vote_key", self.vote_key.as_mut()),
+            ("transport_key", self.transport_key.as_mut()),
+            ("share_key", self.share_key.as_mut()),
+            ("data_dir", Some(&mut self.data_dir)),
+            ("floor_file", self.floor_file.as_mut()),
         ];
-        paths.into_iter().chain(self.floor_file.as_mut().map(|path| ("floor_file", path)))
+        paths.into_iter().filter_map(|(name, path)| Some((name, path?)))
     }
 
     pub(crate) fn resolve_paths(mut self, directory: &Path) -> Self {
@@ -174,20 +203,47 @@ impl NodeConfig {
         Ok(text.trim_start().to_owned())
     }
 
+    fn check_role(&self) -> Check {
+        let is_validator = self.index.is_some() || self.share_key.is_some();
+        let has_keys = is_validator || self.vote_key.is_some() || self.transport_key.is_some();
+        let fields = [
+            ("index", self.index.is_some(), is_validator),
+            ("vote_key", self.vote_key.is_some(), has_keys),
+            ("transport_key", self.transport_key.is_some(), has_keys),
+            ("share_key", self.share_key.is_some(), is_validator),
+            ("listen_address", self.listen_address.is_some(), has_keys),
+        ];
+        match fields.into_iter().find(|(_, is_set, is_required)| is_set != is_required) {
+            Some((name, false, _)) => Err(format!("missing field `{name}`")),
+            Some((name, true, _)) => Err(format!("{name} is only for a node with keys")),
+            None if !is_validator && self.upstreams.is_empty() => {
+                Err("a validator needs `index` and its keys, and a follower at least one URL in `upstreams`"
+                    .into())
+            }
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn check(&self, genesis: &Genesis) -> Check {
+        self.check_role()?;
         let last_index = genesis.validators.len() as u32 - 1;
-        check_range("index", self.index, 0..=last_index)?;
-        check_range("the port of listen_address", self.listen_address.port(), 1..=u16::MAX)?;
+        self.index.map_or(Ok(()), |index| check_range("index", index, 0..=last_index))?;
         let [floor_path, data_path] =
             [self.floor_file.as_ref(), Some(&self.data_dir)].map(|path| resolve_path(path?));
         if floor_path.zip(data_path).is_some_and(|(floor_path, data_path)| floor_path.starts_with(data_path))
         {
             return Err("floor_file must be outside data_dir".into());
         }
-        let (peer_ip, api_ip) = (self.listen_address.ip(), self.api.address.ip());
-        let is_same_ip = peer_ip == api_ip || peer_ip.is_unspecified() || api_ip.is_unspecified();
-        if is_same_ip && self.listen_address.port() == self.api.address.port() {
-            return Err(format!("listen_address and api.address both use port {}", self.api.address.port()));
+        if let Some(listen_address) = self.listen_address {
+            check_range("the port of listen_address", listen_address.port(), 1..=u16::MAX)?;
+            let (peer_ip, api_ip) = (listen_address.ip(), self.api.address.ip());
+            let is_same_ip = peer_ip == api_ip || peer_ip.is_unspecified() || api_ip.is_unspecified();
+            if is_same_ip && listen_address.port() == self.api.address.port() {
+                return Err(format!(
+                    "listen_address and api.address both use port {}",
+                    self.api.address.port()
+                ));
+            }
         }
         let limits =
             toml::Table::try_from(&self.api.limits).map_err(|error| format!("api.limits: {error}"))?;

@@ -29,8 +29,22 @@ pub struct ValidatorSetup {
     /// Its paths are resolved.
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
+    pub index: ValidatorIndex,
     pub scheme: BlsScheme,
     pub transport_seed: [u8; 32],
+}
+
+pub struct FollowerSetup {
+    /// Its paths are resolved.
+    pub config: NodeConfig,
+    pub genesis: Arc<Genesis>,
+    pub keys: Option<Keys>,
+}
+
+/// The role in which a node starts.
+pub enum NodeSetup {
+    Validator(Box<ValidatorSetup>),
+    Follower(Box<FollowerSetup>),
 }
 
 #[derive(Clone, Debug)]
@@ -49,13 +63,14 @@ pub struct InitOptions {
 pub struct Initialization {
     /// Its paths are resolved.
     pub config: NodeConfig,
+    pub index: u32,
     /// False if the share was initialized before, so that only the lost configuration was written.
     pub is_first_log_written: bool,
 }
 
-/// Reads a validator's configuration, genesis and secrets. The pinned `chain_id` stands in for a repeated check
+/// Reads a node's configuration, genesis and secrets. The pinned `chain_id` stands in for a repeated check
 /// of the proofs of possession, and no other validator's key is decoded.
-pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
+pub fn load_node(config_path: &Path) -> Result<NodeSetup> {
     let (config, mut genesis) = read_config_and_genesis(config_path)?;
     if let Some(first_ip) = config.development.first_peer_ip {
         for entry in &mut genesis.validators {
@@ -64,8 +79,52 @@ pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
                 format!("{}:{port}", Ipv4Addr::from_bits(first_ip.to_bits().wrapping_add(entry.index)));
         }
     }
-    let share = ShareFile::read(&config.share_key)?;
-    load_secrets(config, Arc::new(genesis), share.share_secret)
+    let genesis = Arc::new(genesis);
+    Ok(match config.share_key.as_deref().map(ShareFile::read).transpose()? {
+        Some(share) => NodeSetup::Validator(Box::new(load_secrets(config, genesis, share.share_secret)?)),
+        None => NodeSetup::Follower(Box::new(FollowerSetup { keys: read_keys(&config)?, config, genesis })),
+    })
+}
+
+/// As [`load_node`], for a validator of the genesis.
+pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
+    match load_node(config_path)? {
+        NodeSetup::Validator(setup) => Ok(*setup),
+        NodeSetup::Follower(_) => {
+            Err(Error::reject_file(config_path, "this is the configuration of a follower"))
+        }
+    }
+}
+
+pub(crate) fn read_keys(config: &NodeConfig) -> Result<Option<Keys>> {
+    let paths = config.vote_key.as_ref().zip(config.transport_key.as_ref());
+    paths.map(|(vote_path, transport_path)| Keys::read(vote_path, transport_path)).transpose()
+}
+
+/// Applies the option `--data-dir` of a node in `directory`.
+pub(crate) fn set_data_directory(
+    config: &mut NodeConfig,
+    directory: &Path,
+    data_dir: Option<&Path>,
+) -> Result<()> {
+    if let Some(path) = data_dir {
+        config.data_dir = std::path::absolute(path).map_err(|cause| Error::reject_file(path, cause))?;
+    }
+    if std::path::absolute(directory).is_ok_and(|directory| directory.starts_with(&config.data_dir)) {
+        return Err(Error::reject_file(&config.data_dir, "the data directory must not contain the keys"));
+    }
+    Ok(())
+}
+
+/// Writes `genesis` to `path`, unless that holds it already.
+pub(crate) fn install_genesis(path: &Path, genesis: &Genesis) -> Result<()> {
+    if !path.exists() {
+        create_file(path, &encode_json(genesis), PUBLIC_MODE)
+    } else if read_genesis(path)? != *genesis {
+        Err(Error::Exists { path: path.to_owned() })
+    } else {
+        Ok(())
+    }
 }
 
 /// Checks the genesis and the secrets, then writes the first vote log, the share, a copy of the genesis and the
@@ -92,16 +151,14 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     let listen_address = options.listen_address.unwrap_or_else(|| derive_listen_address(&entry.address));
     let mut config = NodeConfig::new(share.index, genesis.chain_id, listen_address);
     config.api.address = options.api_address.unwrap_or(config.api.address);
-    if let Some(path) = &options.data_dir {
-        config.data_dir = std::path::absolute(path).map_err(|cause| Error::reject_file(path, cause))?;
-    }
+    set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
     config.check(&genesis).map_err(Error::Invalid)?;
     let resolved = config.clone().resolve_paths(directory);
-    if std::path::absolute(directory).is_ok_and(|directory| directory.starts_with(&config.data_dir)) {
-        return Err(Error::reject_file(&config.data_dir, "the data directory must not contain the keys"));
-    }
-    let source_config =
-        NodeConfig { genesis: options.genesis.clone(), share_key: options.share.clone(), ..resolved.clone() };
+    let source_config = NodeConfig {
+        genesis: options.genesis.clone(),
+        share_key: Some(options.share.clone()),
+        ..resolved.clone()
+    };
     load_secrets(source_config, genesis.clone(), share.share_secret.clone())?;
     check_chain_id(&genesis)
         .and_then(|()| check_possession(&genesis))
@@ -109,25 +166,20 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
         .and_then(|()| if share.is_initialized { Ok(()) } else { check_public_keys(&genesis) })
         .map_err(|cause| Error::reject_file(&options.genesis, cause))?;
 
-    let has_share = resolved
-        .share_key
-        .try_exists()
-        .map_err(|cause| Error::Read { path: resolved.share_key.clone(), cause })?;
-    let installed_share = has_share.then(|| ShareFile::read(&resolved.share_key)).transpose()?;
+    let share_path = directory.join(SHARE_KEY_FILE);
+    let has_share =
+        share_path.try_exists().map_err(|cause| Error::Read { path: share_path.clone(), cause })?;
+    let installed_share = has_share.then(|| ShareFile::read(&share_path)).transpose()?;
     if installed_share
         .as_ref()
         .is_some_and(|other| (other.chain_id, other.index) != (share.chain_id, share.index))
     {
-        return Err(Error::Exists { path: resolved.share_key });
+        return Err(Error::Exists { path: share_path });
     }
-    if !resolved.genesis.exists() {
-        create_file(&resolved.genesis, &encode_json(&genesis), PUBLIC_MODE)?;
-    } else if read_genesis(&resolved.genesis)? != *genesis {
-        return Err(Error::Exists { path: resolved.genesis });
-    }
+    install_genesis(&resolved.genesis, &genesis)?;
     let is_first = !share.is_initialized && !installed_share.is_some_and(|other| other.is_initialized);
-    write_files(directory, &config, share.share_secret, is_first)?;
-    Ok(Initialization { config: resolved, is_first_log_written: is_first })
+    write_files(directory, &config, share, is_first)?;
+    Ok(Initialization { config: resolved, index: entry.index, is_first_log_written: is_first })
 }
 
 /// Creates `directory` with all files of a validator of a development genesis that the caller has just created.
@@ -142,7 +194,8 @@ pub fn install_validator(
 ) -> Result<()> {
     create_unsynced_files(directory, keys.encode_files())?;
     config.check(genesis).map_err(Error::Invalid)?;
-    let NodeConfig { chain_id, index, .. } = *config;
+    let (chain_id, index) =
+        (config.chain_id, config.index.expect("the caller passes a validator's configuration"));
     let share = ShareFile { chain_id, index, is_initialized: true, share_secret };
     let files = [(SHARE_KEY_FILE, encode_secret(&share)), (CONFIG_FILE, config.render_toml()?.into())];
     create_unsynced_files(directory, files)?;
@@ -150,21 +203,16 @@ pub fn install_validator(
     Ok(tiercert_storage::initialize_without_sync(&data_directory, chain_id, ValidatorIndex(index))?)
 }
 
-fn write_files(
-    directory: &Path,
-    config: &NodeConfig,
-    share_secret: ShareSecret,
-    is_first: bool,
-) -> Result<()> {
+fn write_files(directory: &Path, config: &NodeConfig, mut share: ShareFile, is_first: bool) -> Result<()> {
     let (config_text, chain_id) = (config.render_toml()?, config.chain_id);
     if is_first {
         tiercert_storage::initialize(
             &directory.join(&config.data_dir),
             chain_id,
-            ValidatorIndex(config.index),
+            ValidatorIndex(share.index),
         )?;
     }
-    let share = ShareFile { chain_id, index: config.index, is_initialized: true, share_secret };
+    share.is_initialized = true;
     share.write(&directory.join(SHARE_KEY_FILE))?;
     create_file(&directory.join(CONFIG_FILE), &config_text, PUBLIC_MODE)
 }
@@ -174,23 +222,34 @@ fn load_secrets(
     genesis: Arc<Genesis>,
     share_secret: ShareSecret,
 ) -> Result<ValidatorSetup> {
-    let Keys { vote_secret, transport_secret } = Keys::read(&config.vote_key, &config.transport_key)?;
+    let NodeConfig {
+        index: Some(index),
+        vote_key: Some(vote_path),
+        transport_key: Some(transport_path),
+        share_key: Some(share_path),
+        ..
+    } = &config
+    else {
+        unreachable!("a checked configuration with share_key has an index and all keys");
+    };
+    let index = ValidatorIndex(*index);
+    let Keys { vote_secret, transport_secret } = Keys::read(vote_path, transport_path)?;
     let scheme = BlsScheme::new(
         genesis.chain_id,
         Arc::new((&*genesis).into()),
-        ValidatorIndex(config.index),
+        index,
         vote_secret,
         share_secret,
         &transport_secret,
     )
     .map_err(|error| {
         let path = match error {
-            tiercert_crypto::Error::SecretMismatch { field: "vote_key", .. } => &config.vote_key,
-            tiercert_crypto::Error::SecretMismatch { field: "transport_key", .. } => &config.transport_key,
-            tiercert_crypto::Error::SecretMismatch { .. } => &config.share_key,
+            tiercert_crypto::Error::SecretMismatch { field: "vote_key", .. } => vote_path,
+            tiercert_crypto::Error::SecretMismatch { field: "transport_key", .. } => transport_path,
+            tiercert_crypto::Error::SecretMismatch { .. } => share_path,
             _ => &config.genesis,
         };
         Error::reject_file(path, error)
     })?;
-    Ok(ValidatorSetup { config, genesis, scheme, transport_seed: *transport_secret.as_bytes() })
+    Ok(ValidatorSetup { config, genesis, index, scheme, transport_seed: *transport_secret.as_bytes() })
 }

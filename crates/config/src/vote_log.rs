@@ -2,10 +2,10 @@
 
 use std::{os::unix::fs::MetadataExt, path::Path};
 
-use tiercert_storage::Writer;
+use tiercert_storage::{Owner, Writer};
 use tiercert_types::{DurableState, Height, ValidatorIndex};
 
-use crate::{Error, NodeConfig, Result};
+use crate::{Error, NodeConfig, Result, read_genesis, setup::read_keys};
 
 /// Marks the log as a copy, from which the validator never resumes. The floor file passes the mark on to any log
 /// that replaces this one before it has recovered.
@@ -87,6 +87,14 @@ fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
         );
         return Err(Error::reject_file(path, cause));
     }
-    let (writer, _, state) = tiercert_storage::open(path, config.chain_id, ValidatorIndex(config.index))?;
+    let log_owner = match config.index {
+        Some(index) => ValidatorIndex(index).into(),
+        None => {
+            let keys = read_keys(config)?
+                .ok_or_else(|| Error::reject_file(path, "a follower without keys has no vote log"))?;
+            Owner::from_vote_key(&read_genesis(&config.genesis)?, &keys.vote_secret.get_public_key())
+        }
+    };
+    let (writer, _, state) = tiercert_storage::open(path, config.chain_id, log_owner)?;
     Ok(Some((writer, state)))
 }

@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Exit, Layout, Result, fetch_status, is_ready, process::start_spawn};
+use crate::{Error, Exit, Layout, LocalNode, Result, fetch_status, is_ready, process::start_spawn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long `wait_until_saving` waits for the remaining validators after a block is saved.
@@ -30,6 +30,8 @@ const STATUS_SAMPLE_COUNT: usize = 3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub validators: Vec<ManifestEntry>,
+    #[serde(default)]
+    pub followers: Vec<ManifestEntry>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,9 +67,9 @@ impl Cluster {
         }
     }
 
-    /// Spawns every local validator.
+    /// Spawns every local validator and follower.
     pub fn start(executable: &Path, layout: Layout) -> Result<Self> {
-        let indices: Vec<_> = layout.validators.keys().copied().collect();
+        let indices = layout.get_indices();
         let mut cluster = Self::new(executable, layout);
         cluster.spawn_all(&indices)?;
         Ok(cluster)
@@ -96,7 +98,7 @@ impl Cluster {
     }
 
     fn build_command(&self, index: u32) -> Result<Command> {
-        let Some(validator) = self.layout.validators.get(&index) else {
+        let Some(validator) = self.layout.find_node(index) else {
             return Err(Error::BadInput(format!("validator {index} is not prepared on this host")));
         };
         let log = OpenOptions::new().create(true).append(true).open(&validator.log);
@@ -132,7 +134,7 @@ impl Cluster {
 
     /// As [`Self::kill`] for every process.
     pub fn kill_all(&mut self) -> Vec<Exit> {
-        self.kill(&Vec::from_iter(self.layout.validators.keys().copied()))
+        self.kill(&self.layout.get_indices())
     }
 
     /// Sends SIGTERM, and does not wait. [`Self::poll_termination`] reports the exits. Before a restart, call
@@ -203,13 +205,13 @@ impl Cluster {
                 saving_time = (height > *first_height.get_or_insert(height)).then(Instant::now);
             }
             if let Some((first_saved_time, saving_time)) = first_saved_time.zip(saving_time) {
-                let is_unready = |index: &_| !is_ready(&self.layout.validators[index].api_url);
+                let is_unready = |&index: &u32| !is_ready(&self.layout.get_node(index).api_url);
                 unready_indices = unready_indices.into_par_iter().filter(is_unready).collect();
                 if unready_indices.is_empty() || saving_time.elapsed() > READINESS_TIMEOUT {
                     return Ok((first_saved_time, unready_indices));
                 }
             } else if start_time.elapsed() > timeout {
-                let log = unready_indices.first().map(|index| self.layout.validators[index].log.clone());
+                let log = unready_indices.first().map(|&index| self.layout.get_node(index).log.clone());
                 return Err(Error::Timeout { timeout, log: log.unwrap_or_default() });
             }
             thread::sleep(POLL_INTERVAL);
@@ -218,7 +220,7 @@ impl Cluster {
 
     /// Writes `cluster.json` atomically, and returns its content.
     pub fn write_manifest(&self) -> Result<Manifest> {
-        let entries = self.layout.validators.iter().map(|(&index, validator)| ManifestEntry {
+        let build_entry = |(&index, validator): (&u32, &LocalNode)| ManifestEntry {
             index,
             region: validator.region.clone(),
             api_url: validator.api_url.clone(),
@@ -226,8 +228,10 @@ impl Cluster {
             config: validator.config.clone(),
             data_dir: validator.data_dir.clone(),
             log: validator.log.clone(),
-        });
-        let manifest = Manifest { validators: entries.collect() };
+        };
+        let [validators, followers] = [&self.layout.validators, &self.layout.followers]
+            .map(|nodes| nodes.iter().map(build_entry).collect());
+        let manifest = Manifest { validators, followers };
         tiercert_config::replace_json(&self.layout.get_manifest_path(), &manifest)?;
         Ok(manifest)
     }
@@ -251,7 +255,7 @@ impl Cluster {
     fn fetch_saved_height(&self) -> Option<u64> {
         let step = self.children.len().div_ceil(STATUS_SAMPLE_COUNT).max(1);
         let sample = self.children.keys().step_by(step);
-        let statuses = sample.filter_map(|index| fetch_status(&self.layout.validators[index].api_url));
+        let statuses = sample.filter_map(|&index| fetch_status(&self.layout.get_node(index).api_url));
         statuses.filter(|status| status.voting).map(|status| status.saved_height).max()
     }
 
@@ -267,7 +271,7 @@ fn reap_exited_child(children: &mut BTreeMap<u32, Child>, layout: &Layout) -> Op
     let (index, status) =
         children.iter_mut().find_map(|(&index, child)| Some((index, child.try_wait().ok()??)))?;
     children.remove(&index);
-    let log = layout.validators[&index].log.clone();
+    let log = layout.get_node(index).log.clone();
     let text = fs::read_to_string(&log).unwrap_or_default();
     let last_log_line = text.trim_end().lines().next_back().unwrap_or("(nothing)").to_owned();
     Some(Exit { index, status, log, last_log_line })

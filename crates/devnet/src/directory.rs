@@ -13,7 +13,7 @@ use tiercert_config::GENESIS_FILE;
 
 use crate::{
     ClusterSpec, Error, Layout, Result, prepare,
-    prepare::{MANIFEST_FILE, VALIDATORS_DIRECTORY},
+    prepare::{FOLLOWERS_DIRECTORY, MANIFEST_FILE, VALIDATORS_DIRECTORY},
 };
 
 const SPEC_FILE: &str = "devnet.json";
@@ -37,7 +37,7 @@ impl DevnetDirectory {
             )),
             TryLockError::Error(source) => Error::describe_io("lock", path)(source),
         })?;
-        let generated_names = [MANIFEST_FILE, GENESIS_FILE, VALIDATORS_DIRECTORY];
+        let generated_names = [MANIFEST_FILE, GENESIS_FILE, VALIDATORS_DIRECTORY, FOLLOWERS_DIRECTORY];
         if path.join(SPEC_FILE).exists() {
             remove_entry(&path.join(MANIFEST_FILE))?;
         } else if path.join(PARTIAL_SPEC_FILE).exists() {

@@ -3,6 +3,7 @@
 //! ```text
 //! genesis.json
 //! validators/INDEX/{config.toml, vote.key, transport.key, share.key, node.log, data/}
+//! followers/INDEX/{config.toml, node.log, data/}
 //! ```
 
 use std::{
@@ -15,14 +16,15 @@ use std::{
 use rayon::prelude::*;
 use tiercert_config::{
     ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig, GENESIS_FILE, Keys, NodeConfig,
-    create_genesis, install_validator, read_genesis, replace_json, write_with_one_sync,
+    create_genesis, install_follower, install_validator, read_genesis, replace_json, write_with_one_sync,
 };
 use tiercert_types::{Genesis, Hash};
 
-use crate::{ClusterSpec, Error, Result};
+use crate::{ClusterSpec, Error, Result, spec::format_api_url};
 
 pub(crate) const MANIFEST_FILE: &str = "cluster.json";
 pub(crate) const VALIDATORS_DIRECTORY: &str = "validators";
+pub(crate) const FOLLOWERS_DIRECTORY: &str = "followers";
 /// More validators share one sync of the file system, which also waits for the writes of other programs.
 const MAX_SINGLY_SYNCED_COUNT: usize = 64;
 
@@ -31,11 +33,12 @@ const MAX_SINGLY_SYNCED_COUNT: usize = 64;
 pub struct Layout {
     pub directory: PathBuf,
     pub genesis: Genesis,
-    pub validators: BTreeMap<u32, LocalValidator>,
+    pub validators: BTreeMap<u32, LocalNode>,
+    pub followers: BTreeMap<u32, LocalNode>,
 }
 
 #[derive(Clone, Debug)]
-pub struct LocalValidator {
+pub struct LocalNode {
     pub region: String,
     pub api_url: String,
     pub config: PathBuf,
@@ -68,11 +71,15 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         return Err(tiercert_config::Error::Exists { path: layout.get_genesis_path() }.into());
     }
     replace_json(&layout.get_genesis_path(), &layout.genesis)?;
-    let install_local = |(&index, local): (&u32, &LocalValidator)| {
+    let install_local = |(&index, local): (&u32, &LocalNode)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
             genesis: Path::new("../..").join(GENESIS_FILE),
-            api: ApiConfig { address: validator.api_address, limits: spec.api_limits.clone() },
+            api: ApiConfig {
+                address: validator.api_address,
+                limits: spec.api_limits.clone(),
+                ..ApiConfig::default()
+            },
             development: DevelopmentConfig {
                 first_peer_ip: spec
                     .network
@@ -97,6 +104,19 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
     } else {
         write_with_one_sync(&path, install_all)?;
     }
+    for (&index, local) in &layout.followers {
+        let follower = &spec.followers[index as usize - spec.validators.len()];
+        let config = NodeConfig {
+            genesis: Path::new("../..").join(GENESIS_FILE),
+            api: ApiConfig {
+                address: follower.api_address,
+                limits: spec.api_limits.clone(),
+                ..ApiConfig::default()
+            },
+            ..NodeConfig::for_follower(layout.genesis.chain_id, follower.upstreams.clone())
+        };
+        install_follower(&local.config.with_file_name(""), &config)?;
+    }
     Ok(layout)
 }
 
@@ -113,6 +133,21 @@ impl Layout {
         Self::new(directory, spec, read_genesis(&directory.join(GENESIS_FILE))?, local_indices)
     }
 
+    /// Returns the local validator or follower with `index`.
+    pub fn find_node(&self, index: u32) -> Option<&LocalNode> {
+        self.validators.get(&index).or(self.followers.get(&index))
+    }
+
+    /// As [`Self::find_node`], and panics if there is none.
+    pub fn get_node(&self, index: u32) -> &LocalNode {
+        self.find_node(index).unwrap_or_else(|| panic!("node {index} is not local"))
+    }
+
+    /// Returns the indices of the local validators and followers.
+    pub fn get_indices(&self) -> Vec<u32> {
+        self.validators.keys().chain(self.followers.keys()).copied().collect()
+    }
+
     pub fn get_genesis_path(&self) -> PathBuf {
         self.directory.join(GENESIS_FILE)
     }
@@ -126,25 +161,30 @@ impl Layout {
         if directory.to_str().is_none() {
             return Err(Error::BadInput(format!("the path {} is not UTF-8", directory.display())));
         }
-        let describe_validator = |&index: &u32| {
-            let validator = spec.validators.get(index as usize);
-            let validator =
-                validator.ok_or_else(|| Error::BadInput(format!("the spec has no validator {index}")))?;
-            let path = directory.join(VALIDATORS_DIRECTORY).join(index.to_string());
-            let mut api_address = validator.api_address;
-            if api_address.ip().is_unspecified() {
-                api_address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
-            }
-            let local = LocalValidator {
-                region: validator.region.clone(),
-                api_url: format!("http://{api_address}"),
+        let describe_node = |parent: &str, index: u32, region: &str, api_address| {
+            let path = directory.join(parent).join(index.to_string());
+            LocalNode {
+                region: region.to_owned(),
+                api_url: format_api_url(api_address),
                 config: path.join(CONFIG_FILE),
                 data_dir: path.join(DATA_DIRECTORY),
                 log: path.join("node.log"),
-            };
-            Ok((index, local))
+            }
         };
-        let validators = local_indices.iter().map(describe_validator).collect::<Result<_>>()?;
-        Ok(Self { directory, genesis, validators })
+        let (mut validators, mut followers) = (BTreeMap::new(), BTreeMap::new());
+        for &index in local_indices {
+            if let Some(node) = spec.validators.get(index as usize) {
+                validators.insert(
+                    index,
+                    describe_node(VALIDATORS_DIRECTORY, index, &node.region, node.api_address),
+                );
+            } else if let Some(node) = spec.followers.get(index as usize - spec.validators.len()) {
+                followers
+                    .insert(index, describe_node(FOLLOWERS_DIRECTORY, index, &node.region, node.api_address));
+            } else {
+                return Err(Error::BadInput(format!("the spec has no validator {index}")));
+            }
+        }
+        Ok(Self { directory, genesis, validators, followers })
     }
 }

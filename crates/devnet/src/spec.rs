@@ -1,6 +1,7 @@
 //! The description of a development cluster.
 
 use std::{
+    collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
     time::SystemTime,
 };
@@ -12,6 +13,10 @@ use tiercert_types::{
 };
 
 use crate::PortRange;
+
+pub const MAX_FOLLOWER_COUNT: usize = 1000;
+/// A follower has this many upstreams in its own region, and one in each other region.
+const LOCAL_UPSTREAM_COUNT: usize = 3;
 
 /// With a `seed`, equal specs yield equal genesis files, so several hosts need no exchange of files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +31,16 @@ pub struct ClusterSpec {
     pub seed: Option<u128>,
     /// In the order of their indices.
     pub validators: Vec<ValidatorSpec>,
+    /// Their indices continue those of the validators.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<FollowerSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FollowerSpec {
+    pub region: String,
+    pub api_address: SocketAddr,
+    pub upstreams: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +81,14 @@ pub struct Link {
     pub mbit_s: Option<f64>,
 }
 
+/// Returns the URL at which this machine reaches an API that binds `address`.
+pub(crate) fn format_api_url(mut address: SocketAddr) -> String {
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    format!("http://{address}")
+}
+
 impl ClusterSpec {
     /// Returns a loopback cluster with one correct validator for each item of `regions`. Validator i of n gets
     /// the API port `base + i` and the peer port `base + n + i`.
@@ -100,6 +123,30 @@ impl ClusterSpec {
             api_limits: Limits::default(),
             seed: None,
             validators,
+            followers: Vec::new(),
+        }
+    }
+
+    /// Adds a follower on each loopback port of `ports`. They take the regions, and the validators of each, in turn.
+    pub fn add_local_followers(&mut self, ports: impl IntoIterator<Item = u16>) {
+        let mut regions = BTreeMap::<&str, Vec<String>>::new();
+        for validator in &self.validators {
+            regions.entry(&validator.region).or_default().push(format_api_url(validator.api_address));
+        }
+        let regions = Vec::from_iter(regions);
+        for port in ports {
+            let (turn, own_index) =
+                (self.followers.len() / regions.len(), self.followers.len() % regions.len());
+            let upstreams = (0..regions.len()).flat_map(|offset| {
+                let (_, urls) = &regions[(own_index + offset) % regions.len()];
+                let count = if offset == 0 { LOCAL_UPSTREAM_COUNT.min(urls.len()) } else { 1 };
+                urls.iter().cycle().skip(turn).take(count).cloned()
+            });
+            self.followers.push(FollowerSpec {
+                region: regions[own_index].0.to_owned(),
+                api_address: (Ipv4Addr::LOCALHOST, port).into(),
+                upstreams: upstreams.collect(),
+            });
         }
     }
 
@@ -117,9 +164,9 @@ impl ClusterSpec {
             .into()
     }
 
-    /// Returns the indices of all validators.
+    /// Returns the indices of all validators and followers.
     pub fn get_indices(&self) -> Vec<u32> {
-        (0..self.validators.len() as u32).collect()
+        (0..(self.validators.len() + self.followers.len()) as u32).collect()
     }
 }
 

@@ -6,6 +6,8 @@ use tiercert_types::ValidatorIndex;
 
 pub enum Completion {
     Input(Input),
+    /// A damaged block that is readable again, as an encoded message.
+    ReadableBlock(Bytes),
     /// A stored block, as an encoded message.
     FinalBlock {
         recipient: ValidatorIndex,

@@ -1,13 +1,12 @@
-//! The event loop that feeds the protocol and executes its outputs.
+//! The event loop of a validator: it feeds the protocol and executes its outputs.
 
 use std::{
-    sync::Arc,
     task::{self, Poll, Waker},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use tiercert_api::{Command, Ledger};
+use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Network, Priority};
 use tiercert_protocol::{Input, Output, Validator};
@@ -15,11 +14,15 @@ use tiercert_types::{
     ValidatorIndex,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
-use tokio::{signal::unix::Signal, sync::mpsc};
+use tokio::sync::mpsc;
 
 use crate::{
-    clock::Clock, completion::Completion, control::ControlCommand, drain::DrainRequests, history::History,
-    log_writer::LogWriter, notifier::Notifier, peers::PeerDirectory, scrub::DamageMonitor, worker::Worker,
+    completion::Completion,
+    drain::DrainRequests,
+    history::History,
+    node::{Channels, Node},
+    peers::PeerDirectory,
+    worker::Worker,
 };
 
 /// The most network events, and the most items of each channel, that are handled before the protocol advances.
@@ -27,28 +30,16 @@ const MAX_BATCH_LENGTH: usize = 64;
 /// A batch of network events also ends after this time, so that costly messages cannot hold back a vote.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 
-/// What the other threads send to the event loop.
-pub struct Channels {
-    pub commands: mpsc::Receiver<Command>,
-    pub control_commands: mpsc::Receiver<ControlCommand>,
-    pub completions: mpsc::Receiver<Completion>,
-    /// SIGINT and SIGTERM. The runtime of the `watchdog` thread delivers them.
-    pub stop_signals: [Signal; 2],
-}
-
-pub struct Driver {
+pub struct Driver<'a> {
+    pub node: &'a mut Node,
     pub index: ValidatorIndex,
     pub validator: Validator,
     pub network: Network,
     pub peers: PeerDirectory,
-    pub ledger: Arc<Ledger>,
-    pub clock: Clock,
     /// Present only on a development network.
     pub faults: Option<FaultInjector>,
-    pub log: LogWriter,
     pub worker: Worker,
     pub history: History,
-    pub damage: DamageMonitor,
     pub drain_requests: DrainRequests,
 }
 
@@ -76,9 +67,11 @@ fn handle_batch(mut handle_next: impl FnMut() -> Option<()>) {
     }
 }
 
-impl Driver {
+impl Driver<'_> {
     /// The thread blocks in the network's own `epoll`. See `journal/cpu-roofline.md` for the cost of a runtime.
-    pub fn run(&mut self, mut channels: Channels, notifier: Arc<Notifier>) -> Result<()> {
+    pub fn run(&mut self, channels: &mut Channels) -> Result<()> {
+        let notifier = self.node.notifier.clone();
+        notifier.set_waker(self.network.get_waker());
         let waker = Waker::from(notifier.clone());
         let mut context = task::Context::from_waker(&waker);
         // The first poll registers the waker with each channel.
@@ -93,7 +86,7 @@ impl Driver {
             if self.validator.is_shutdown_complete() {
                 return Ok(());
             }
-            self.network.wait_for_work(self.clock.get_wake_instant(self.validator.get_deadline_us()));
+            self.network.wait_for_work(self.node.clock.get_wake_instant(self.validator.get_deadline_us()));
             if notifier.take_notification() {
                 let [is_interrupted, is_terminated] =
                     channels.stop_signals.each_mut().map(|signal| signal.poll_recv(&mut context).is_ready());
@@ -104,12 +97,12 @@ impl Driver {
                     tracing::info!(
                         "releasing roles and turns before the exit: SIGINT or a second SIGTERM ends that"
                     );
-                    self.ledger.begin_shutdown();
+                    self.node.ledger.begin_shutdown();
                     self.handle_input(Input::Shutdown);
                     // Only a poll that is pending registers the waker again.
                     waker.wake_by_ref();
                 }
-                if let Some(sync_id) = self.log.take_completed_sync()? {
+                if let Some(sync_id) = self.node.log.take_completed_sync()? {
                     // The vote that waits for it leaves before any message is verified.
                     self.handle_input(Input::Synced(sync_id));
                     self.advance();
@@ -129,6 +122,9 @@ impl Driver {
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
             Completion::Input(input) => self.handle_input(input),
+            Completion::ReadableBlock(bytes) => {
+                self.handle_input(Input::Message { sender: self.index, bytes })
+            }
             Completion::FinalBlock { recipient, bytes } => {
                 self.handle_input(Input::FinalBlockSent { recipient, byte_count: bytes.len() });
                 self.network.send(self.peers.get_id(recipient), bytes, Priority::Stored)
@@ -138,19 +134,20 @@ impl Driver {
 
     fn advance(&mut self) {
         // Every store vote is cast and released below, so it follows all damage that any thread has found.
-        if let Some(input) = self.damage.take_input() {
+        if let Some(input) = self.node.damage.take_input() {
             self.handle_input(input);
         }
-        while self.validator.advance(self.clock.read()) {
+        while self.validator.advance(self.node.clock.read()) {
             self.execute_outputs();
         }
-        self.log.flush();
-        let ready_until = self.clock.get_instant(self.validator.get_ready_until_us());
-        self.ledger.set_health(self.validator.get_health(), ready_until);
+        self.node.log.flush();
+        self.node.nonce_requests.send_replies(|| self.validator.take_nonce_receipt());
+        let ready_until = self.node.clock.get_instant(self.validator.get_ready_until_us());
+        self.node.ledger.set_health(self.validator.get_health(), ready_until);
     }
 
     fn handle_input(&mut self, input: Input) {
-        self.validator.handle(input, self.clock.read());
+        self.validator.handle(input, self.node.clock.read());
         self.execute_outputs();
     }
 
@@ -174,6 +171,10 @@ impl Driver {
             Command::Submit { id, transaction, client, reply } => {
                 let _ = reply.send(self.validator.submit(id, transaction, client));
             }
+            Command::RelayNonce { nonce, reply } => {
+                self.validator.relay_nonce(nonce, self.node.clock.read());
+                self.node.nonce_requests.insert(nonce, reply, &self.node.ledger.get_epoch_info().parameters);
+            }
             Command::SetFaults(faults) => self.set_faults(faults),
             Command::ResetMaxima => self.handle_input(Input::ResetMaxima),
             Command::GetDiagnostics { reply } => drop(reply.send(self.get_diagnostics())),
@@ -181,8 +182,7 @@ impl Driver {
     }
 
     pub fn set_faults(&mut self, faults: Faults) {
-        self.clock.offset_us = faults.clock_offset_us;
-        self.ledger.set_clock_offset_us(faults.clock_offset_us);
+        self.node.set_clock_offset_us(faults.clock_offset_us);
         let blocked_peers = self.peers.list_ids(faults.blocked_peers.iter().copied().map(ValidatorIndex));
         self.network.set_faults(&blocked_peers, faults.delay_ms);
         if let Some(injector) = &mut self.faults {
@@ -218,7 +218,7 @@ impl Driver {
         };
         statistics.bad_shares_sent = self.faults.as_ref().map_or(0, FaultInjector::get_bad_share_count);
         statistics.combine_cpu_us = self.worker.get_combine_cpu_us();
-        self.log.fill_statistics(statistics);
+        self.node.log.fill_statistics(statistics);
         diagnostics
     }
 
@@ -238,19 +238,21 @@ impl Driver {
                         self.network.enqueue(self.peers.get_id(recipient), bytes.clone(), priority)
                     });
                 }
-                Output::Loopback(bytes) => {
-                    self.validator.handle(Input::Message { sender: self.index, bytes }, self.clock.read())
-                }
-                Output::Append(record) => self.log.append(record),
-                Output::Sync(sync_id) => self.log.request_sync(sync_id),
+                Output::Loopback(bytes) => self
+                    .validator
+                    .handle(Input::Message { sender: self.index, bytes }, self.node.clock.read()),
+                Output::Append(record) => self.node.log.append(record),
+                Output::Sync(sync_id) => self.node.log.request_sync(sync_id),
                 Output::Job(job) => self.worker.submit(job),
                 Output::SendFinalBlocks { recipient, from_height, block_count } => {
                     self.history.request_blocks(recipient, from_height, block_count);
                 }
                 Output::Peers(peers) => self.network.set_persistent_peers(&self.peers.list_ids(peers)),
-                Output::Preliminary { block, aggregate } => self.ledger.publish_preliminary(block, aggregate),
-                Output::Full { height, certificate } => self.ledger.publish_full(height, certificate),
-                Output::Saved(certificate) => self.ledger.publish_saved(certificate),
+                Output::Preliminary { block, aggregate } => {
+                    self.node.ledger.publish_preliminary(block, aggregate)
+                }
+                Output::Full { height, certificate } => self.node.ledger.publish_full(height, certificate),
+                Output::Saved(certificate) => self.node.ledger.publish_saved(certificate),
             }
         }
         self.network.flush();

@@ -6,7 +6,7 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use tiercert_protocol::{MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{Error, Reader};
-use tiercert_types::{Genesis, Height, TransactionIndex, ValidatorIndex};
+use tiercert_types::{Epoch, EpochStart, Genesis, Height, TransactionIndex, ValidatorIndex};
 use tokio::sync::mpsc;
 
 use crate::completion::Completion;
@@ -39,6 +39,17 @@ pub fn rebuild_transaction_index(
         );
     }
     Ok((index, unindexed_heights))
+}
+
+/// Returns the start of the latest stored epoch that is readable, unless that is epoch 0.
+pub fn find_latest_epoch_start(reader: &Reader) -> Result<Option<Arc<EpochStart>>> {
+    for epoch in Epoch(1).iter_through(reader.get_epoch()).rev() {
+        match reader.read_epoch_start(epoch) {
+            Err(Error::DamagedEpoch { .. }) => {}
+            result => return Ok(result?.map(Arc::new)),
+        }
+    }
+    Ok(None)
 }
 
 struct Request {

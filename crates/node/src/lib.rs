@@ -1,8 +1,8 @@
-//! One validator process: the protocol state machine, connected to sockets, a disk and a clock.
+//! The process of a validator or a follower: its state machine, connected to sockets, a disk and a clock.
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | main | the network and the protocol, so that a vote crosses no thread on its way |
+//! | main | the network and the protocol, so that a vote crosses no thread on its way. On a follower, the upstreams |
 //! | `log` | appends and syncs |
 //! | `history` | reads stored blocks for peers |
 //! | `scrub` | looks for damage |
@@ -18,8 +18,11 @@ mod completion;
 pub mod control;
 mod drain;
 mod driver;
+mod follower;
 mod history;
 mod log_writer;
+mod node;
+mod nonce_requests;
 mod notifier;
 mod peers;
 mod scrub;
@@ -31,43 +34,66 @@ mod worker;
 use std::{net::TcpListener, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
-use parking_lot::RwLock;
-use tiercert_api::Ledger;
-use tiercert_config::{ValidatorSetup, load_validator};
+use tiercert_client::{Endpoints, Options};
+use tiercert_config::{FollowerSetup, NodeConfig, NodeSetup, ValidatorSetup, load_node};
+use tiercert_crypto::BlsScheme;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{EpochSettings, Network, NetworkConfig, PeerInfo, SUPPORTED_PROTOCOL_VERSIONS};
 use tiercert_protocol::{Message, NodeIdentity, Setup, Validator};
-use tiercert_types::{EpochInfo, ValidatorIndex};
-use tokio::{
-    runtime::Builder,
-    sync::{mpsc, oneshot},
-};
+use tiercert_storage::Owner;
+use tiercert_types::{EpochInfo, Genesis, ValidatorIndex};
+use tokio::signal::unix::Signal;
 
 use crate::{
-    clock::Clock,
-    control::ControlServer,
     drain::DrainRequests,
-    driver::{Channels, Driver},
-    log_writer::LogWriter,
-    notifier::Notifier,
+    driver::Driver,
+    follower::run_follower,
+    node::{Channels, Node, Store},
     peers::PeerDirectory,
-    scrub::DamageMonitor,
-    threads::spawn_thread,
     watchdog::Watchdog,
 };
 
 /// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
 const DISABLE_DATAGRAMS_VARIABLE: &str = "TIERCERT_DISABLE_DATAGRAMS";
-const COMMAND_QUEUE_LENGTH: usize = 1024;
-const COMPLETION_QUEUE_LENGTH: usize = 16;
 
-/// Runs the validator of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
+/// Runs the node of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
 pub fn run(config_path: &Path) -> Result<()> {
     #[cfg(target_env = "gnu")]
     allocator::configure_allocator()?;
     let (watchdog, stop_signals) = Watchdog::start()?;
-    let ValidatorSetup { config, genesis, scheme, transport_seed } = load_validator(config_path)?;
-    let (index, scheme) = (ValidatorIndex(config.index), Arc::new(scheme));
+    match load_node(config_path)? {
+        NodeSetup::Validator(setup) => start_as_validator(*setup, watchdog, stop_signals),
+        NodeSetup::Follower(setup) => start_as_follower(*setup, watchdog, stop_signals),
+    }
+}
+
+fn bind_api(config: &NodeConfig) -> Result<TcpListener> {
+    TcpListener::bind(config.api.address)
+        .with_context(|| format!("cannot listen for clients on {}", config.api.address))
+}
+
+fn start_as_follower(setup: FollowerSetup, watchdog: Watchdog, stop_signals: [Signal; 2]) -> Result<()> {
+    let FollowerSetup { config, genesis, keys } = setup;
+    let upstreams = Endpoints::new(&config.upstreams, Options::default()).context("upstreams is invalid")?;
+    let vote_key = keys.as_ref().map(|keys| keys.vote_secret.get_public_key());
+    let owner = vote_key.map_or(Owner::Follower, |vote_key| Owner::from_vote_key(&genesis, &vote_key));
+    let (mut writer, reader, mut durable_state) =
+        tiercert_storage::open(&config.data_dir, genesis.chain_id, owner)?;
+    if keys.is_some() {
+        durable_state.is_copy |= writer.attach_floor_file(config.get_floor_path())? || writer.is_restored();
+    }
+    let (store, api_listener) = (Store { writer, reader, durable_state }, bind_api(&config)?);
+    let (mut node, mut channels) = Node::start(config, genesis, store, api_listener, stop_signals)?;
+    watchdog.watch_disk(node.log.get_activity());
+    let urls = Vec::from_iter((0..upstreams.get_count()).map(|index| upstreams.get_url(index)));
+    tracing::info!(height = node.reader.get_tip_height().0, api = %node.config.api.address, upstreams = ?urls, "follower started");
+    node.set_clock_offset_us(node.config.development.faults.clock_offset_us);
+    let result = run_follower(&mut node, &mut channels, &upstreams, None).map(drop);
+    drop(channels);
+    node.stop(result, watchdog)
+}
+
+fn open_vote_log(config: &NodeConfig, genesis: &Genesis, index: ValidatorIndex) -> Result<Store> {
     let (mut writer, reader, mut durable_state) =
         tiercert_storage::open(&config.data_dir, genesis.chain_id, index)?;
     if writer.attach_floor_file(config.get_floor_path())? {
@@ -84,84 +110,68 @@ pub fn run(config_path: &Path) -> Result<()> {
         durable_state.is_copy = true;
         tracing::warn!("the vote log is a copy: this validator votes once t running peers have answered");
     }
-    let (transaction_index, unindexed_heights) = history::rebuild_transaction_index(&genesis, &reader)?;
-    let transaction_index = Arc::new(RwLock::new(transaction_index));
-    let saved = durable_state.saved.clone();
-    let ledger = Ledger::new(genesis.clone(), index, reader.clone(), transaction_index.clone(), saved);
-    let api_listener = TcpListener::bind(config.api.address)
-        .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;
+    Ok(Store { writer, reader, durable_state })
+}
 
+fn start_as_validator(setup: ValidatorSetup, watchdog: Watchdog, stop_signals: [Signal; 2]) -> Result<()> {
+    let ValidatorSetup { config, genesis, index, scheme, transport_seed } = setup;
+    let (mut store, api_listener) = (open_vote_log(&config, &genesis, index)?, bind_api(&config)?);
     let epoch = EpochInfo::from(&*genesis);
     let mut network = Network::start(NetworkConfig {
         chain_id: genesis.chain_id,
         transport_seed,
-        listen_address: config.listen_address,
+        listen_address: config.listen_address.expect("a validator's configuration has listen_address"),
         protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
         max_message_bytes: Message::MAX_SIZE,
         settings: EpochSettings::new(&epoch, Message::get_max_size(epoch.parameters.max_block_bytes)),
-        shaping: config.development.shaping,
+        shaping: config.development.shaping.clone(),
         use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
     })?;
     network.set_peers(&PeerInfo::list_members(&epoch));
-    writer.check_floor_file()?;
+    store.writer.check_floor_file()?;
     // No backup from before the next vote can pass for the new file. A lost or copied log needs none: its backup is never
     // resumed, and a later segment would outdate a repeated copy of the original.
-    if !durable_state.is_lost && !durable_state.is_copy {
-        writer.request_segment();
+    if !store.durable_state.is_lost && !store.durable_state.is_copy {
+        store.writer.request_segment();
     }
-    let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
-    let progress_file = scrub::start_scrub(reader.clone(), index, completion_sender.clone())?;
-    let notifier = Notifier::new(network.get_waker());
-    let log = LogWriter::start(writer, notifier.clone().into())?;
-    watchdog.watch_disk(log.get_activity());
-    tracing::info!(%index, height = reader.get_tip_height().0, api = %config.api.address, "validator started");
+    let (mut node, mut channels) = Node::start(config, genesis, store, api_listener, stop_signals)?;
+    watchdog.watch_disk(node.log.get_activity());
+    tracing::info!(%index, height = node.reader.get_tip_height().0, api = %node.config.api.address, "validator started");
+    let result = run_validator(&mut node, &mut channels, network, index, Arc::new(scheme));
+    drop(channels);
+    node.stop(result, watchdog)
+}
 
-    let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-    let (api_stop, api_stopped) = oneshot::channel::<()>();
-    let api =
-        tiercert_api::serve(api_listener, ledger.clone(), command_sender, config.api.limits, api_stopped);
-    let api_runtime =
-        Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
-    let (control_sender, control_commands) = mpsc::channel(1);
-    api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));
-    let api_thread = spawn_thread("http", move || api_runtime.block_on(api))?;
-
-    let clock = Clock::new();
+fn run_validator(
+    node: &mut Node,
+    channels: &mut Channels,
+    network: Network,
+    index: ValidatorIndex,
+    scheme: Arc<BlsScheme>,
+) -> Result<()> {
+    let (genesis, faults) = (node.genesis.clone(), node.config.development.faults.clone());
     let setup = Setup {
         chain: (&*genesis).into(),
         validators: (&*genesis).into(),
         node: NodeIdentity { index, scheme: scheme.clone() },
-        durable_state,
-        transaction_index,
-        unindexed_heights,
+        durable_state: node.log.get_state().clone(),
+        transaction_index: node.transaction_index.clone(),
+        unindexed_heights: node.unindexed_heights.clone(),
         seed: rand::random(),
     };
-    let validator = Validator::new(setup, clock.read());
     let mut driver = Driver {
         index,
-        validator,
+        validator: Validator::new(setup, node.clock.read()),
         network,
-        peers: PeerDirectory::new(&epoch),
-        ledger,
-        clock,
+        peers: PeerDirectory::new(&node.ledger.get_epoch_info()),
         faults: genesis
             .development
             .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
-        log,
         drain_requests: DrainRequests::default(),
-        worker: worker::Worker::start(scheme, completion_sender.clone())?,
-        damage: DamageMonitor::new(reader.clone(), progress_file),
-        history: history::History::start(reader, completion_sender)?,
+        worker: worker::Worker::start(scheme, node.completion_sender.clone())?,
+        history: history::History::start(node.reader.clone(), node.completion_sender.clone())?,
+        node,
     };
-    driver.set_faults(config.development.faults);
-
-    let result = driver.run(Channels { commands, control_commands, completions, stop_signals }, notifier);
-    drop((api_stop, watchdog));
-    // After a storage error, the directory may be another one.
-    if result.is_ok() {
-        driver.damage.store_before_exit();
-    }
-    let log_result = driver.log.close();
-    api_thread.join().expect("a panic aborts the process").context("the HTTP server failed")?;
-    log_result.and(result)
+    driver.set_faults(faults);
+    driver.run(channels)
 }

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tiercert_protocol::SyncId;
 use tiercert_storage::Writer;
-use tiercert_types::{Record, development::Statistics};
+use tiercert_types::{DurableState, Record, development::Statistics};
 
 /// With a full queue the protocol thread blocks, since it must not run ahead of its disk without bound.
 const QUEUE_LENGTH: usize = 16;
@@ -43,7 +43,9 @@ struct Progress {
 
 pub struct LogWriter {
     records: Vec<Record>,
+    state: DurableState,
     batches: SyncSender<Batch>,
+    requested_sync: SyncId,
     reported_sync: SyncId,
     progress: Arc<Progress>,
     thread: JoinHandle<tiercert_storage::Result<()>>,
@@ -96,7 +98,7 @@ fn write_batches(
 
 impl LogWriter {
     /// `waker` signals each completed sync, and a storage error.
-    pub fn start(writer: Writer, waker: Waker) -> Result<Self> {
+    pub fn start(writer: Writer, state: DurableState, waker: Waker) -> Result<Self> {
         let (batches, receiver) = sync_channel(QUEUE_LENGTH);
         let progress = Arc::new(Progress::default());
         let thread_progress = progress.clone();
@@ -107,21 +109,40 @@ impl LogWriter {
             waker.wake();
             result
         })?;
-        Ok(Self { records: Vec::new(), batches, reported_sync: 0, progress, thread })
+        Ok(Self {
+            records: Vec::new(),
+            state,
+            batches,
+            requested_sync: 0,
+            reported_sync: 0,
+            progress,
+            thread,
+        })
     }
 
     /// Buffers `record` until the next `flush` or `request_sync`.
     pub fn append(&mut self, record: Record) {
+        self.state.apply(&record);
         self.records.push(record);
     }
 
+    /// The state that a restart would find once all appended records are synced.
+    pub fn get_state(&self) -> &DurableState {
+        &self.state
+    }
+
+    pub fn get_last_sync_id(&self) -> SyncId {
+        self.requested_sync
+    }
+
     pub fn request_sync(&mut self, sync_id: SyncId) {
+        self.requested_sync = sync_id;
         self.send_batch(Some(sync_id));
     }
 
-    /// Makes buffered final blocks readable. Other records wait for the next sync, which saves a wake-up.
+    /// Makes buffered final blocks and epochs readable. Other records wait for the next sync, which saves a wake-up.
     pub fn flush(&mut self) {
-        if self.records.iter().any(|record| matches!(record, Record::Final(_))) {
+        if self.records.iter().any(|record| matches!(record, Record::Final(_) | Record::EpochStart(_))) {
             self.send_batch(None);
         }
     }

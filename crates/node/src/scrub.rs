@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{ProgressFile, Reader, SCRUB_INTERVAL, Scrubber};
-use tiercert_types::{Height, ValidatorIndex};
+use tiercert_types::Height;
 use tokio::sync::mpsc;
 
 use crate::{completion::Completion, threads::spawn_thread, ticker::Ticker};
@@ -20,21 +20,16 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 struct Scrub {
     scrubber: Scrubber,
     reader: Reader,
-    index: ValidatorIndex,
     completions: mpsc::Sender<Completion>,
     /// The damaged heights below it had their turn.
     retry_height: Height,
 }
 
 /// On return, `reader` knows the damage that was known before the restart.
-pub fn start_scrub(
-    reader: Reader,
-    index: ValidatorIndex,
-    completions: mpsc::Sender<Completion>,
-) -> Result<ProgressFile> {
+pub fn start_scrub(reader: Reader, completions: mpsc::Sender<Completion>) -> Result<ProgressFile> {
     let scrubber = Scrubber::start(reader.clone())?;
     let progress_file = scrubber.get_progress_file();
-    let scrub = Scrub { scrubber, reader, index, completions, retry_height: Height::ZERO };
+    let scrub = Scrub { scrubber, reader, completions, retry_height: Height::ZERO };
     spawn_thread("scrub", move || scrub.run_steps()).map(|_| progress_file)
 }
 
@@ -71,9 +66,7 @@ impl Scrub {
             let Ok(Some(encoded)) = self.reader.read_final_encoded(height) else { continue };
             let Ok(bytes) = Message::encode_stored(&encoded) else { continue };
             byte_count += bytes.len();
-            self.completions
-                .blocking_send(Completion::Input(Input::Message { sender: self.index, bytes }))
-                .ok()?;
+            self.completions.blocking_send(Completion::ReadableBlock(bytes)).ok()?;
         }
         Some(())
     }

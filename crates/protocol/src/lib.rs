@@ -19,6 +19,7 @@ mod coding;
 mod config;
 mod data;
 mod drain;
+pub mod follower;
 mod freshness;
 mod identity;
 mod ingress;
@@ -28,6 +29,7 @@ mod keys;
 mod log;
 mod message;
 mod nonce;
+mod nonce_relay;
 mod overlay;
 mod presigning;
 mod readiness;
@@ -36,6 +38,7 @@ mod routing;
 mod schedule;
 mod shutdown;
 mod silence;
+mod staleness;
 mod sync;
 mod sync_latency;
 mod threshold;
@@ -55,6 +58,7 @@ pub use message::{
     RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
     VerifiedMessage,
 };
+pub use staleness::get_nonce_wait_us;
 pub use tiercert_consensus::BlockId;
 pub use time::Time;
 pub use validator::Validator;

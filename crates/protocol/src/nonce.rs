@@ -1,8 +1,7 @@
-//! Nonces that need no table, and the Merkle tree that joins those of a survey or a block.
+//! Nonces that need no table.
 
 use tiercert_types::Hash;
-
-use crate::message::NoncePath;
+pub use tiercert_types::NonceTree;
 
 /// Issues nonces that carry their time, authenticated with a secret of this process. So an answer stays usable
 /// however late it is, and no answer to an earlier process is accepted.
@@ -24,45 +23,10 @@ impl NonceKey {
     }
 }
 
-pub struct NonceTree {
-    /// From the nonces up to the root.
-    levels: Vec<Vec<Hash>>,
-}
-
-impl NonceTree {
-    /// The leaves are `nonces`, and then `salt`.
-    pub fn new(nonces: impl IntoIterator<Item = Hash>, salt: Hash) -> Self {
-        let mut levels = vec![Vec::from_iter(nonces.into_iter().chain([salt]))];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let join =
-                |pair: &[Hash]| pair.get(1).map_or(pair[0], |second| NoncePath::hash_pair(&pair[0], second));
-            levels.push(level.chunks(2).map(join).collect());
-        }
-        Self { levels }
-    }
-
-    pub fn get_root(&self) -> Hash {
-        self.levels[self.levels.len() - 1][0]
-    }
-
-    /// Whether `upper` starts at this tree's root, and the recipients of the longer paths would accept them.
-    pub fn can_continue(&self, upper: &NoncePath) -> bool {
-        upper.nonce == self.get_root() && upper.has_room(self.levels.len() - 1)
-    }
-
-    /// Returns the path of the nonce at `index`, continued by `upper`, the path of this tree's root.
-    pub fn build_path(&self, index: usize, upper: &NoncePath) -> NoncePath {
-        let siblings =
-            self.levels.iter().enumerate().filter_map(|(depth, level)| level.get((index >> depth) ^ 1));
-        NoncePath {
-            nonce: self.levels[0][index],
-            siblings: siblings.chain(&upper.siblings).copied().collect(),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tiercert_types::NoncePath;
+
     use super::*;
 
     #[test]

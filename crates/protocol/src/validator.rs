@@ -11,6 +11,7 @@ use tiercert_types::{
     Certificate, ClientId, DrainError, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
     ValidatorIndex,
     development::{Diagnostics, Statistics},
+    replication::NonceReceipt,
 };
 
 use crate::{
@@ -188,6 +189,15 @@ impl Validator {
                 self.threshold.reset_maxima();
             }
         }
+    }
+
+    /// Adds a follower's `nonce` to the next votes, until [`Self::take_nonce_receipt`] returns it or it expires.
+    pub fn relay_nonce(&mut self, nonce: Hash, now: Time) {
+        self.context.nonce_relay.get_mut().insert_nonce(nonce, now.monotonic_us);
+    }
+
+    pub fn take_nonce_receipt(&mut self) -> Option<(Hash, NonceReceipt)> {
+        self.context.nonce_relay.get_mut().take_receipt()
     }
 
     /// Runs steps until one has an effect. Returns `false` when nothing is left to do before the deadline.

@@ -140,6 +140,9 @@ pub struct Statistics {
     /// Only the metrics show it.
     #[serde(skip)]
     pub transport: TransportStatistics,
+    /// Only the metrics show it, and only on a follower.
+    #[serde(skip)]
+    pub follower: Option<FollowerStatistics>,
     /// The largest ratio of the stripe bytes sent for one block to its size, among blocks of at least 8 data stripes.
     pub max_block_amplification: f64,
     pub disk_bytes_written: u64,
@@ -188,6 +191,17 @@ pub struct BlockTrace {
     pub full_us: Option<i64>,
     pub store_sent_us: Option<i64>,
     pub saved_us: Option<i64>,
+}
+
+/// Upstreams are numbered as in the configuration.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FollowerStatistics {
+    /// The upstream that serves the stream.
+    pub current_upstream: usize,
+    /// By upstream, the streams that have ended for any reason, and those that were invalid.
+    pub failure_counts: Vec<u64>,
+    pub invalid_counts: Vec<u64>,
+    pub received_bytes: u64,
 }
 
 /// The response of `GET /v1/development/diagnostics`.

@@ -17,9 +17,11 @@ mod genesis;
 mod identifiers;
 mod limits;
 pub mod merkle;
+mod nonce;
 #[cfg(feature = "openapi")]
 mod openapi;
 mod record;
+pub mod replication;
 mod result;
 pub mod rules;
 mod status;
@@ -49,12 +51,13 @@ pub use genesis::{
 };
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
+pub use nonce::{NoncePath, NonceTree};
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use result::{
     ApplicationEvent, EventAttribute, ExecutionProof, MAX_APP_HASH_BYTES, ResultProof, ResultProofError,
     SKIPPED_CODE, SUCCESS_CODE, TransactionResult, UnverifiedResult, build_results_tree,
 };
-pub use status::{Health, NotReadyReason, Refusal, State, Status, VoteLogState};
+pub use status::{Health, NotReadyReason, Refusal, Role, State, Status, VoteLogState};
 pub use transaction::{
     ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
     compute_transaction_id,

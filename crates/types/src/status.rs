@@ -94,13 +94,28 @@ impl Health {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    #[default]
+    Validator,
+    Follower,
+}
+
 /// The response of `GET /v1/status`. It is the only response that a client cannot verify.
 ///
 /// Older validators omit the fields from `chain_id` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Status {
+    /// The validator's index in `epoch`. A follower has 4294967295, because earlier clients require a number.
     pub index: u32,
+    #[serde(default)]
+    pub role: Role,
+    /// The latest epoch that the node has entered.
+    #[serde(default)]
+    pub epoch: u64,
     pub version: String,
     pub state: State,
     pub voting: bool,
@@ -134,4 +149,6 @@ pub enum Refusal {
     NoQuorum,
     #[error("the validator is catching up")]
     Syncing,
+    #[error("no upstream of this follower has accepted the transaction")]
+    NoUpstream,
 }

@@ -39,6 +39,16 @@ impl From<IpAddr> for ClientId {
     }
 }
 
+impl From<ClientId> for IpAddr {
+    /// Returns an address that converts back to `client`.
+    fn from(client: ClientId) -> Self {
+        match u32::try_from(client.0) {
+            Ok(bits) => Self::V4(bits.into()),
+            Err(_) => Self::V6((u128::from(client.0) << 64).into()),
+        }
+    }
+}
+
 fn decode_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     const_hex::deserialize::<D, Vec<u8>>(deserializer).map(Bytes::from)
 }

@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use tiercert_types::{Finality, Genesis, Height, Level};
+use tiercert_types::{Epoch, EpochProof, Finality, Genesis, Height, Level};
 use utoipa::IntoParams;
 
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching};
@@ -116,4 +116,18 @@ pub(super) async fn get_genesis(State(api): Api) -> Result<Response> {
         share keys", body = Genesis)))]
 pub(super) async fn get_compact_genesis(State(api): Api) -> Result<Response> {
     serve_document(&api, DocumentKey::CompactGenesis).await
+}
+
+/// Get the keys of an epoch, with the proof that the previous epoch installed them.
+#[utoipa::path(get, path = "/v1/epochs/{epoch}", tag = "chain", params(("epoch" = u64, Path)),
+    responses((status = 200, description = "The epoch proof", body = EpochProof)))]
+pub(super) async fn get_epoch(State(api): Api, path: PathResult<Epoch>) -> Result<Response> {
+    let (epoch, progress, latest) = (path?.0, api.ledger.get_progress(), api.ledger.get_epoch_info().epoch);
+    if epoch == Epoch::ZERO {
+        return Err(ErrorCode::NotFound.with_message("epoch 0 has no proof: its keys are in the genesis"));
+    }
+    if epoch > latest {
+        return Err(progress.build_missing_error(format!("epoch {epoch} is above the latest epoch {latest}")));
+    }
+    Ok(allow_caching(&api, Level::Full, Json(api.history.get_epoch_proof(epoch).await?)))
 }

@@ -46,7 +46,7 @@ pub(super) async fn require_local_client(request: Request, next: Next) -> Result
     responses((status = 200, description = "The faults that now apply", body = Faults)))]
 pub(super) async fn set_faults(State(api): Api, body: Bytes) -> Result<Json<Faults>> {
     let faults: Faults = parse_json(&body)?;
-    let validator_count = api.ledger.genesis.validators.len();
+    let validator_count = api.ledger.get_epoch_info().members.len();
     if let Some(peer) = faults.blocked_peers.iter().find(|&&peer| peer as usize >= validator_count) {
         let message = format!("blocked_peers has index {peer}, but there are {validator_count} validators");
         return Err(ErrorCode::InvalidRequest.with_message(message));

@@ -3,6 +3,7 @@
 mod chain;
 mod development;
 mod operations;
+mod replication;
 mod support;
 mod transactions;
 
@@ -49,6 +50,9 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(chain::stream_finality))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::get_compact_genesis))
+        .routes(routes!(chain::get_epoch))
+        .routes(routes!(replication::stream_chain))
+        .routes(routes!(replication::relay_nonce))
         .routes(routes!(operations::get_status))
         .routes(routes!(get_openapi))
         .routes(routes!(operations::check_liveness))

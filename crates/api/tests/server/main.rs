@@ -8,6 +8,7 @@ mod frames;
 mod limits;
 mod monitoring;
 mod openapi;
+mod replication;
 mod retries;
 mod settings;
 mod shared_connections;

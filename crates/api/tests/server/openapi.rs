@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::{
     client::build_request,
+    replication::FrameStream,
     validator::{Validator, build_transactions},
 };
 
@@ -22,11 +23,12 @@ async fn every_documented_response_matches_a_real_one() {
     let mut validator = Validator::start();
     let transactions = build_transactions(3, 8);
     let id = validator.save_block(None, &transactions).block.transaction_ids[1].to_string();
+    validator.enter_next_epoch();
     let document: Value = validator.get("/v1/openapi.json").await.parse(200);
     let mut operation_count = 0;
     for (template, item) in document["paths"].as_object().unwrap() {
         for (method, operation) in item.as_object().unwrap() {
-            let path = template.replace("{height}", "1").replace("{id}", &id);
+            let path = template.replace("{height}", "1").replace("{epoch}", "1").replace("{id}", &id);
             let mut queries = vec![String::new()];
             for parameter in operation["parameters"].as_array().into_iter().flatten() {
                 assert!(parameter["schema"].is_object(), "{parameter}");
@@ -40,7 +42,11 @@ async fn every_documented_response_matches_a_real_one() {
                 assert_eq!(validate_instance(&document, &parameter["schema"], &value), [""; 0]);
                 queries.push(format!("?{}={value}", parameter["name"]).replace('"', ""));
             }
-            let body = if method == "post" { json!(transactions[1]) } else { json!({"delay_ms": 1}) };
+            let body = match path.as_str() {
+                "/v1/transactions" => json!(transactions[1]),
+                "/v1/replication/nonces" => json!({"nonce": id}),
+                _ => json!({"delay_ms": 1}),
+            };
             if let Some(schema) = operation.pointer("/requestBody/content/application~1json/schema") {
                 assert_eq!(validate_instance(&document, schema, &body), [""; 0]);
             }
@@ -49,7 +55,18 @@ async fn every_documented_response_matches_a_real_one() {
                 let request =
                     build_request(&method.to_uppercase(), &format!("{path}{query}"), body.to_string());
                 if operation["responses"]["200"]["content"]["text/event-stream"].is_object() {
-                    validator.open_stream(request).await.expect_height(1).await;
+                    validator
+                        .open_stream(request)
+                        .await
+                        .expect_height(if query.contains("from_height") { 1 } else { 2 })
+                        .await;
+                    statuses.insert("200".to_owned());
+                    continue;
+                }
+                if operation["responses"]["200"]["content"]["application/octet-stream"].is_object() {
+                    let query =
+                        format!("from_height=1{}", query.replace("?from_height=1", "").replace('?', "&"));
+                    assert!(FrameStream::open(&validator, &query).await.read_frame().await.is_some());
                     statuses.insert("200".to_owned());
                     continue;
                 }
@@ -76,7 +93,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 17);
+    assert_eq!(operation_count, 20);
 }
 
 #[tokio::test]

@@ -15,12 +15,14 @@ use tiercert_api::{Command, Ledger, Limits, serve};
 use tiercert_crypto::{Verifier, testing::TestChain};
 use tiercert_storage::Writer;
 use tiercert_types::{
-    FinalBlock, Hash, Health, Height, Level, NotReadyReason, Record, Refusal, Slot, State, Transaction,
-    TransactionIndex, ValidatorIndex,
+    EpochStart, FinalBlock, Hash, Health, Height, Level, NotReadyReason, Record, Refusal, Slot, State,
+    Transaction, TransactionIndex, ValidatorIndex,
     development::{BlockTrace, Diagnostics, Faults, PeerPath, Statistics, TransportStatistics},
+    replication::NonceReceipt,
 };
 use tokio::sync::{mpsc, oneshot};
 
+pub const TRUSTED_PROXY: [u8; 4] = [127, 0, 0, 99];
 pub const READY_DURATION: Duration = Duration::from_secs(3600);
 
 /// What the stand-in for the protocol thread has received, and how it answers.
@@ -28,6 +30,7 @@ pub const READY_DURATION: Duration = Duration::from_secs(3600);
 pub struct Protocol {
     pub clients: Vec<tiercert_types::ClientId>,
     pub submitted_ids: Vec<Hash>,
+    pub relayed_nonces: Vec<Hash>,
     pub faults: Option<Faults>,
     pub refusal: Option<Refusal>,
     /// Runs before the next command is handled.
@@ -45,6 +48,10 @@ impl Protocol {
                 let _ = reply.send(self.refusal.map_or(Ok(()), Err));
             }
             Command::SetFaults(faults) => self.faults = Some(faults),
+            Command::RelayNonce { nonce, reply } => {
+                self.relayed_nonces.push(nonce);
+                let _ = reply.send(NonceReceipt { height: Height(9), path: vec![Hash::default()] });
+            }
             Command::ResetMaxima => {}
             Command::GetDiagnostics { reply } => {
                 let statistics = Statistics {
@@ -123,7 +130,8 @@ impl Validator {
         let address = listener.local_addr().unwrap();
         let (command_sender, mut commands) = mpsc::channel(256);
         let (shutdown_sender, shutdown) = oneshot::channel();
-        let server = serve(listener, ledger.clone(), command_sender, limits, shutdown);
+        let server =
+            serve(listener, ledger.clone(), command_sender, limits, vec![TRUSTED_PROXY.into()], shutdown);
         let server_thread = thread::spawn(|| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             runtime.block_on(server).unwrap();
@@ -191,6 +199,20 @@ impl Validator {
         let block = self.seal_block(time_ms, transactions);
         Level::ALL.into_iter().for_each(|level| self.publish_level(&block, level));
         block
+    }
+
+    /// Saves a last block, and continues with 7 new validators.
+    pub fn enter_next_epoch(&mut self) -> (FinalBlock, Arc<EpochStart>) {
+        let (next, slot) =
+            (self.chain.create_successor(7), self.tip.as_ref().map_or(1, |tip| tip.block.header.slot + 1));
+        let last = self.chain.build_last_block(self.tip.as_ref(), slot, &[], &next);
+        self.index_block(&last);
+        Level::ALL.into_iter().for_each(|level| self.publish_level(&last, level));
+        let start = Arc::new(EpochStart::new(next.get_epoch_info(), &last));
+        self.writer.append(&[Record::EpochStart(start.clone())]).unwrap();
+        self.ledger.publish_epoch(start.clone());
+        (self.chain, self.tip) = (next, Some(last.clone()));
+        (last, start)
     }
 
     pub fn save_empty_blocks(&mut self, count: u64) {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use memchr::memmem;
-use tiercert_devnet::LocalValidator;
+use tiercert_devnet::LocalNode;
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
 use crate::audit::record_injected_damage;
@@ -16,7 +16,7 @@ use crate::audit::record_injected_damage;
 /// The number of blocks below the tip that `damage_disk` damages.
 const DAMAGED_BLOCK_COUNT: u64 = 100;
 
-fn get_backup_path(local: &LocalValidator, fault: usize) -> PathBuf {
+fn get_backup_path(local: &LocalNode, fault: usize) -> PathBuf {
     local.data_dir.with_extension(format!("backup-{fault}"))
 }
 
@@ -25,7 +25,7 @@ pub(super) fn empty_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Copies the files of a running validator, as a backup tool would. One that is renamed meanwhile is left out.
-pub(super) fn create_backup(local: &LocalValidator, fault: usize) -> io::Result<()> {
+pub(super) fn create_backup(local: &LocalNode, fault: usize) -> io::Result<()> {
     let destination = get_backup_path(local, fault);
     fs::create_dir_all(&destination)?;
     fs::read_dir(&local.data_dir)?.try_for_each(|entry| {
@@ -38,7 +38,7 @@ pub(super) fn create_backup(local: &LocalValidator, fault: usize) -> io::Result<
 }
 
 /// Does nothing if this host joined the run too late to create the backup.
-pub(super) fn restore_backup(local: &LocalValidator, fault: usize) -> io::Result<()> {
+pub(super) fn restore_backup(local: &LocalNode, fault: usize) -> io::Result<()> {
     let backup_path = get_backup_path(local, fault);
     if !backup_path.exists() {
         return Ok(());

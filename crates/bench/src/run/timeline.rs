@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context as _;
 use rayon::prelude::*;
 use tiercert_client::Height;
-use tiercert_devnet::{Exit, LocalValidator};
+use tiercert_devnet::{Exit, LocalNode};
 use tiercert_report::results::UnexpectedExit;
 use tiercert_types::development::Diagnostics;
 
@@ -347,7 +347,7 @@ impl<'a> Timeline<'a> {
     fn change_disks(
         &self,
         targets: &[u32],
-        change_disk: impl Fn(u32, &LocalValidator) -> anyhow::Result<()> + Sync,
+        change_disk: impl Fn(u32, &LocalNode) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<()> {
         let disks =
             targets.iter().filter_map(|&validator| Some((validator, self.validators.get_local(validator)?)));

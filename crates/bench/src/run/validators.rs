@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use tiercert_devnet::{Cluster, Exit, LocalValidator, fetch_diagnostics, put_faults, reset_maxima};
+use tiercert_devnet::{Cluster, Exit, LocalNode, fetch_diagnostics, put_faults, reset_maxima};
 use tiercert_types::development::{Diagnostics, Faults};
 
 use super::{
@@ -67,7 +67,7 @@ impl Validators {
         }
     }
 
-    pub fn get_local(&self, validator: u32) -> Option<&LocalValidator> {
+    pub fn get_local(&self, validator: u32) -> Option<&LocalNode> {
         self.cluster.get_layout().validators.get(&validator)
     }
 

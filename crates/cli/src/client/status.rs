@@ -7,7 +7,7 @@ use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tiercert_client::Options;
-use tiercert_types::Status;
+use tiercert_types::{Role, Status};
 
 use super::arguments::ConnectionArguments;
 use crate::output::{print_json, print_line};
@@ -64,9 +64,12 @@ fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()>
         object["endpoint"] = url.into();
         return print_json(&object);
     }
+    let name = match status.role {
+        Role::Validator => format!("validator {}", status.index),
+        Role::Follower => "follower".into(),
+    };
     let mut line = format!(
-        "{url}  validator {}  {}, {}  preliminary {}  full {}  saved {}  version {}",
-        status.index,
+        "{url}  {name}  {}, {}  preliminary {}  full {}  saved {}  version {}",
         object["state"].as_str().unwrap_or_default(),
         if status.voting { "voting" } else { "not voting" },
         status.preliminary_height,
@@ -76,6 +79,9 @@ fn print_status(url: &str, status: &Status, is_json: bool) -> anyhow::Result<()>
     );
     if let Some(chain_id) = status.chain_id {
         line += &format!("  chain_id {chain_id}");
+    }
+    if status.epoch > 0 {
+        line += &format!("  epoch {}", status.epoch);
     }
     if let Some(vote_log) = object["vote_log"].as_str() {
         line += &format!("  vote_log {vote_log}");

@@ -8,6 +8,7 @@ mod devnet;
 mod disk_faults;
 mod drain;
 mod emulation;
+mod followers;
 mod hosts;
 mod keygen;
 mod monitoring;

@@ -98,7 +98,7 @@ impl TestCluster {
     }
 
     pub fn read_log(&self, index: u32) -> String {
-        fs::read_to_string(&self.processes.get_layout().validators[&index].log).unwrap()
+        fs::read_to_string(&self.processes.get_layout().get_node(index).log).unwrap()
     }
 
     /// Returns the first line with `text` that a running validator logs. The manual must quote `text`.

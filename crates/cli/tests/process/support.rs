@@ -235,7 +235,7 @@ impl TestCluster {
     }
 
     pub fn get_api_url(&self, index: u32) -> String {
-        self.processes.get_layout().validators[&index].api_url.clone()
+        self.processes.get_layout().get_node(index).api_url.clone()
     }
 
     pub fn get_genesis(&self) -> &Genesis {

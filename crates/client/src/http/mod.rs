@@ -14,6 +14,7 @@ mod liveness;
 mod options;
 mod outcome;
 mod redaction;
+mod replication;
 mod submit;
 mod timing;
 mod transport;

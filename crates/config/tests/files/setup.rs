@@ -5,7 +5,7 @@ use tiercert_config::{
     EntryLabels, InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current,
     mark_log_restored, read_genesis,
 };
-use tiercert_types::{Bitmap, ByteArray, DurableState, Record, SavedCertificate, ValidatorIndex};
+use tiercert_types::{Bitmap, ByteArray, DurableState, Record, SavedCertificate};
 
 use crate::{Ceremony, assert_refused, edit_json, edit_text};
 
@@ -25,8 +25,7 @@ fn open_log(
     config_path: &std::path::Path,
 ) -> (tiercert_storage::Writer, tiercert_storage::Reader, DurableState) {
     let setup = load_validator(config_path).unwrap();
-    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, ValidatorIndex(setup.config.index))
-        .unwrap()
+    tiercert_storage::open(&setup.config.data_dir, setup.genesis.chain_id, setup.index).unwrap()
 }
 
 fn is_log_lost(config_path: &std::path::Path) -> bool {
@@ -40,7 +39,7 @@ fn an_initialized_directory_is_self_contained_and_has_safe_defaults() {
     fs::rename(ceremony.get_path("1"), ceremony.get_path("moved")).unwrap();
     let config_path = ceremony.get_path("moved/config.toml");
     let config = load_validator(&config_path).unwrap().config;
-    assert_eq!((config.index, config.listen_address.to_string().as_str()), (1, "[::]:9000"));
+    assert_eq!((config.index, config.listen_address.unwrap().to_string().as_str()), (Some(1), "[::]:9000"));
     assert!(config.api.address.ip().is_loopback());
     assert_eq!(read_log_state(&config_path), DurableState::default());
     assert!(fs::read_to_string(config_path).unwrap().contains("\n# max_connections = "));

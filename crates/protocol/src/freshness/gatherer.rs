@@ -40,7 +40,7 @@ impl NonceSet {
         let now_us = context.now.monotonic_us;
         self.0.retain(|_, (_, arrived_at_us)| now_us < *arrived_at_us + context.timeouts.staleness_us);
         let nonces = self.0.values().map(|&(nonce, _)| nonce);
-        let tree = NonceTree::new(nonces, context.issue_nonce());
+        let tree = NonceTree::new(nonces, context.nonce_key.issue_nonce(now_us));
         SenderTree { senders: self.0.keys().copied().collect(), tree }
     }
 }

@@ -77,7 +77,8 @@ impl Freshness {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        match context.nonce_key.get_issue_time_us(&path.nonce) {
+        let nonce = context.nonce_relay.borrow_mut().insert_path(sender.as_usize(), path);
+        match context.nonce_key.get_issue_time_us(&nonce) {
             Some(issued_at_us) => self.receipts.insert(sender, path.compute_root(), issued_at_us, context),
             None => self.gatherer.handle_path(sender, path, outbox),
         }
@@ -95,6 +96,9 @@ impl Freshness {
     /// Must see every block that is delivered at the preliminary level.
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
         self.receipts.record_final(block, chain, context);
+        if let Some(metadata) = context.config.schedule.decode_metadata(&block.metadata) {
+            context.nonce_relay.borrow_mut().record_final(block.header.get_height(), metadata.nonce_root);
+        }
         self.final_at_us = context.now.monotonic_us;
     }
 

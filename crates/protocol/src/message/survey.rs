@@ -10,14 +10,13 @@
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use tiercert_types::NoncePath;
 use tiercert_types::{Aggregate, Hash, View};
 
 /// The most groups of one kind of [`Fact`] in one message.
 pub const MAX_GROUPS_PER_KIND: usize = 8;
 /// The values of [`Fact::Unreached`]. All fit into one message, so no group displaces another.
 const UNREACHED_COUNTS: [u32; MAX_GROUPS_PER_KIND] = [1, 2, 4, 10, 25, 64, 160, u32::MAX];
-/// Enough for three levels of 65,536 nonces.
-const MAX_PATH_LENGTH: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Condition {
@@ -111,33 +110,6 @@ pub struct SurveyOptions {
     pub timeout_us: u64,
     /// The term whose reserved work a call claims. The origin sets it, and a gatherer clears a claim that it rejects.
     pub term: Option<u32>,
-}
-
-/// The hashes that lead from `nonce` to the root of a survey or a block.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct NoncePath {
-    pub nonce: Hash,
-    pub siblings: Vec<Hash>,
-}
-
-impl NoncePath {
-    /// A path only shows that the root was computed after the nonce, so positions do not matter.
-    pub(crate) fn hash_pair(first: &Hash, second: &Hash) -> Hash {
-        Hash::compute(&[&first.min(second).0, &first.max(second).0])
-    }
-
-    pub(crate) fn is_well_formed(&self) -> bool {
-        self.has_room(0)
-    }
-
-    /// Whether the path is still well-formed with `sibling_count` more siblings.
-    pub(crate) fn has_room(&self, sibling_count: usize) -> bool {
-        self.siblings.len() + sibling_count <= MAX_PATH_LENGTH
-    }
-
-    pub fn compute_root(&self) -> Hash {
-        self.siblings.iter().fold(self.nonce, |node, sibling| Self::hash_pair(&node, sibling))
-    }
 }
 
 /// `id` is random, and names the gathering of the sender of the call.

@@ -1,6 +1,6 @@
 //! What every part of a validator reads: the time, the timeouts, the roles, and which peers have failed.
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -13,7 +13,10 @@ use super::{
     roles::{RoleCache, Roles},
     round_trip::ShortestRoundTrip,
 };
-use crate::{config::Config, nonce::NonceKey, schedule::Metadata, time::Time, timeouts::Timeouts};
+use crate::{
+    config::Config, nonce::NonceKey, nonce_relay::NonceRelay, schedule::Metadata,
+    staleness::get_nonce_wait_us, time::Time, timeouts::Timeouts,
+};
 
 /// The fallback collectors and coordinators that serve at one time.
 pub const COLLECTOR_COUNT: usize = 2;
@@ -25,6 +28,8 @@ pub struct Context {
     pub clock_error_us: i64,
     /// Issues the nonces that show blocks to be recent.
     pub nonce_key: NonceKey,
+    /// Every part issues nonces through a shared reference.
+    pub nonce_relay: RefCell<NonceRelay>,
     pub timeouts: Timeouts,
     pub failures: Failures,
     pub delays: RegionDelays,
@@ -44,6 +49,7 @@ impl Context {
             now: Time::default(),
             clock_error_us: 0,
             nonce_key: NonceKey(Hash::compute(&[b"tiercert/nonce-key", &seed.to_be_bytes()]).0),
+            nonce_relay: RefCell::new(NonceRelay::new(get_nonce_wait_us(&config.parameters))),
             timeouts: Timeouts::new(&config),
             failures: Failures::new(&config),
             delays: RegionDelays::new(config.region, config.topology.region_count),
@@ -72,8 +78,10 @@ impl Context {
         self.now.monotonic_us + delay_us
     }
 
+    /// Returns a new nonce, joined with those of this validator's followers.
     pub fn issue_nonce(&self) -> Hash {
-        self.nonce_key.issue_nonce(self.now.monotonic_us)
+        let now_us = self.now.monotonic_us;
+        self.nonce_relay.borrow_mut().join_nonces(self.nonce_key.issue_nonce(now_us), now_us)
     }
 
     pub fn get_roles(&self, view: View) -> Arc<Roles> {

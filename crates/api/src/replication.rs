@@ -1,0 +1,165 @@
+//! The replication stream of one follower.
+//!
+//! Like a subscriber, it is a cursor and has no queue. It continues in any state but a shutdown, since the follower
+//! verifies every frame, and judges its age by its own nonces.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::future::select_all;
+use tiercert_types::{
+    Epoch, Height, Level, SavedCertificate,
+    replication::{Frame, StreamRequest},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    budget::Reservation,
+    error::{ApiError, ErrorCode, Result},
+    http2::BUFFER_BYTES,
+    jobs::MAX_READ_DELAY,
+    ledger::ListenerGuard,
+    replication_frames::read_frames,
+    state::ApiState,
+    stream::HEARTBEAT_INTERVAL,
+};
+
+pub(crate) struct ReplicationStream {
+    api: Arc<ApiState>,
+    /// The last block and the last full certificate that the follower has been sent.
+    block_height: Height,
+    full_height: Height,
+    to_height: Height,
+    /// The latest epoch that the follower knows, and its last height once that is loaded.
+    epoch: Epoch,
+    epoch_end: Option<Height>,
+    sent_saved: (Epoch, Height),
+    /// It waits for its block, so that a follower which lags constantly still gets certificates.
+    next_saved: Option<SavedCertificate>,
+    unsent_bytes: Bytes,
+    has_ended: bool,
+    changes: [watch::Receiver<()>; 3],
+    _guards: (Reservation, [ListenerGuard; 3]),
+}
+
+impl ReplicationStream {
+    pub fn new(api: Arc<ApiState>, request: StreamRequest) -> Result<Self> {
+        if request.from_height == Height::ZERO {
+            return Err(ErrorCode::InvalidRequest.with_message("from_height must be at least 1"));
+        }
+        Ok(Self {
+            _guards: (api.streams.reserve(1)?, Level::ALL.map(|level| api.ledger.add_listener(level))),
+            changes: Level::ALL.map(|level| api.waits.subscribe_stream(level)),
+            block_height: request.from_height - 1,
+            full_height: request.from_height - 1,
+            to_height: request.to_height.unwrap_or(Height::MAX),
+            epoch: request.epoch,
+            epoch_end: None,
+            sent_saved: Default::default(),
+            next_saved: None,
+            unsent_bytes: Bytes::new(),
+            has_ended: false,
+            api,
+        })
+    }
+
+    /// The chunks are small, because `io_timeout_ms` applies to each.
+    pub fn into_body(self) -> Body {
+        Body::from_stream(futures::stream::unfold(self, |mut stream| async move {
+            if stream.unsent_bytes.is_empty() && !stream.has_ended {
+                // An empty slice would keep its frame's reservation.
+                stream.unsent_bytes = Bytes::new();
+                let frames = stream.wait_for_frames().await;
+                stream.has_ended = frames.is_err();
+                stream.unsent_bytes = frames.unwrap_or_else(|error| Frame::Error(error.to_string()).encode());
+            }
+            let chunk = stream.unsent_bytes.split_to(stream.unsent_bytes.len().min(BUFFER_BYTES));
+            (!chunk.is_empty()).then_some((Ok::<_, Infallible>(chunk), stream))
+        }))
+    }
+
+    /// Returns no bytes once `to_height` is sent.
+    async fn wait_for_frames(&mut self) -> Result<Bytes> {
+        let heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
+        loop {
+            self.changes.iter_mut().for_each(watch::Receiver::mark_unchanged);
+            if let Some(frames) = self.load_frames().await? {
+                return Ok(frames);
+            }
+            if self.full_height >= self.to_height {
+                return Ok(Bytes::new());
+            }
+            let changes = select_all(self.changes.iter_mut().map(|changes| Box::pin(changes.changed())));
+            if timeout_at(heartbeat_at, changes).await.is_err() {
+                return Ok(Frame::Heartbeat.encode());
+            }
+        }
+    }
+
+    async fn load_frames(&mut self) -> Result<Option<Bytes>> {
+        let api = self.api.clone();
+        let ApiState { ledger, replication, history, .. } = &*api;
+        // An epoch is published before its blocks, so the epoch that is read next is that of these heights or later.
+        let progress = ledger.get_progress();
+        if progress.is_shutting_down() {
+            return Err(ApiError::from_shutdown());
+        }
+        if self.epoch_end.is_none() && self.epoch < ledger.get_epoch_info().epoch {
+            self.epoch_end =
+                Some(history.get_epoch_proof(self.epoch + 1).await?.finality.header.get_height());
+        }
+        if self.epoch_end.take_if(|last_height| *last_height <= self.full_height).is_some() {
+            self.epoch += 1;
+            let (epoch, ledger) = (self.epoch, ledger.clone());
+            let job = move || Ok(Frame::EpochStart(ledger.load_epoch_start(epoch)?).encode());
+            return replication
+                .reserve_frames(replication.jobs.run_job_within(MAX_READ_DELAY, job).await?)
+                .map(Some);
+        }
+        if let Some(saved) = self.take_saved() {
+            return Ok(Some(Frame::Saved(saved).encode()));
+        }
+        let epoch_end = self.epoch_end.unwrap_or(Height::MAX);
+        let [last_block, last_full] = [Level::Preliminary, Level::Full]
+            .map(|level| progress.get_height(level).min(epoch_end).min(self.to_height));
+        if self.full_height < self.block_height.min(last_full) {
+            self.full_height += 1;
+            let full = history.get_finality(self.full_height, Level::Full).await?.full;
+            return Ok(Some(Frame::Full(full.expect("the height has reached level full")).encode()));
+        }
+        if self.block_height >= last_block {
+            return Ok(None);
+        }
+        let (height, job_ledger) = (self.block_height + 1, ledger.clone());
+        if let Some(frame) = replication.encode_preliminary(ledger, height)? {
+            self.block_height = height;
+            return Ok(Some(frame));
+        }
+        if height > last_full {
+            // The block has become full and left memory since `progress`, and a change signals that.
+            return Ok(None);
+        }
+        let job = move || read_frames(&job_ledger, height, last_full);
+        let (frames, frame_count) = replication.jobs.run_job_within(MAX_READ_DELAY, job).await?;
+        self.block_height += frame_count;
+        self.full_height = self.block_height;
+        replication.reserve_frames(frames).map(Some)
+    }
+
+    fn take_saved(&mut self) -> Option<SavedCertificate> {
+        let get_position = |saved: &SavedCertificate| (saved.epoch, saved.get_height());
+        if self.next_saved.is_none() {
+            self.next_saved =
+                self.api.ledger.get_saved().filter(|saved| get_position(saved) > self.sent_saved);
+        }
+        let saved = self
+            .next_saved
+            .take_if(|saved| saved.epoch <= self.epoch && saved.get_height() <= self.full_height)?;
+        self.sent_saved = get_position(&saved);
+        Some(saved)
+    }
+}

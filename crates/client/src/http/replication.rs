@@ -1,0 +1,65 @@
+//! The requests of a follower node to one upstream. Nothing here verifies an answer or fails over.
+
+use std::{net::IpAddr, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
+use serde::de::IgnoredAny;
+use tiercert_types::{
+    Hash, Transaction,
+    replication::{NonceReceipt, NonceRequest, StreamRequest},
+};
+
+use super::{
+    Endpoints, Failure,
+    transport::{fetch_json, send_request},
+};
+
+impl Endpoints {
+    /// Returns the chunks of `GET /v1/replication/stream`. It has no timeout.
+    pub fn open_replication_stream(
+        &self,
+        endpoint_index: usize,
+        StreamRequest { from_height, to_height, epoch }: StreamRequest,
+    ) -> BoxStream<'_, Result<Bytes, Failure>> {
+        let end = to_height.map_or(String::new(), |height| format!("&to_height={height}"));
+        let path = format!("/v1/replication/stream?from_height={from_height}&epoch={epoch}{end}");
+        let chunks = send_request(self.list[endpoint_index].get(&path)).map_ok(|response| {
+            futures::stream::try_unfold(response, |mut response| async move {
+                Ok(response.chunk().await?.map(|chunk| (chunk, response)))
+            })
+        });
+        let filter = &self.list[endpoint_index].path_filter;
+        chunks.try_flatten_stream().map_err(|failure| filter.redact_failure(failure)).boxed()
+    }
+
+    /// Waits for the endpoint's claim that a final block covers `nonce`.
+    pub async fn post_nonce(
+        &self,
+        endpoint_index: usize,
+        nonce: Hash,
+        timeout: Duration,
+    ) -> Result<NonceReceipt, Failure> {
+        let request = self.list[endpoint_index].post("/v1/replication/nonces");
+        fetch_json(request.json(&NonceRequest { nonce }), timeout)
+            .await
+            .map_err(|failure| self.create_error(endpoint_index, failure).failure)
+    }
+
+    /// Submits the transaction of the client at `client_address`, without waiting for finality.
+    pub async fn forward_transaction(
+        &self,
+        endpoint_index: usize,
+        chain_id: &Hash,
+        transaction: &Transaction,
+        client_address: IpAddr,
+        timeout: Duration,
+    ) -> Result<(), Failure> {
+        let request = self.list[endpoint_index].post(&format!("/v1/transactions?chain_id={chain_id}"));
+        let request = request.header("x-forwarded-for", client_address.to_string()).json(transaction);
+        fetch_json(request, timeout)
+            .await
+            .map(|IgnoredAny| ())
+            .map_err(|failure| self.create_error(endpoint_index, failure).failure)
+    }
+}

@@ -1,0 +1,75 @@
+//! Sets a follower up. It needs no vote log: with keys, its log starts as lost, since they may have voted before.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use tiercert_types::Genesis;
+
+use crate::{
+    CONFIG_FILE, Error, Keys, NodeConfig, ROSTER_ENTRY_FILE, Result,
+    address::derive_listen_address,
+    file::{SECRET_MODE, check_absent, create_file},
+    genesis::{check_chain_id, check_possession},
+    keys::{TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
+    read_genesis, read_roster,
+    setup::{install_genesis, set_data_directory},
+};
+
+#[derive(Clone, Debug)]
+pub struct FollowerOptions {
+    /// Receives the files. It may hold the output of `generate_keys`.
+    pub directory: PathBuf,
+    pub genesis: PathBuf,
+    pub upstreams: Vec<String>,
+    pub data_dir: Option<PathBuf>,
+    /// Only for a follower with keys. The default derives from the address of its roster entry.
+    pub listen_address: Option<SocketAddr>,
+    pub api_address: Option<SocketAddr>,
+}
+
+/// Checks the genesis and any keys, then writes a copy of the genesis and the configuration, which it returns.
+pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
+    let directory = &options.directory;
+    check_absent(&directory.join(CONFIG_FILE))?;
+    let genesis = read_genesis(&options.genesis)?;
+    check_chain_id(&genesis)
+        .and_then(|()| check_possession(&genesis))
+        .map_err(|cause| Error::reject_file(&options.genesis, cause))?;
+    let mut config = NodeConfig::for_follower(genesis.chain_id, options.upstreams.clone());
+    config.api.address = options.api_address.unwrap_or(config.api.address);
+    config.listen_address = options.listen_address;
+    set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
+    let vote_path = directory.join(VOTE_KEY_FILE);
+    if vote_path.try_exists().map_err(|cause| Error::Read { path: vote_path.clone(), cause })? {
+        tiercert_crypto::run_and_erase_stack(|| add_keys(&mut config, directory, &genesis))?;
+    }
+    config.check(&genesis).map_err(Error::Invalid)?;
+    install_genesis(&directory.join(&config.genesis), &genesis)?;
+    install_follower(directory, &config)?;
+    Ok(config)
+}
+
+fn add_keys(config: &mut NodeConfig, directory: &Path, genesis: &Genesis) -> Result<()> {
+    let vote_path = directory.join(VOTE_KEY_FILE);
+    let vote_key = Keys::read(&vote_path, &directory.join(TRANSPORT_KEY_FILE))?.vote_secret.get_public_key();
+    if let Some(entry) = genesis.validators.iter().find(|entry| entry.vote_key == vote_key) {
+        let cause = format!(
+            "this is the key of validator {} of the genesis: pass --share, or use another directory for a follower",
+            entry.index
+        );
+        return Err(Error::reject_file(&vote_path, cause));
+    }
+    if config.listen_address.is_none() {
+        let roster = read_roster(&[directory.join(ROSTER_ENTRY_FILE)])?;
+        config.listen_address = roster.first().map(|entry| derive_listen_address(&entry.address));
+    }
+    (config.vote_key, config.transport_key) = (Some(VOTE_KEY_FILE.into()), Some(TRANSPORT_KEY_FILE.into()));
+    Ok(())
+}
+
+/// Creates `directory` with `config`. Only its owner can read the file, since an upstream's URL may hold a password.
+pub fn install_follower(directory: &Path, config: &NodeConfig) -> Result<()> {
+    create_file(&directory.join(CONFIG_FILE), &config.render_toml()?, SECRET_MODE)
+}

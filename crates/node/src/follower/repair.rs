@@ -1,0 +1,124 @@
+//! Fetches a follower's damaged blocks and epochs again.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::StreamExt;
+use tiercert_client::Endpoints;
+use tiercert_protocol::follower::EpochVerifier;
+use tiercert_storage::Reader;
+use tiercert_types::{
+    Epoch, FinalBlock, Genesis, Height, Record,
+    replication::{Frame, FrameDecoder, StreamRequest},
+};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// For each repaired item. It allows the largest default block on a link of 2.3 Mbit/s.
+const ITEM_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Repairer {
+    pub genesis: Arc<Genesis>,
+    pub reader: Reader,
+    pub upstreams: Endpoints,
+    /// Takes verified records, which the event loop appends.
+    pub records: mpsc::Sender<Record>,
+}
+
+/// The blocks and epochs of one replication stream.
+struct RecordStream<'a> {
+    chunks: futures::stream::BoxStream<'a, Result<bytes::Bytes, tiercert_client::Failure>>,
+    decoder: FrameDecoder,
+}
+
+impl RecordStream<'_> {
+    /// Returns a `Record::Final` or a `Record::EpochStart`, not yet verified.
+    async fn read_record(&mut self) -> Result<Record> {
+        let mut preliminary_block = None;
+        loop {
+            match self.decoder.take_frame()? {
+                None => self.decoder.append(&self.chunks.next().await.context("the stream ended early")??),
+                Some(Frame::Heartbeat | Frame::Saved(_)) => {}
+                Some(Frame::Error(message)) => {
+                    bail!("the upstream ended the stream: {:?}", format!("{message:.200}"))
+                }
+                Some(Frame::EpochStart(start)) => return Ok(Record::EpochStart(start)),
+                Some(Frame::Final(block)) => return Ok(Record::Final(block)),
+                Some(Frame::Preliminary { block, aggregate }) => {
+                    _ = preliminary_block.get_or_insert((block, aggregate))
+                }
+                Some(Frame::Full(full)) => {
+                    let (block, preliminary) =
+                        preliminary_block.context("a full certificate precedes its block")?;
+                    return Ok(Record::Final(FinalBlock { block, preliminary, full }));
+                }
+            }
+        }
+    }
+}
+
+impl Repairer {
+    /// Each attempt starts from what is still damaged, so a partial failure skips no height.
+    pub async fn repair_forever(self) -> Infallible {
+        let mut upstream = 0;
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let mut result = self.repair_epoch(upstream).await;
+            for range in self.reader.get_damaged_ranges() {
+                if result.as_ref().is_err_and(|error| error.is::<tokio::time::error::Elapsed>()) {
+                    break;
+                }
+                result = self.repair_blocks(upstream, *range.start(), *range.end()).await.and(result);
+            }
+            if let Err(error) = result {
+                tracing::debug!(upstream, "a repair failed: {error:#}");
+                upstream = (upstream + 1) % self.upstreams.get_count();
+            }
+        }
+    }
+
+    fn open_stream(&self, upstream: usize, request: StreamRequest) -> RecordStream<'_> {
+        RecordStream {
+            chunks: self.upstreams.open_replication_stream(upstream, request),
+            decoder: FrameDecoder::default(),
+        }
+    }
+
+    fn load_verifier(&self, epoch: Epoch) -> Result<EpochVerifier> {
+        Ok(EpochVerifier::new(&self.genesis, self.reader.read_epoch_start(epoch)?.as_ref())?)
+    }
+
+    /// Repairs the lowest damaged epoch, if there is one.
+    async fn repair_epoch(&self, upstream: usize) -> Result<()> {
+        let Some(epoch) = self.reader.find_damaged_epoch() else { return Ok(()) };
+        let tip_height = self.reader.get_tip_height();
+        let request =
+            StreamRequest { from_height: tip_height + 1, to_height: Some(tip_height), epoch: epoch - 1 };
+        let record = timeout(ITEM_TIMEOUT, self.open_stream(upstream, request).read_record()).await??;
+        let Record::EpochStart(start) = &record else { bail!("the stream lacks the start of epoch {epoch}") };
+        self.load_verifier(epoch - 1)?.verify_handover(start)?;
+        Ok(self.records.send(record).await?)
+    }
+
+    async fn repair_blocks(&self, upstream: usize, from_height: Height, to_height: Height) -> Result<()> {
+        let request =
+            StreamRequest { from_height, to_height: Some(to_height), epoch: self.reader.get_epoch() };
+        let (mut stream, mut verifier) = (self.open_stream(upstream, request), None::<EpochVerifier>);
+        for height in from_height.iter_through(to_height) {
+            let record = timeout(ITEM_TIMEOUT, stream.read_record()).await??;
+            let Record::Final(FinalBlock { block, preliminary, full }) = &record else {
+                bail!("the stream lacks height {height}")
+            };
+            ensure!(block.header.get_height() == height, "the stream lacks height {height}");
+            let epoch = block.header.get_epoch();
+            let current = verifier.take().filter(|verifier| verifier.get_info().epoch == epoch);
+            let current = verifier.insert(current.map_or_else(|| self.load_verifier(epoch), Ok)?);
+            current.verify_block(block, preliminary, Some(full))?;
+            self.records.send(record).await?;
+        }
+        Ok(())
+    }
+}

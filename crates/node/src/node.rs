@@ -1,0 +1,138 @@
+//! The parts of a process that both roles use, and that outlast a change of the role.
+
+use std::{io, net::TcpListener, sync::Arc, thread::JoinHandle};
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use tiercert_api::{Command, Ledger};
+use tiercert_config::NodeConfig;
+use tiercert_storage::{Reader, Writer};
+use tiercert_types::{DurableState, Genesis, Height, TransactionIndex, ValidatorIndex};
+use tokio::{
+    runtime::Builder,
+    signal::unix::Signal,
+    sync::{mpsc, oneshot},
+};
+
+use crate::{
+    clock::Clock,
+    completion::Completion,
+    control::{ControlCommand, ControlServer},
+    history::{find_latest_epoch_start, rebuild_transaction_index},
+    log_writer::LogWriter,
+    nonce_requests::NonceRequests,
+    notifier::Notifier,
+    scrub::{DamageMonitor, start_scrub},
+    threads::spawn_thread,
+    watchdog::Watchdog,
+};
+
+const COMMAND_QUEUE_LENGTH: usize = 1024;
+const COMPLETION_QUEUE_LENGTH: usize = 16;
+
+/// An open data directory.
+pub struct Store {
+    pub writer: Writer,
+    pub reader: Reader,
+    pub durable_state: DurableState,
+}
+
+/// What the other threads send to the event loop.
+pub struct Channels {
+    pub commands: mpsc::Receiver<Command>,
+    pub control_commands: mpsc::Receiver<ControlCommand>,
+    pub completions: mpsc::Receiver<Completion>,
+    /// SIGINT and SIGTERM. The runtime of the `watchdog` thread delivers them.
+    pub stop_signals: [Signal; 2],
+}
+
+pub struct Node {
+    pub config: NodeConfig,
+    pub genesis: Arc<Genesis>,
+    pub reader: Reader,
+    pub transaction_index: Arc<RwLock<TransactionIndex>>,
+    /// The heights that `transaction_index` should hold and lacks, because they are damaged.
+    pub unindexed_heights: Vec<Height>,
+    pub ledger: Arc<Ledger>,
+    pub log: LogWriter,
+    pub damage: DamageMonitor,
+    pub clock: Clock,
+    pub notifier: Arc<Notifier>,
+    pub completion_sender: mpsc::Sender<Completion>,
+    pub nonce_requests: NonceRequests,
+    api_stop: oneshot::Sender<()>,
+    api_thread: JoinHandle<io::Result<()>>,
+}
+
+impl Node {
+    /// Starts the `log`, `scrub` and `http` threads.
+    pub fn start(
+        config: NodeConfig,
+        genesis: Arc<Genesis>,
+        store: Store,
+        api_listener: TcpListener,
+        stop_signals: [Signal; 2],
+    ) -> Result<(Self, Channels)> {
+        let Store { writer, reader, durable_state } = store;
+        let (transaction_index, unindexed_heights) = rebuild_transaction_index(&genesis, &reader)?;
+        let transaction_index = Arc::new(RwLock::new(transaction_index));
+        let (index, saved) = (config.index.map(ValidatorIndex), durable_state.saved.clone());
+        let ledger = Ledger::new(genesis.clone(), index, reader.clone(), transaction_index.clone(), saved);
+        if let Some(start) = find_latest_epoch_start(&reader)? {
+            ledger.publish_epoch(start);
+        }
+        let (completion_sender, completions) = mpsc::channel(COMPLETION_QUEUE_LENGTH);
+        let progress_file = start_scrub(reader.clone(), completion_sender.clone())?;
+        let notifier = Arc::new(Notifier::default());
+        let log = LogWriter::start(writer, durable_state, notifier.clone().into())?;
+
+        let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let ((api_stop, api_stopped), api_config) = (oneshot::channel::<()>(), config.api.clone());
+        let api = tiercert_api::serve(
+            api_listener,
+            ledger.clone(),
+            command_sender,
+            api_config.limits,
+            api_config.trusted_proxies,
+            api_stopped,
+        );
+        let api_runtime =
+            Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
+        let (control_sender, control_commands) = mpsc::channel(1);
+        api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));
+        let node = Self {
+            api_thread: spawn_thread("http", move || api_runtime.block_on(api))?,
+            damage: DamageMonitor::new(reader.clone(), progress_file),
+            clock: Clock::new(),
+            nonce_requests: NonceRequests::default(),
+            config,
+            genesis,
+            reader,
+            transaction_index,
+            unindexed_heights,
+            ledger,
+            log,
+            notifier,
+            completion_sender,
+            api_stop,
+        };
+        Ok((node, Channels { commands, control_commands, completions, stop_signals }))
+    }
+
+    pub fn set_clock_offset_us(&mut self, offset_us: i64) {
+        self.clock.offset_us = offset_us;
+        self.ledger.set_clock_offset_us(offset_us);
+    }
+
+    /// Ends the threads. `result` is that of the last role, and is returned unless the log has failed.
+    pub fn stop(self, result: Result<()>, watchdog: Watchdog) -> Result<()> {
+        drop((self.api_stop, watchdog));
+        // After a storage error, the directory may be another one.
+        if result.is_ok() {
+            self.damage.store_before_exit();
+        }
+        let log_result = self.log.close();
+        self.api_thread.join().expect("a panic aborts the process").context("the HTTP server failed")?;
+        log_result.and(result)
+    }
+}

@@ -1,0 +1,123 @@
+//! Chooses the upstream that serves the stream, and a second one that gets nonces too.
+//!
+//! The stream moves to the second upstream once that one's receipts show it to be ahead. It moves to the next upstream
+//! after a failure, and after a term in which the follower was neither ready nor catching up.
+
+use crate::time::Timers;
+
+/// The delay before the next attempt, once every upstream has failed in a row.
+const RETRY_DELAY_US: u64 = 250_000;
+/// A follower that is behind keeps its upstream while that delivers this multiple of the chain's rate.
+const MIN_CATCH_UP_RATIO: u64 = 2;
+/// Receiving this much more of one frame counts as progress, so that a large block crosses a slow link.
+const PROGRESS_BYTES: usize = 128 << 10;
+/// The stream moves after this many blocks in a row that another upstream had much earlier.
+const MAX_LATE_BLOCK_COUNT: usize = 8;
+
+pub struct Failover {
+    upstream_count: usize,
+    pub current: usize,
+    /// Equal to `current` if there is no other upstream.
+    pub second: usize,
+    /// `None` while the stream is open.
+    open_at_us: Option<u64>,
+    opened_at_us: u64,
+    late_block_count: usize,
+    /// The streams that have ended since the last progress.
+    failure_count: usize,
+    /// When the stream was opened, or last made progress.
+    pub progress_at_us: u64,
+    /// The size of the incomplete frame at that time.
+    partial_bytes: usize,
+    term_start_us: u64,
+    /// The slot time of the tip at `term_start_us`.
+    term_tip_time_ms: u64,
+}
+
+impl Failover {
+    pub fn new(upstream_count: usize) -> Self {
+        Self {
+            upstream_count,
+            current: 0,
+            second: 1 % upstream_count,
+            open_at_us: Some(0),
+            opened_at_us: 0,
+            late_block_count: 0,
+            failure_count: 0,
+            progress_at_us: 0,
+            partial_bytes: 0,
+            term_start_us: 0,
+            term_tip_time_ms: 0,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open_at_us.is_none()
+    }
+
+    /// Returns whether a stream to `current` must be opened now.
+    pub fn poll_open(&mut self, tip_time_ms: u64, timers: &mut Timers) -> bool {
+        let is_due = self.open_at_us.take_if(|time_us| timers.poll(*time_us)).is_some();
+        if is_due {
+            (self.progress_at_us, self.partial_bytes) = (timers.now.monotonic_us, 0);
+            (self.opened_at_us, self.late_block_count) = (timers.now.monotonic_us, 0);
+            self.start_term(tip_time_ms, timers.now.monotonic_us);
+        }
+        is_due
+    }
+
+    /// The next stream is to `successor`, or else to the next upstream.
+    pub fn close_stream(&mut self, successor: Option<usize>, now_us: u64) {
+        self.failure_count += 1;
+        let delay_us = if self.failure_count >= self.upstream_count { RETRY_DELAY_US } else { 0 };
+        self.open_at_us = Some(now_us + delay_us);
+        self.current = successor.unwrap_or((self.current + 1) % self.upstream_count);
+        if self.second == self.current {
+            self.replace_second();
+        }
+    }
+
+    pub fn replace_second(&mut self) {
+        let mut candidates = (1..=2).map(|offset| (self.second + offset) % self.upstream_count);
+        self.second = candidates.find(|&candidate| candidate != self.current).unwrap_or(self.current);
+    }
+
+    /// Notes that the stream has delivered a new block or full certificate.
+    pub fn record_progress(&mut self, now_us: u64) {
+        (self.progress_at_us, self.partial_bytes, self.failure_count) = (now_us, 0, 0);
+    }
+
+    /// Takes the size of the incomplete frame. The limit of a frame bounds the time that this gains an upstream.
+    pub fn record_partial_frame(&mut self, byte_count: usize, tip_time_ms: u64, now_us: u64) {
+        if byte_count >= self.partial_bytes + PROGRESS_BYTES {
+            (self.progress_at_us, self.partial_bytes) = (now_us, byte_count);
+            // Only the first block of a term extends it, or a slow upstream would never be replaced.
+            if tip_time_ms == self.term_tip_time_ms {
+                self.term_start_us = now_us;
+            }
+        }
+    }
+
+    /// Notes that `upstream` was the first to prove, at `proven_at_us`, that it had the block which has just arrived.
+    /// Returns whether the stream must move to it.
+    pub fn record_lead(&mut self, upstream: usize, proven_at_us: u64, max_lag_us: u64, now_us: u64) -> bool {
+        let is_late = upstream != self.current && proven_at_us.max(self.opened_at_us) + max_lag_us < now_us;
+        self.late_block_count = if is_late { self.late_block_count + 1 } else { 0 };
+        self.late_block_count >= MAX_LATE_BLOCK_COUNT
+    }
+
+    pub fn start_term(&mut self, tip_time_ms: u64, now_us: u64) {
+        (self.term_start_us, self.term_tip_time_ms) = (now_us, tip_time_ms);
+    }
+
+    /// Returns whether a term of `term_us` has ended with too little gain on the chain.
+    pub fn poll_term(&mut self, term_us: u64, tip_time_ms: u64, timers: &mut Timers) -> bool {
+        if !timers.poll(self.term_start_us + term_us) {
+            return false;
+        }
+        let gain_us = tip_time_ms.saturating_sub(self.term_tip_time_ms).saturating_mul(1000);
+        self.start_term(tip_time_ms, timers.now.monotonic_us);
+        timers.start(term_us);
+        gain_us < MIN_CATCH_UP_RATIO * term_us
+    }
+}

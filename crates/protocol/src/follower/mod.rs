@@ -1,0 +1,278 @@
+//! A node without keys, as a state machine without I/O, threads or a clock.
+//!
+//! A driver passes each [`FollowerInput`] to [`Follower::handle`], calls [`Follower::advance`], and executes what
+//! [`Follower::take_output`] yields, in order. It calls `advance` again at the time that it returned.
+//!
+//! No upstream is trusted. One that lies, freezes or replays old blocks can only cause refusals, until it is replaced.
+
+mod epoch_verifier;
+mod failover;
+mod interface;
+mod nonces;
+mod replica;
+
+use std::sync::Arc;
+
+use tiercert_types::{
+    Epoch, EpochInfo, Genesis, Hash, NotReadyReason,
+    development::FollowerStatistics,
+    replication::{Frame, FrameDecoder, NonceReceipt},
+};
+
+pub use self::{
+    epoch_verifier::{EpochVerifier, StreamError},
+    interface::{FollowerInput, FollowerOutput, FollowerSetup},
+};
+use self::{failover::Failover, nonces::Nonces, replica::Replica};
+use crate::{
+    staleness::{get_nonce_wait_us, get_saved_lifetime_us},
+    time::{Time, Timers},
+};
+
+/// An upstream is replaced by one that has a block this much earlier, plus twice `max_delay_ms`.
+const MAX_LAG_US: u64 = 200_000;
+/// An upstream's failure is logged as a warning at most once in this time.
+const WARNING_INTERVAL_US: u64 = 30_000_000;
+
+pub struct Follower {
+    genesis: Arc<Genesis>,
+    replica: Replica,
+    nonces: Nonces,
+    failover: Failover,
+    decoder: FrameDecoder,
+    started_at_us: u64,
+    /// When the last new block arrived.
+    block_at_us: Option<u64>,
+    ready_until_us: u64,
+    not_ready_reason: Option<NotReadyReason>,
+    /// By upstream, the earliest time of the next warning.
+    next_warning_at_us: Vec<u64>,
+    statistics: FollowerStatistics,
+}
+
+impl Follower {
+    /// Fails if the keys of the genesis or of the stored epoch are invalid.
+    pub fn new(setup: FollowerSetup, now: Time) -> Result<Self, tiercert_crypto::Error> {
+        let FollowerSetup { upstream_count, nonce_secret, .. } = setup;
+        let (genesis, replica) = (setup.genesis.clone(), Replica::new(setup)?);
+        Ok(Self {
+            nonces: Nonces::new(nonce_secret, get_nonce_wait_us(&replica.get_epoch_info().parameters)),
+            failover: Failover::new(upstream_count),
+            decoder: FrameDecoder::default(),
+            started_at_us: now.monotonic_us,
+            block_at_us: None,
+            ready_until_us: 0,
+            not_ready_reason: Some(NotReadyReason::CatchingUp),
+            next_warning_at_us: vec![0; upstream_count],
+            statistics: FollowerStatistics {
+                current_upstream: 0,
+                failure_counts: vec![0; upstream_count],
+                invalid_counts: vec![0; upstream_count],
+                received_bytes: 0,
+            },
+            genesis,
+            replica,
+        })
+    }
+
+    pub fn handle(&mut self, input: FollowerInput, now: Time) {
+        let now_us = now.monotonic_us;
+        match input {
+            FollowerInput::StreamBytes(_) | FollowerInput::StreamClosed(_)
+                if !self.failover.is_open() || self.replica.is_joining => {}
+            FollowerInput::StreamBytes(bytes) => {
+                self.statistics.received_bytes += bytes.len() as u64;
+                self.decoder.append(&bytes);
+                if let Err(error) = self.handle_frames(now_us) {
+                    self.statistics.invalid_counts[self.failover.current] += 1;
+                    self.close_stream(None, &format!("its stream is invalid: {error}"), now_us);
+                }
+            }
+            FollowerInput::StreamClosed(reason) => self.close_stream(None, &reason, now_us),
+            FollowerInput::NonceAnswer { upstream, nonce, receipt } => {
+                match receipt.filter(|receipt| receipt.path.len() <= NonceReceipt::MAX_PATH_LENGTH) {
+                    Some(receipt) => self.nonces.handle_receipt(upstream, nonce, receipt, now_us),
+                    None if upstream == self.failover.second => self.failover.replace_second(),
+                    None => {}
+                }
+            }
+            FollowerInput::Synced(sync_id) => self.replica.handle_synced(sync_id),
+        }
+    }
+
+    fn handle_frames(&mut self, now_us: u64) -> Result<(), StreamError> {
+        let mut lead = None;
+        while let Some(frame) = self.decoder.take_frame()? {
+            if let Frame::Error(message) = &frame {
+                self.close_stream(
+                    None,
+                    &format!("it ended the stream: {:?}", format!("{message:.200}")),
+                    now_us,
+                );
+                return Ok(());
+            }
+            let heights = (self.replica.get_preliminary_height(), self.replica.get_full_height());
+            self.replica.handle_frame(frame)?;
+            if self.replica.is_joining {
+                self.replica.outputs.push_back(FollowerOutput::CloseStream);
+                return Ok(());
+            }
+            if heights != (self.replica.get_preliminary_height(), self.replica.get_full_height()) {
+                self.failover.record_progress(now_us);
+            }
+            for block in std::mem::take(&mut self.replica.nonce_roots) {
+                (lead, self.block_at_us) = (self.nonces.record_final(block), Some(now_us));
+            }
+        }
+        self.failover.record_partial_frame(
+            self.decoder.get_buffered_bytes(),
+            self.replica.get_tip_time_ms(),
+            now_us,
+        );
+        if let Some(lead) = lead
+            && self.failover.record_lead(lead.upstream, lead.time_us, self.get_max_lag_us(), now_us)
+        {
+            self.close_stream(Some(lead.upstream), "another upstream has each block earlier", now_us);
+        }
+        Ok(())
+    }
+
+    fn get_max_lag_us(&self) -> u64 {
+        MAX_LAG_US + 2000 * self.get_epoch_info().parameters.max_delay_ms
+    }
+
+    fn close_stream(&mut self, successor: Option<usize>, reason: &str, now_us: u64) {
+        let upstream = self.failover.current;
+        if now_us >= self.next_warning_at_us[upstream] {
+            self.next_warning_at_us[upstream] = now_us + WARNING_INTERVAL_US;
+            tracing::warn!(upstream, "an upstream has failed: {reason}");
+        }
+        self.statistics.failure_counts[upstream] += 1;
+        self.failover.close_stream(successor, now_us);
+        self.decoder = FrameDecoder::default();
+        self.replica.outputs.push_back(FollowerOutput::CloseStream);
+    }
+
+    /// Does what is due, and returns the monotonic time of the next call.
+    pub fn advance(&mut self, now: Time) -> u64 {
+        let timers = &mut Timers::new(now);
+        let parameters = &self.replica.get_epoch_info().parameters;
+        let lifetime_us = get_saved_lifetime_us(self.genesis.block_interval_ms, parameters);
+        self.nonces.relay.lifetime_us = get_nonce_wait_us(parameters);
+        self.update_readiness(lifetime_us, timers);
+        if self.replica.is_joining {
+            return timers.get_deadline_us();
+        }
+        if self.failover.is_open() {
+            self.check_stream(lifetime_us, timers);
+        }
+        if self.failover.poll_open(self.replica.get_tip_time_ms(), timers) {
+            let (upstream, request) = (self.failover.current, self.replica.restart_stream());
+            self.replica.outputs.push_back(FollowerOutput::OpenStream { upstream, request });
+        }
+        let Failover { current, second, .. } = self.failover;
+        self.statistics.current_upstream = current;
+        if let Some(nonce) = self.nonces.poll_nonce(timers) {
+            let upstreams = [current].into_iter().chain((second != current).then_some(second));
+            self.replica
+                .outputs
+                .extend(upstreams.map(|upstream| FollowerOutput::SendNonce { upstream, nonce }));
+        }
+        timers.get_deadline_us()
+    }
+
+    fn check_stream(&mut self, term_us: u64, timers: &mut Timers) {
+        let (now_us, max_lag_us) = (timers.now.monotonic_us, self.get_max_lag_us());
+        // A claim may be false, so it counts only once the next block is overdue.
+        let due_at_us = self.failover.progress_at_us + 1000 * self.genesis.block_interval_ms;
+        if let Some(lead) = self.nonces.find_claimed_lead(self.failover.current)
+            && timers.poll(lead.time_us.max(due_at_us) + max_lag_us)
+        {
+            self.close_stream(Some(lead.upstream), "another upstream reports a later block", now_us);
+        } else if self.failover.poll_term(term_us, self.replica.get_tip_time_ms(), timers) {
+            let reason = format!("it has delivered no recent saved block for {} ms", term_us / 1000);
+            self.close_stream(None, &reason, now_us);
+        }
+    }
+
+    fn update_readiness(&mut self, lifetime_us: u64, timers: &mut Timers) {
+        let (now, replica) = (timers.now, &self.replica);
+        let min_issue_time_us = now.monotonic_us.saturating_sub(lifetime_us);
+        self.nonces.update_heights(
+            replica.get_preliminary_height(),
+            replica.get_saved_height(),
+            min_issue_time_us,
+        );
+        let ready_until_us = self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us);
+        let is_fresh = !timers.poll(ready_until_us);
+        if std::mem::replace(&mut self.ready_until_us, ready_until_us) < ready_until_us && is_fresh {
+            self.failover.start_term(replica.get_tip_time_ms(), now.monotonic_us);
+        }
+        // The last blocks before a halt were recent on arrival, and those of a catch-up are not.
+        let is_catching_up = self.block_at_us.is_none_or(|time_us| time_us >= ready_until_us)
+            && !timers.poll(self.block_at_us.unwrap_or(self.started_at_us) + lifetime_us);
+        let reason = if is_fresh {
+            (!replica.is_index_complete()).then_some(NotReadyReason::DamagedBlocks)
+        } else if replica.get_preliminary_height().0 == 0 && now.get_age_us(self.genesis.genesis_time_ms) < 0
+        {
+            Some(NotReadyReason::BeforeGenesis)
+        } else if is_catching_up {
+            Some(NotReadyReason::CatchingUp)
+        } else {
+            Some(NotReadyReason::NoQuorum)
+        };
+        if std::mem::replace(&mut self.not_ready_reason, reason) != reason {
+            let height = replica.get_full_height().0;
+            match reason {
+                None => tracing::info!(height, "the follower is ready"),
+                Some(NotReadyReason::NoQuorum) => {
+                    tracing::warn!(height, "no upstream delivers recent blocks: requests are refused")
+                }
+                Some(reason) => tracing::info!(height, ?reason, "the follower is not ready"),
+            }
+        }
+    }
+
+    pub fn take_output(&mut self) -> Option<FollowerOutput> {
+        self.replica.outputs.pop_front()
+    }
+
+    /// Passes a downstream follower's `nonce` on, until [`Self::take_nonce_receipt`] returns it or it expires.
+    pub fn relay_nonce(&mut self, nonce: Hash, now: Time) {
+        self.nonces.relay_nonce(nonce, now.monotonic_us);
+    }
+
+    pub fn take_nonce_receipt(&mut self) -> Option<(Hash, NonceReceipt)> {
+        self.nonces.relay.take_receipt()
+    }
+
+    /// Whether the follower has stopped at the start of an epoch that lists [`FollowerSetup::own_id`], with all synced.
+    pub fn has_joined(&self) -> bool {
+        self.replica.is_joining && self.replica.is_synced()
+    }
+
+    /// `None` if the follower is ready.
+    pub fn get_not_ready_reason(&self) -> Option<NotReadyReason> {
+        self.not_ready_reason
+    }
+
+    /// The monotonic time at which the follower stops being ready unless a later block is saved.
+    pub fn get_ready_until_us(&self) -> u64 {
+        self.ready_until_us
+    }
+
+    /// The latest epoch that the follower has entered.
+    pub fn get_epoch_info(&self) -> &Arc<EpochInfo> {
+        self.replica.get_epoch_info()
+    }
+
+    /// The earliest epoch with a final block that covers a nonce of this process. No later epoch had begun when the
+    /// process started, so no earlier process with the same keys has voted in one.
+    pub fn get_first_covered_epoch(&self) -> Option<Epoch> {
+        self.nonces.first_covered_epoch
+    }
+
+    pub fn get_statistics(&self) -> &FollowerStatistics {
+        &self.statistics
+    }
+}
