@@ -19,13 +19,14 @@ use tiercert_types::{
     Aggregate, Block, Epoch, EpochInfo, EpochStart, Finality, FullCertificate, Genesis, Hash, Header, Health,
     Height, Level, NotReadyReason, Role, SavedCertificate, State, Status, TransactionIndex, ValidatorIndex,
 };
-use tokio::{sync::Notify, time::timeout_at};
+use tokio::{sync::Notify, time::timeout};
 
 use crate::{
     clock::{ChainTime, Clock},
     error::{ErrorCode, Result},
     latencies::Latencies,
     progress::Progress,
+    steady_clock::SteadyInstant,
 };
 
 /// Stored heights whose body stays in memory.
@@ -69,7 +70,7 @@ struct Chain {
     next_slot_time_ms: u64,
     chain_time: Option<ChainTime>,
     health: Health,
-    ready_until: Instant,
+    ready_until: SteadyInstant,
     /// `None` until the protocol thread has run.
     health_updated_at: Option<Instant>,
     is_shutting_down: bool,
@@ -86,7 +87,7 @@ struct Chain {
 
 impl Chain {
     fn get_progress(&self) -> Progress {
-        let has_expired = self.ready_until <= Instant::now();
+        let has_expired = self.ready_until <= SteadyInstant::now();
         let reason = match self.health.not_ready_reason {
             Some(_) if self.is_health_expired() => Some(NotReadyReason::NoQuorum),
             reason => reason.or(has_expired.then_some(NotReadyReason::NoQuorum)),
@@ -161,7 +162,7 @@ impl Ledger {
                 next_slot_time_ms,
                 chain_time: None,
                 health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
-                ready_until: Instant::now(),
+                ready_until: SteadyInstant::now(),
                 health_updated_at: None,
                 is_shutting_down: false,
                 finalities: VecDeque::new(),
@@ -239,9 +240,9 @@ impl Ledger {
     /// Call it after the heights that `health` vouches for are published. It allocates only if `health` changed.
     ///
     /// From `ready_until` on, `ready` is reported as `no_quorum`, also if the protocol thread is paused or blocked.
-    pub fn set_health(&self, health: &Health, ready_until: Instant) {
+    pub fn set_health(&self, health: &Health, ready_until: SteadyInstant) {
         let mut chain = self.chain.lock();
-        let needs_timer = ready_until < chain.ready_until || chain.ready_until <= Instant::now();
+        let needs_timer = ready_until < chain.ready_until || chain.ready_until <= SteadyInstant::now();
         let must_notify = chain.health.not_ready_reason != health.not_ready_reason
             || (health.not_ready_reason.is_none() && needs_timer);
         if chain.health != *health {
@@ -359,11 +360,14 @@ impl Ledger {
 
     /// While there are listeners, returns when the height of `level` or the state may have changed. That includes
     /// the expiry of readiness, which no thread signals, once for each deadline. Only one task may wait for each level.
-    pub(crate) async fn wait_for_change(&self, level: Level, reported_expiry: &mut Option<Instant>) {
+    pub(crate) async fn wait_for_change(&self, level: Level, reported_expiry: &mut Option<SteadyInstant>) {
         let (published, ready_until) =
             (self.published[level as usize].notified(), self.chain.lock().ready_until);
         if self.has_listeners(level) && *reported_expiry != Some(ready_until) {
-            *reported_expiry = timeout_at(ready_until.into(), published).await.err().map(|_| ready_until);
+            let result = timeout(ready_until.duration_since(SteadyInstant::now()), published).await;
+            // The timer follows the slewed clock, so it can fire before `ready_until`.
+            *reported_expiry =
+                (result.is_err() && ready_until <= SteadyInstant::now()).then_some(ready_until);
         } else {
             published.await;
         }

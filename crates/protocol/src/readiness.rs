@@ -11,13 +11,13 @@ use crate::{
     freshness::Freshness,
     overlay::{context::Context, links::Links},
     recovery::{ClusterClock, Surveys},
-    time::Timers,
+    time::{DRIFT_DIVISOR, Timers},
 };
 
 /// The most by which the wall clock may be behind the chain, and ahead of the cluster's time.
 const MAX_CLOCK_LAG_US: i64 = 1_000_000;
 const MAX_CLOCK_LEAD_US: i64 = 2_500_000;
-/// Of the promised staleness, this much is left for the drift of the monotonic clock and the writing of a response.
+/// Of the promised staleness, at least this much is left for the drift of the monotonic clock and the writing of a response.
 const STALENESS_MARGIN_US: u64 = 50_000;
 /// A margin of 0 is logged again only after it has had other values for this long.
 const MARGIN_LOG_INTERVAL_US: u64 = 60_000_000;
@@ -45,7 +45,8 @@ fn get_expiry_us(freshness: &Freshness, saved_at_us: u64, chain: &Chain, context
     let timeouts = &context.timeouts;
     let get_level_expiry_us = |height: Height, lifetime_us: u64| {
         let fresh_at_us = freshness.get_fresh_time_us(height, chain).filter(|_| height > Height::ZERO);
-        fresh_at_us.map_or(0, |time_us| time_us + lifetime_us - STALENESS_MARGIN_US)
+        let margin_us = STALENESS_MARGIN_US.max(2 * lifetime_us / DRIFT_DIVISOR as u64);
+        fresh_at_us.map_or(0, |time_us| time_us + lifetime_us - margin_us)
     };
     // The `serial` baseline falls behind without bound, so only its preliminary level counts.
     let saved_expiry_us = match chain.get_windows().has_backpressure() {

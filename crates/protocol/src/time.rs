@@ -1,6 +1,10 @@
 //! The time that the driver supplies, and the deadline that it gets back.
 
-/// Timers follow `monotonic_us`. Only slots follow `wall_us`, which may be wrong and may jump.
+/// The monotonic clock gains or loses at most 1 us in this many: 500 ppm, the largest oscillator error that NTP corrects.
+pub const DRIFT_DIVISOR: i64 = 2000;
+
+/// Timers follow `monotonic_us`, which must not be slewed or stop during a suspend.
+/// Only slots follow `wall_us`, which may be wrong and may jump.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Time {
     pub monotonic_us: u64,

@@ -1,11 +1,9 @@
 //! Reading blocks and finality objects, and the error form.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use serde_json::{Value, json};
+use tiercert_api::SteadyInstant;
 use tiercert_crypto::testing::TestChain;
 use tiercert_types::{
     FinalBlock, Finality, Genesis, Health, Level, NotReadyReason, Record, State, Status, TransactionProof,
@@ -204,7 +202,7 @@ async fn faults_reach_the_protocol_and_shift_the_clock_only_on_a_development_net
 #[tokio::test]
 async fn the_quorum_margin_expires_without_the_protocol_thread() {
     let validator = Validator::start();
-    validator.ledger.set_health(&build_health(None), Instant::now());
+    validator.ledger.set_health(&build_health(None), SteadyInstant::now());
     assert_eq!(validator.ledger.get_status().quorum_margin, Some(1));
     tokio::time::sleep(Duration::from_millis(10_100)).await;
     assert_eq!(validator.ledger.get_status().quorum_margin, Some(-1));
@@ -215,7 +213,7 @@ async fn the_quorum_margin_expires_without_the_protocol_thread() {
 #[tokio::test]
 async fn the_down_validators_expire_without_the_protocol_thread() {
     let validator = Validator::start();
-    validator.ledger.set_health(&build_health(None), Instant::now());
+    validator.ledger.set_health(&build_health(None), SteadyInstant::now());
     tokio::time::sleep(Duration::from_millis(10_100)).await;
     assert!(!validator.ledger.get_status().down_validators.is_empty(), "every validator still counts");
 }
@@ -224,7 +222,7 @@ async fn the_down_validators_expire_without_the_protocol_thread() {
 async fn a_protocol_thread_that_is_blocked_for_2_s_allows_no_further_failure() {
     let [ready, unready] = [(); 2].map(|()| Validator::start());
     ready.set_state(State::Ready);
-    unready.ledger.set_health(&build_health(None), Instant::now());
+    unready.ledger.set_health(&build_health(None), SteadyInstant::now());
     tokio::time::sleep(Duration::from_millis(2100)).await;
     assert_eq!(ready.ledger.get_status().quorum_margin, Some(0));
     let Status { quorum_margin, down_validators, voting, .. } = unready.ledger.get_status();
@@ -236,7 +234,7 @@ async fn the_reason_the_clock_error_and_the_overload_expire_without_the_protocol
     let validator = Validator::start();
     let reason = Some(NotReadyReason::FinalityStalled);
     let health = Health { clock_error_ms: 700, is_backlog_full: true, ..build_health(reason) };
-    validator.ledger.set_health(&health, Instant::now());
+    validator.ledger.set_health(&health, SteadyInstant::now());
     tokio::time::sleep(Duration::from_millis(10_100)).await;
     let status = validator.ledger.get_status();
     assert_eq!((status.not_ready_reason, status.clock_error_ms), (Some(NotReadyReason::NoQuorum), 0));

@@ -1,7 +1,8 @@
 //! Finality streams.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tiercert_api::SteadyInstant;
 use tiercert_types::{Height, Level, Record, State};
 
 use crate::{
@@ -110,7 +111,7 @@ async fn readiness_expires_without_the_protocol_thread() {
     let mut validator = Validator::start();
     validator.save_empty_blocks(2);
     let live = validator.open_stream(build_stream_request("from_height=3", None)).await;
-    validator.ledger.set_health(&build_health(None), Instant::now());
+    validator.ledger.set_health(&build_health(None), SteadyInstant::now());
     live.expect_error("no_quorum").await;
     for path in ["/v1/finality/latest", "/health/ready"] {
         validator.get(path).await.assert_error(503, "no_quorum");

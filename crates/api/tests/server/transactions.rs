@@ -1,10 +1,10 @@
 //! Submissions, retries and waits.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tiercert_api::Limits;
+use tiercert_api::{Limits, SteadyInstant};
 use tiercert_types::{
     Health, Level, MAX_PAYLOAD_BYTES, NotReadyReason, Refusal, State, Transaction, TransactionProof,
 };
@@ -97,7 +97,7 @@ async fn waits_end_when_readiness_expires_without_the_protocol_thread() {
         |transaction| validator.spawn_request(build_submission("?wait=full&timeout_ms=20000", transaction));
     let requests: Vec<_> = transactions.iter().map(spawn).collect();
     validator.wait_for_metric(WAITS, 2.0).await;
-    validator.ledger.set_health(&build_health(None), Instant::now() + Duration::from_millis(200));
+    validator.ledger.set_health(&build_health(None), SteadyInstant::now() + Duration::from_millis(200));
     for request in requests {
         request.await.unwrap().assert_error(503, "no_quorum");
     }

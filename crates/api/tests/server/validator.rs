@@ -6,12 +6,12 @@ use std::{
     os::unix::fs::FileExt,
     sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
-use tiercert_api::{Command, Ledger, Limits, serve};
+use tiercert_api::{Command, Ledger, Limits, SteadyInstant, serve};
 use tiercert_crypto::{Verifier, testing::TestChain};
 use tiercert_storage::Writer;
 use tiercert_types::{
@@ -124,7 +124,7 @@ impl Validator {
             tiercert_storage::open(directory.path(), chain.genesis.chain_id, ValidatorIndex(2)).unwrap();
         let index = Arc::<RwLock<TransactionIndex>>::default();
         let ledger = Ledger::new(chain.genesis.clone(), ValidatorIndex(2), reader, index.clone(), None);
-        ledger.set_health(&build_health(None), Instant::now() + READY_DURATION);
+        ledger.set_health(&build_health(None), SteadyInstant::now() + READY_DURATION);
 
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
@@ -149,7 +149,7 @@ impl Validator {
     }
 
     pub fn set_health(&self, health: &Health) {
-        self.ledger.set_health(health, Instant::now() + READY_DURATION);
+        self.ledger.set_health(health, SteadyInstant::now() + READY_DURATION);
     }
 
     pub fn set_state(&self, state: State) {

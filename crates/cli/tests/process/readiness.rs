@@ -1,7 +1,7 @@
 //! A validator that may be out of date refuses, instead of giving a wrong answer.
 
 use std::{
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -24,6 +24,56 @@ fn assert_refusing(api_url: &str) {
         let (code, body) = send_request(&format!("{api_url}/{path}"), body);
         assert_eq!(code, 503, "{path}: {body}");
     }
+}
+
+/// Once the file `slowed` exists, the clocks for which `IS_SLOWED` holds run at `RATE_PERCENT` of their rate.
+const SLOW_CLOCK_SOURCE: &str = r#"
+    #include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    static long read_clock_ns(clockid_t clock) {
+        struct timespec time;
+        syscall(SYS_clock_gettime, clock, &time);
+        return time.tv_sec * 1000000000 + time.tv_nsec;
+    }
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        static long start_ns[CLOCK_BOOTTIME + 1];
+        long now_ns = read_clock_ns(clock);
+        if ((IS_SLOWED) && access("slowed", F_OK) == 0) {
+            __sync_bool_compare_and_swap(&start_ns[clock], 0, read_clock_ns(clock));
+            now_ns = start_ns[clock] + (read_clock_ns(clock) - start_ns[clock]) * RATE_PERCENT / 100;
+        }
+        *time = (struct timespec){now_ns / 1000000000, now_ns % 1000000000};
+        return 0;
+    }
+"#;
+
+/// Slows the clocks in `clock_names` on validator 0, stops the others, and checks the bound G of P5.
+fn check_readiness_with_slow_clocks(clock_names: &[&str], rate_percent: u32) {
+    let mut cluster = TestCluster::start(4);
+    let condition =
+        Vec::from_iter(clock_names.iter().map(|name| format!("clock == CLOCK_{name}"))).join(" || ");
+    let source =
+        format!("#define IS_SLOWED {condition}\n#define RATE_PERCENT {rate_percent}\n{SLOW_CLOCK_SOURCE}");
+    fs::write(cluster.workspace.get_path("slow.c"), source).unwrap();
+    let _process =
+        cluster.restart_in_shell(0, "cc -shared -fPIC -o slow.so slow.c && export LD_PRELOAD=./slow.so");
+    fs::write(cluster.workspace.get_path("slowed"), "").unwrap();
+    cluster.processes.kill(&[1, 2, 3]);
+    thread::sleep(Duration::from_secs(3));
+    assert_refusing(&cluster.get_api_url(0));
+}
+
+/// A time daemon slews these clocks. `rate_percent` is below chrony's 92, which matters only while blocks arrive late.
+#[test]
+fn a_slewed_clock_does_not_prolong_readiness() {
+    check_readiness_with_slow_clocks(&["REALTIME", "MONOTONIC", "BOOTTIME"], 25);
+}
+
+/// These clocks stop while the host is suspended.
+#[test]
+fn a_suspend_does_not_prolong_readiness() {
+    check_readiness_with_slow_clocks(&["MONOTONIC", "MONOTONIC_RAW"], 0);
 }
 
 /// Validator 6 gets newer certificates twice, first from validator 5 and then from validator 4. All are old.

@@ -10,11 +10,9 @@ use tiercert_types::Bitmap;
 use crate::{
     config::Config,
     message::{AnswerGroup, Fact},
-    time::Time,
+    time::{DRIFT_DIVISOR, Time},
 };
 
-/// The monotonic clock loses at most 1 us in this many: 100 ppm.
-const DRIFT_DIVISOR: i64 = 10_000;
 /// Clocks that differ by less agree.
 const TOLERANCE_US: i64 = 150_000;
 /// A ping may be a lie, so it adds at most this to the error that a survey has shown.
@@ -178,6 +176,16 @@ mod tests {
         let mut clock = build_clock();
         clock.record_ping(build_reading(0, 0));
         assert_eq!(clock.get_error_us(build_time(0, 101)), 2_000_000);
+    }
+
+    /// No time daemon corrects the rate of the monotonic clock.
+    #[test]
+    fn oscillator_error_of_500_ppm_is_no_clock_error() {
+        for monotonic_s in [9995, 10_005] {
+            let mut clock = build_clock();
+            clock.record_slot(100_000, build_time(0, 100));
+            assert_eq!(clock.get_error_us(build_time(monotonic_s, 10_100)), 0, "monotonic_s {monotonic_s}");
+        }
     }
 
     #[test]
