@@ -8,7 +8,7 @@ Each test was therefore run on more seeds with and without the gate, and a faili
 | `restart_at_the_peak_load_does_not_limit_the_blocks` | 0; 1 of 20 | The speed of a catch-up counted only consecutive heights. Ten fetched blocks waited for one late answer when the sample ended | They count |
 | `one_slow_sample_of_a_catch_up_does_not_limit_the_blocks` | 0; 0 of 20 | Not reproduced. It is the same scenario and figure | |
 | `lost_shares_are_repeated_quickly_after_slow_disks_recover` | 1; 1 of 600 | Quick syncs reset the samples only after three stalls. Two were lowered to 150 ms, which kept `hedge_us` at 1.2 s | A stall is lowered to 16 quick syncs |
-| `overload_leaves_validators_ready_at_long_intervals` | 0; 0 of 256 | Not reproduced, and so not traced | |
+| `overload_leaves_validators_ready_at_long_intervals` | 0 of 800 with the gate | Not reproduced, and so not traced | |
 | `region_does_not_fall_further_behind_with_udp_blocked_and_1_percent_loss` | 1; 7 of 40 | Two, below | One block at a time from an overdue peer, and one query for several held messages |
 | `star_that_never_stalls_stays_ready_and_ends_its_queries_with_the_cut` | Its one seed, with the gate | The hub's budget is exhausted, and queries and relayed confirmations were routed too | Neither is routed |
 | `catch_up_with_full_blocks_does_not_pause_at_100_mbit_s` | 0; 1 of 10 | Small blocks overtook one of 8 MB and shortened its timeout, so it was requested nine times | They are no sample of the duration. Then 0 of 20 miss, and the duplicate bytes fall from 17% to 8% in the median |
@@ -21,6 +21,16 @@ Fixing that alone left 3 misses in 60 seeds.
 
 **The star.** A routed vote now leaves at once, since each hop has its own gate. That raised the ready samples from 91 to 94 of 100, and not routing relayed confirmations to 97.
 The limit is 95, and 2 of 16 other seeds miss it. With the gate always open and those confirmations routed, 3 of 8 did. Certificates between leaves are 30% of the hub's load.
+
+## What still misses
+
+Each test passes on its own seeds. The fixes removed the traced causes, but further seeds of the final version miss about as often as before.
+
+| Test | Misses | Cause |
+|---|---|---|
+| The restart at the peak load | 1 of 20 | The first stored block is empty, so the sample starts before the paths reach their rate. Starting it after 128 KiB was not tried |
+| The lost shares | 1 of 600 | A combiner has had only one quick sync, and still waits 1 s for a member that does not vote |
+| UDP blocked | 8 of 60, with a median lag of 20 heights against 16 without the gate | The added messages, as above |
 
 ## The cost of the gate
 
