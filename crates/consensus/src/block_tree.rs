@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Every block is *proven* (prepared, final or an ancestor of such a block), or the voter found it valid. So
 //!   a faulty validator cannot make the tree grow.
-//! - A block is final only if it or a descendant has a preliminary certificate: evidence of t vote keys.
+//! - A block is final only if it or a descendant has a preliminary certificate or t close votes: evidence of t vote keys.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Block, Certificate, Hash, Header, Height, Record, Statement, View};
+use tiercert_types::{Block, BlockKind, Certificate, Hash, Header, Height, Record, Statement, View};
 
 use crate::verified::Verified;
 
@@ -56,6 +56,8 @@ pub struct BlockTree {
     prepared: BTreeMap<View, Verified<Certificate>>,
     skipped: BTreeMap<View, Verified<Certificate>>,
     committed: BTreeMap<Height, Verified<Certificate>>,
+    /// The close votes that made the last block of the epoch final.
+    closed: Option<Verified<Certificate>>,
     final_hashes: BTreeMap<Height, Hash>,
     highest_view: View,
     unlogged_certificates: BTreeSet<Statement>,
@@ -66,7 +68,9 @@ pub struct BlockTree {
 
 fn get_block_hash(certificate: &Certificate) -> Option<Hash> {
     match certificate.statement {
-        Statement::Prepare { block_hash, .. } | Statement::Commit { block_hash, .. } => Some(block_hash),
+        Statement::Prepare { block_hash, .. }
+        | Statement::Commit { block_hash, .. }
+        | Statement::Close { block_hash, .. } => Some(block_hash),
         Statement::Skip { .. } | Statement::Store { .. } => None,
     }
 }
@@ -85,6 +89,7 @@ impl BlockTree {
             prepared: BTreeMap::new(),
             skipped: BTreeMap::new(),
             committed: BTreeMap::new(),
+            closed: None,
             final_hashes: BTreeMap::new(),
             unlogged_certificates: BTreeSet::new(),
             unlogged_blocks: BTreeSet::new(),
@@ -138,12 +143,23 @@ impl BlockTree {
         self.skipped.get(&view)
     }
 
+    pub fn get_close_certificate(&self) -> Option<&Verified<Certificate>> {
+        self.closed.as_ref()
+    }
+
+    /// Returns the last block from which the closing block with `hash` descends, if all blocks between them are held.
+    pub fn find_last_block(&self, hash: &Hash) -> Option<&Arc<Block>> {
+        std::iter::successors(self.get_block(hash), |block| self.get_block(&block.header.parent_hash))
+            .find(|block| block.commitments.kind != BlockKind::Closing)
+    }
+
     /// Returns the certificate that the tree holds for exactly `statement`.
     pub fn get_certificate(&self, statement: &Statement) -> Option<&Verified<Certificate>> {
         let certificate = match statement {
             Statement::Prepare { view, .. } => self.prepared.get(view),
             Statement::Skip { view } => self.skipped.get(view),
             Statement::Commit { height, .. } => self.committed.get(height),
+            Statement::Close { .. } => self.closed.as_ref(),
             Statement::Store { .. } => None,
         };
         certificate.filter(|certificate| certificate.statement == *statement)
@@ -157,6 +173,9 @@ impl BlockTree {
             Statement::Skip { view } => view <= root_view || self.skipped.contains_key(&view),
             Statement::Commit { height, .. } => {
                 height <= self.get_root_height() || self.committed.contains_key(&height)
+            }
+            Statement::Close { height, block_hash, .. } => {
+                height <= self.get_root_height() || self.get_final_hash(height) == Some(block_hash)
             }
             Statement::Store { .. } => true,
         }
@@ -285,6 +304,10 @@ impl BlockTree {
             Statement::Skip { view } => drop(self.skipped.insert(view, certificate)),
             Statement::Commit { height, block_hash } => {
                 self.committed.insert(height, certificate);
+                self.mark_final(BlockId { height, block_hash });
+            }
+            Statement::Close { height, block_hash, .. } => {
+                self.closed = Some(certificate);
                 self.mark_final(BlockId { height, block_hash });
             }
             Statement::Store { .. } => {}

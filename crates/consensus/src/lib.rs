@@ -32,8 +32,8 @@ pub use recovery::{FLOOR_DISTANCE, Phase, Recovery, RecoveryEvent};
 pub use schedule::{REPORT_VIEW_COUNT, Schedule, compute_proposer_order};
 pub use slots::SlotSchedule;
 pub use validity::{
-    CLOCK_SKEW_MS, MAX_PENDING_DEPTH, ProposalError, ValidBlock, Validation, find_parent, get_pending_depth,
-    is_includable, is_recent_evidence,
+    CLOCK_SKEW_MS, MAX_PENDING_DEPTH, ProposalError, ValidBlock, Validation, Violation, find_parent,
+    get_pending_depth, is_includable, is_recent_evidence,
 };
 pub use verified::{Verified, Verify};
 pub use voter::{Action, Event, Voter, can_conflict};

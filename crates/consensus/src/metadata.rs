@@ -1,13 +1,14 @@
-//! The content of a block's metadata, and its four encodings.
+//! The content of a block's metadata, and its five encodings.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Bitmap, Hash};
+use bytes::Bytes;
+use tiercert_types::{Bitmap, Commitments, Hash};
 
 /// The length of the cursor, with which the two unversioned forms start.
 const CURSOR_BYTES: usize = 12;
 const REDRAWS_BYTES: usize = 16;
 
-/// Versions 3 and 4 start with their number. The others are known by their length, which no later version may have.
+/// Version 5 has a prefix of its own, and versions 3 and 4 start with their number. The others are known by their length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MetadataVersion {
     /// A cursor, the report, the parent's report and a list of proposers.
@@ -17,11 +18,16 @@ pub(crate) enum MetadataVersion {
     /// As version 4, without `nonce_root`.
     V3 = 3,
     V4 = 4,
+    /// As version 4, after the [`Commitments`].
+    V5 = 5,
 }
 
 impl MetadataVersion {
     /// `bitmap_bytes` is the length of a [`Bitmap`] over all validators.
     pub(crate) fn detect(bytes: &[u8], bitmap_bytes: usize) -> Option<Self> {
+        if Commitments::split_metadata(bytes).is_some() {
+            return Some(Self::V5);
+        }
         match bytes.len().checked_sub(CURSOR_BYTES + 3 * (size_of::<u32>() + bitmap_bytes)) {
             Some(0) => Some(Self::V1),
             Some(REDRAWS_BYTES) => Some(Self::V2),
@@ -45,6 +51,7 @@ pub struct Metadata {
 }
 
 impl Metadata {
+    /// That of the root of any epoch, in which all validators are active.
     pub fn for_genesis(validator_count: usize) -> Self {
         Self::from_reports(Bitmap::full(validator_count), Bitmap::full(validator_count))
     }
@@ -65,6 +72,7 @@ impl Metadata {
             }
             MetadataVersion::V3 => borsh::from_slice(&[&bytes[1..], &Hash::default().0].concat()).ok()?,
             MetadataVersion::V4 => borsh::from_slice(&bytes[1..]).ok()?,
+            MetadataVersion::V5 => borsh::from_slice(Commitments::split_metadata(bytes)?.1).ok()?,
         };
         [&metadata.report, &metadata.parent_report, &metadata.grandparent_report]
             .iter()
@@ -72,8 +80,8 @@ impl Metadata {
             .then_some(metadata)
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(MetadataVersion::V4 as u8, self)).expect("encoding into a vector cannot fail")
+    pub fn encode(&self, commitments: &Commitments) -> Bytes {
+        commitments.encode_metadata(self)
     }
 
     /// The validators from which proposers and roles are drawn. One block alone cannot remove a validator.

@@ -28,7 +28,7 @@ pub enum Phase {
     BelowFloor(View),
     /// The floor is passed, and its record is being synced.
     RecordingFloor,
-    /// Voting, after the first path.
+    /// Voting, after the first path or a confirmed entry into the epoch.
     Recovered,
     /// Voting above this view, after the second path.
     Resumed(View),
@@ -133,6 +133,12 @@ impl Recovery {
         if let Phase::BelowFloor(_) = self.phase {
             self.phase = Phase::RecordingFloor;
         }
+    }
+
+    /// A vote is logged after the floor, so voting need not wait for its sync.
+    pub(crate) fn confirm_entry(&mut self, floor: View) {
+        self.start_recording(floor);
+        self.phase = Phase::Recovered;
     }
 
     pub(crate) fn finish_recording(&mut self) {

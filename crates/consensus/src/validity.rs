@@ -3,7 +3,8 @@
 use std::{collections::HashSet, sync::Arc};
 
 use tiercert_types::{
-    Block, Certificate, Epoch, Hash, Header, IdHasher, MAX_BLOCK_EXPIRY_MS, Statement, TransactionIndex, View,
+    Block, BlockKind, Certificate, Epoch, Hash, Header, IdHasher, MAX_BLOCK_EXPIRY_MS, Statement,
+    TransactionIndex, View,
 };
 
 use crate::{
@@ -23,19 +24,38 @@ const MAX_UNCOUNTED_VIEWS: usize = 16;
 /// The highest age, in views or heights, of the votes that may make a validator active.
 const MAX_EVIDENCE_AGE: u64 = 8;
 
+/// The condition that a block violates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Violation {
+    /// Its parent does not satisfy rule 1.
+    Parent,
+    /// Its epoch, height or slot does not follow its parent's.
+    Position,
+    /// It ends the epoch in favour of another set than the ready change, or breaks the rule for closing blocks.
+    Kind,
+    Transactions,
+    Metadata,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProposalError {
-    Invalid,
+    Invalid(Violation),
     /// The block's slot has not come.
     Early,
     Missing(Missing),
-    /// The block may become valid when the root advances, or the transaction index is repaired.
+    /// The block may become valid when the root advances, the transaction index is repaired, or a change is ready.
     Deferred,
 }
 
 impl From<Missing> for ProposalError {
     fn from(missing: Missing) -> Self {
         Self::Missing(missing)
+    }
+}
+
+impl From<Violation> for ProposalError {
+    fn from(violation: Violation) -> Self {
+        Self::Invalid(violation)
     }
 }
 
@@ -49,7 +69,7 @@ pub fn find_parent(
 ) -> Result<&Arc<Block>, ProposalError> {
     let root_view = tree.get_root().header.get_view();
     if view <= root_view {
-        return Err(ProposalError::Invalid);
+        return Err(Violation::Parent.into());
     }
     for earlier_view in root_view.iter_through(view - 1).rev() {
         let prepared_hash = tree.get_prepared_hash(earlier_view);
@@ -57,13 +77,13 @@ pub fn find_parent(
             prepared_hash.filter(|&hash| expected_hash.is_none_or(|expected| expected == hash))
         {
             let is_descendant = tree.is_descendant(hash)?;
-            return tree.get_block(&hash).filter(|_| is_descendant).ok_or(ProposalError::Invalid);
+            return tree.get_block(&hash).filter(|_| is_descendant).ok_or(Violation::Parent.into());
         }
         if earlier_view > root_view && tree.get_skip_proof(earlier_view).is_none() {
             return Err(Missing::Proof(earlier_view).into());
         }
     }
-    Err(ProposalError::Invalid)
+    Err(Violation::Parent.into())
 }
 
 /// The expiry rule for a transaction in a block with `slot_time_ms`.
@@ -94,7 +114,9 @@ pub fn get_pending_depth(header: &Header, tree: &BlockTree, validator_count: usi
 /// Whether `votes` show that their signers ran shortly before the block with `header`.
 pub fn is_recent_evidence(votes: &Certificate, header: &Header) -> bool {
     let age = match votes.statement {
-        Statement::Prepare { view, .. } | Statement::Skip { view } => header.get_view().distance_from(view),
+        Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
+            header.get_view().distance_from(view)
+        }
         Statement::Commit { height, .. } | Statement::Store { height } => {
             header.get_height().distance_from(height)
         }
@@ -110,6 +132,8 @@ pub struct Validation<'a> {
     pub tree: &'a BlockTree,
     /// Every unexpired transaction up to the root of `tree`, or `None` while some are unknown.
     pub included: Option<&'a TransactionIndex>,
+    /// That of the change which the final blocks of this epoch show to be ready. An epoch has at most one.
+    pub next_epoch_hash: Option<Hash>,
     /// The wall clock, in milliseconds since the Unix epoch.
     pub now_ms: u64,
     /// Verifies an aggregate of any number of signers.
@@ -128,8 +152,9 @@ impl Validation<'_> {
             (find_parent(tree, header.get_view(), Some(header.parent_hash))?, tree.get_root());
         let Header { height, slot, .. } = parent.header;
         if header.get_epoch() != self.epoch || header.height != height + 1 || header.slot <= slot {
-            return Err(ProposalError::Invalid);
+            return Err(Violation::Position.into());
         }
+        self.check_kind(block, parent)?;
         let current_slot = self.slots.get_slot_at(self.now_ms + CLOCK_SKEW_MS);
         if header.slot > current_slot {
             return Err(ProposalError::Early);
@@ -141,14 +166,34 @@ impl Validation<'_> {
             return Err(ProposalError::Deferred);
         }
         let included = self.included.ok_or(ProposalError::Deferred)?;
-        let is_valid = block.transaction_ids.len() <= self.slots.get_max_transaction_count()
-            && self.has_valid_transactions(block, included)
-            && self.has_valid_metadata(block, &self.decode_metadata(parent)?, evidence);
-        if is_valid { Ok(ValidBlock(block.clone())) } else { Err(ProposalError::Invalid) }
+        if block.transaction_ids.len() > self.slots.get_max_transaction_count()
+            || !self.has_valid_transactions(block, included)
+        {
+            return Err(Violation::Transactions.into());
+        }
+        if !self.has_valid_metadata(block, &self.decode_metadata(parent)?, evidence) {
+            return Err(Violation::Metadata.into());
+        }
+        Ok(ValidBlock(block.clone()))
+    }
+
+    /// Only the ready change ends an epoch, and all descendants of its last block are empty closing blocks.
+    fn check_kind(&self, block: &Block, parent: &Block) -> Result<(), ProposalError> {
+        let is_allowed = match (parent.commitments.kind, block.commitments.kind) {
+            (BlockKind::Regular, BlockKind::Regular) => true,
+            (BlockKind::Regular, BlockKind::Last { next_epoch_hash }) => {
+                next_epoch_hash == self.next_epoch_hash.ok_or(ProposalError::Deferred)?
+            }
+            (BlockKind::Regular, BlockKind::Closing) => false,
+            (BlockKind::Last { .. } | BlockKind::Closing, kind) => {
+                kind == BlockKind::Closing && block.body.is_empty()
+            }
+        };
+        if is_allowed { Ok(()) } else { Err(Violation::Kind.into()) }
     }
 
     fn decode_metadata(&self, block: &Block) -> Result<Metadata, ProposalError> {
-        self.schedule.decode_metadata(&block.metadata).ok_or(ProposalError::Invalid)
+        self.schedule.decode_metadata(&block.metadata).ok_or(Violation::Metadata.into())
     }
 
     fn has_valid_transactions(&self, block: &Block, included: &TransactionIndex) -> bool {
@@ -168,7 +213,8 @@ impl Validation<'_> {
         let mut proven = parent.get_active();
         let recent = evidence.iter().filter(|votes| is_recent_evidence(votes, &block.header));
         recent.for_each(|votes| proven.union_with(&votes.aggregate.signers));
-        MetadataVersion::detect(&block.metadata, proven.as_bytes().len()) == Some(MetadataVersion::V4)
+        MetadataVersion::detect(&block.metadata, proven.as_bytes().len()) == Some(MetadataVersion::V5)
+            && block.commitments.executions.is_empty()
             && self.decode_metadata(block).is_ok_and(|metadata| {
                 let expected = self.schedule.build_metadata(parent, &block.header, metadata.report.clone());
                 metadata.report.is_subset(&proven)

@@ -9,13 +9,16 @@
 //! 4. On a timeout it votes to skip the view, unless it has cast a commit vote in it.
 //! 5. A validator that knows a block to be final casts the commit vote for it, whatever it did in that view.
 //!
+//! A voter serves one epoch. For a closing block, rule 3 casts a close vote, which names the epoch's last block. So a
+//! closing block is never final, and its height is left to the next epoch.
+//!
 //! A vote is durable before it is permitted, with the blocks and proofs that allowed it. A store vote is permitted
 //! once the blocks up to its height are durable.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use tiercert_types::{
-    DurableState, FinalBlock, Hash, Header, Height, Record, Statement, View, Vote, VoteKind,
+    BlockKind, DurableState, FinalBlock, Hash, Header, Height, Record, Statement, View, Vote, VoteKind,
 };
 
 use crate::{
@@ -119,6 +122,15 @@ impl Voter {
                 .filter(|statement| (is_trusted && vote.view > log.floor) || !can_conflict(statement, tree))
         });
         (voter, statements.flat_map(permit_vote).collect())
+    }
+
+    /// Starts an epoch without the restart rule. The caller guarantees that no earlier process of this validator has
+    /// voted in it, as when a final block of an earlier epoch covers a nonce of this process.
+    pub fn enter_epoch(threshold: usize, log: &DurableState, tree: &BlockTree) -> (Self, Vec<Action>) {
+        let (mut voter, floor) = (Self::restore(threshold, log, tree).0, tree.get_root().header.get_view());
+        voter.recovery.confirm_entry(floor);
+        let action = voter.persist(vec![Record::Floor(floor)], Unsynced::Floor);
+        (voter, vec![action])
     }
 
     pub fn get_recovery(&self) -> &Recovery {
@@ -292,7 +304,9 @@ impl Voter {
             RecoveryEvent::TreeChanged => {
                 let floor =
                     self.recovery.find_passed_floor(highest_view, tree.get_root().header.get_view())?;
-                let parent_hash = find_parent(tree, tree.get_view(), None).ok()?.hash;
+                let parent = find_parent(tree, tree.get_view(), None).ok()?;
+                // The next epoch may have begun. A floor would clear the mark of a log that lacks its votes there.
+                let parent_hash = (parent.commitments.kind == BlockKind::Regular).then_some(parent.hash)?;
                 self.recovery.start_recording(floor);
                 let mut records = tree.take_unlogged_records(parent_hash);
                 records.push(Record::Floor(floor));
@@ -322,13 +336,19 @@ impl Voter {
                             || self.unsynced.contains(&Unsynced::Vote(*statement)))
                 }
                 Statement::Store { height } => height > self.stored_height,
+                Statement::Close { view, .. } => {
+                    view > pruned_view.max(floor)
+                        && !self.has_voted(view, |kind| matches!(kind, VoteKind::Commit(_)))
+                }
             }
     }
 
     fn check_log(&mut self, statement: &Statement, tree: &BlockTree) -> Option<Action> {
         match *statement {
             _ if !self.lacks_vote(statement, tree) => None,
-            Statement::Prepare { .. } | Statement::Skip { .. } => Some(self.record_loss()),
+            Statement::Prepare { .. } | Statement::Skip { .. } | Statement::Close { .. } => {
+                Some(self.record_loss())
+            }
             Statement::Commit { height, .. } | Statement::Store { height } => {
                 self.unlogged_height = self.unlogged_height.max(height);
                 self.check_unlogged_height(tree)
@@ -360,7 +380,7 @@ fn is_first_release(FinalBlock { block, preliminary, .. }: &FinalBlock) -> bool 
 /// which block is final.
 pub fn can_conflict(statement: &Statement, tree: &BlockTree) -> bool {
     match *statement {
-        Statement::Prepare { .. } | Statement::Skip { .. } => true,
+        Statement::Prepare { .. } | Statement::Skip { .. } | Statement::Close { .. } => true,
         Statement::Commit { height, block_hash } => {
             block_hash != tree.get_root().hash && tree.get_final_hash(height) != Some(block_hash)
         }
@@ -380,7 +400,13 @@ fn bound_height(view: View, root: &Header) -> Height {
 fn get_statement(Vote { view, kind }: Vote, tree: &BlockTree) -> Option<Statement> {
     Some(match kind {
         VoteKind::Prepare(block_hash) => Statement::Prepare { view, block_hash },
-        VoteKind::Commit(block_hash) => BlockId::new(tree.get_block(&block_hash)?).to_statement(),
+        VoteKind::Commit(hash) => match tree.get_block(&hash)? {
+            block if block.commitments.kind == BlockKind::Closing => {
+                let BlockId { height, block_hash } = BlockId::new(tree.find_last_block(&hash)?);
+                Statement::Close { view, height, block_hash }
+            }
+            block => BlockId::new(block).to_statement(),
+        },
         VoteKind::Skip => Statement::Skip { view },
     })
 }

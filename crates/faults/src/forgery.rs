@@ -18,7 +18,9 @@ pub struct Forger {
 /// The same kind of statement for the previous view or height.
 fn get_earlier_statement(mut statement: Statement) -> Statement {
     let number = match &mut statement {
-        Statement::Prepare { view, .. } | Statement::Skip { view } => &mut view.0,
+        Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
+            &mut view.0
+        }
         Statement::Commit { height, .. } | Statement::Store { height } => &mut height.0,
     };
     *number = number.wrapping_sub(1);

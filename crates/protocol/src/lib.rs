@@ -48,6 +48,7 @@ mod topology;
 mod traces;
 mod validator;
 
+pub use chain::NextEpoch;
 pub use coding::{StripeLayout, StripeSet};
 pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
 pub use interface::{Input, Output, Setup, SyncId};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 pub use tiercert_consensus::Metadata;
-use tiercert_types::{Block, Header};
+use tiercert_types::{Block, Commitments, Header};
 
 use crate::config::Config;
 
@@ -15,7 +15,7 @@ pub const CONNECT_AHEAD_VIEWS: u64 = 5;
 /// Stands for the genesis as the parent of the first block.
 pub fn build_genesis_block(config: &Config) -> Arc<Block> {
     let metadata = Metadata::for_genesis(config.validator_count);
-    let mut block = Block::seal(Header::default(), metadata.encode().into(), []);
+    let mut block = Block::seal(Header::default(), metadata.encode(&Commitments::default()), []);
     block.hash = config.chain_id;
     Arc::new(block)
 }

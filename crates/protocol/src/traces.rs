@@ -53,7 +53,7 @@ impl Traces {
                 self.record_height(height, |trace| &mut trace.commit_sent_us, now)
             }
             Statement::Store { height } => self.record_height(height, |trace| &mut trace.store_sent_us, now),
-            Statement::Skip { .. } => {}
+            Statement::Skip { .. } | Statement::Close { .. } => {}
         }
     }
 

@@ -2,15 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tiercert_types::{Bitmap, Hash};
+use tiercert_types::{Bitmap, Commitments, Hash};
 
 /// The highest age, in views or heights, of the votes that may make a validator active.
 pub const MAX_EVIDENCE_AGE: u64 = 8;
-const VERSION: u8 = 4;
+const VERSION_PREFIX: [u8; 8] = [5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Metadata {
-    pub version: u8,
+    pub commitments: Commitments,
     pub report: Bitmap,
     pub parent_report: Bitmap,
     pub grandparent_report: Bitmap,
@@ -28,7 +28,7 @@ impl Metadata {
         let (grandparent_report, (pass_count, parent_pass_count, nonce_root)) =
             (parent_report.clone(), Default::default());
         Self {
-            version: VERSION,
+            commitments: Commitments::default(),
             report,
             parent_report,
             grandparent_report,
@@ -40,8 +40,13 @@ impl Metadata {
 
     /// The unversioned forms start with a cursor of 12 bytes, and version 3 lacks `nonce_root`.
     pub fn decode(mut bytes: &[u8]) -> Self {
-        let decode_version_3 = |_| borsh::from_slice(&[bytes, &Hash::default().0].concat());
-        borsh::from_slice(bytes).or_else(decode_version_3).unwrap_or_else(|_| {
+        let no_commitments =
+            borsh::to_vec(&Commitments::default()).expect("encoding into a vector cannot fail");
+        let fields = bytes
+            .strip_prefix(&VERSION_PREFIX)
+            .map_or_else(|| [&no_commitments, &bytes[1..]].concat(), Vec::from);
+        let decode_version_3 = |_| borsh::from_slice(&[&fields[..], &Hash::default().0].concat());
+        borsh::from_slice(&fields).or_else(decode_version_3).unwrap_or_else(|_| {
             let (_, report, parent_report): ([u8; 12], _, _) =
                 BorshDeserialize::deserialize(&mut bytes).expect("the protocol accepted the metadata");
             Self::from_reports(report, parent_report)
@@ -49,6 +54,6 @@ impl Metadata {
     }
 
     pub fn encode(&self) -> Bytes {
-        borsh::to_vec(self).expect("encoding into a vector cannot fail").into()
+        borsh::to_vec(&(VERSION_PREFIX, self)).expect("encoding into a vector cannot fail").into()
     }
 }

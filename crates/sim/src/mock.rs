@@ -66,6 +66,9 @@ fn hash_statement(statement: &Statement) -> u64 {
         Statement::Skip { view } => hash_words([2, view.0]),
         Statement::Commit { height, block_hash } => hash_digest(3, height.0, block_hash),
         Statement::Store { height } => hash_words([4, height.0]),
+        Statement::Close { view, height, block_hash } => {
+            hash_digest(9, hash_words([view.0, height.0]), block_hash)
+        }
     }
 }
 

@@ -73,7 +73,9 @@ impl Traffic {
         let classify_statement = |statement: &Statement| match statement {
             Statement::Prepare { .. } => (Self::PrepareVotes, Self::PrepareProofs),
             Statement::Skip { .. } => (Self::SkipVotes, Self::SkipProofs),
-            Statement::Commit { .. } => (Self::CommitVotes, Self::PreliminaryCertificates),
+            Statement::Commit { .. } | Statement::Close { .. } => {
+                (Self::CommitVotes, Self::PreliminaryCertificates)
+            }
             Statement::Store { .. } => (Self::StoreVotes, Self::SavedCertificates),
         };
         match message {

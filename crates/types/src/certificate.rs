@@ -10,29 +10,51 @@ use crate::{Bitmap, Block, Epoch, Hash, Header, Height, Signature, View};
 /// The subject of a vote. Each kind has its own domain tag, so no signature serves as another kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Statement {
-    Prepare { view: View, block_hash: Hash },
-    Skip { view: View },
-    Commit { height: Height, block_hash: Hash },
-    Store { height: Height },
+    Prepare {
+        view: View,
+        block_hash: Hash,
+    },
+    Skip {
+        view: View,
+    },
+    Commit {
+        height: Height,
+        block_hash: Hash,
+    },
+    Store {
+        height: Height,
+    },
+    /// Replaces the commit vote for the closing block of `view`. It names the last block from which that one descends.
+    Close {
+        view: View,
+        height: Height,
+        block_hash: Hash,
+    },
 }
 
 impl Statement {
     /// Returns the bytes that the validators of `epoch` sign.
     pub fn encode(&self, chain_id: &Hash, epoch: Epoch) -> Vec<u8> {
-        let (tag, number, block_hash): (&[u8], u64, &[u8]) = match self {
-            Self::Prepare { view, block_hash } => (b"tiercert/v1/prepare", view.0, &block_hash.0),
-            Self::Skip { view } => (b"tiercert/v1/skip", view.0, &[]),
-            Self::Commit { height, block_hash } => (b"tiercert/v1/commit", height.0, &block_hash.0),
-            Self::Store { height } => (b"tiercert/v1/store", height.0, &[]),
+        let (tag, numbers, block_hash): (&[u8], &[u64], &[u8]) = match self {
+            Self::Prepare { view, block_hash } => (b"tiercert/v1/prepare", &[view.0], &block_hash.0),
+            Self::Skip { view } => (b"tiercert/v1/skip", &[view.0], &[]),
+            Self::Commit { height, block_hash } => (b"tiercert/v1/commit", &[height.0], &block_hash.0),
+            Self::Store { height } => (b"tiercert/v1/store", &[height.0], &[]),
+            Self::Close { view, height, block_hash } => {
+                (b"tiercert/v1/close", &[view.0, height.0], &block_hash.0)
+            }
         };
-        [tag, &chain_id.0, &epoch.0.to_be_bytes(), &number.to_be_bytes(), block_hash].concat()
+        let mut bytes = [tag, &chain_id.0, &epoch.0.to_be_bytes()].concat();
+        bytes.extend(numbers.iter().flat_map(|number| number.to_be_bytes()));
+        bytes.extend(block_hash);
+        bytes
     }
 
     /// The view of a prepare or skip statement.
     pub fn get_view(&self) -> Option<View> {
         match self {
             Self::Prepare { view, .. } | Self::Skip { view } => Some(*view),
-            Self::Commit { .. } | Self::Store { .. } => None,
+            Self::Commit { .. } | Self::Store { .. } | Self::Close { .. } => None,
         }
     }
 }

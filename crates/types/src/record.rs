@@ -14,6 +14,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoteKind {
     Prepare(Hash),
+    /// For a closing block, this stands for the close vote.
     Commit(Hash),
     Skip,
 }
@@ -81,7 +82,9 @@ impl DurableState {
                 self.blocks.retain(|_, block| block.header.get_view() > header.get_view());
                 self.votes.retain(|vote| vote.view > header.get_view());
                 self.proofs.retain(|statement, _| match statement {
-                    Statement::Commit { height, .. } => *height > header.get_height(),
+                    Statement::Commit { height, .. } | Statement::Close { height, .. } => {
+                        *height > header.get_height()
+                    }
                     _ => statement.get_view() > Some(header.get_view()),
                 });
                 self.tip = Some(tip.clone());

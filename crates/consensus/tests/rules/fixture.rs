@@ -22,7 +22,7 @@ pub fn certify(statement: Statement) -> Verified<Certificate> {
 }
 
 pub fn build_genesis() -> Arc<Block> {
-    Arc::new(Block::seal(Header::default(), Metadata::for_genesis(4).encode().into(), []))
+    Arc::new(Block::seal(Header::default(), Metadata::for_genesis(4).encode(&Commitments::default()), []))
 }
 
 pub fn build_schedule() -> Schedule {
@@ -38,7 +38,7 @@ pub fn seal_child(
     let schedule = build_schedule();
     let metadata =
         schedule.build_metadata(&schedule.decode_metadata(&parent.metadata).unwrap(), &header, report);
-    Arc::new(Block::seal(header, metadata.encode().into(), transactions))
+    Arc::new(Block::seal(header, metadata.encode(&Commitments::default()), transactions))
 }
 
 pub fn build_header(parent: &Block, view: u64) -> Header {
@@ -71,6 +71,7 @@ pub struct Node {
     pub tree: BlockTree,
     pub log: DurableState,
     pub included: TransactionIndex,
+    pub next_epoch_hash: Option<Hash>,
 }
 
 impl Node {
@@ -78,7 +79,13 @@ impl Node {
         let root = log.tip.as_ref().map_or_else(build_genesis, |tip| tip.block.clone());
         let tree =
             BlockTree::restore(root, log.blocks.values().cloned(), log.proofs.keys().copied().map(certify));
-        Self { voter: Voter::restore(3, &log, &tree).0, tree, log, included: TransactionIndex::default() }
+        Self {
+            voter: Voter::restore(3, &log, &tree).0,
+            tree,
+            log,
+            included: TransactionIndex::default(),
+            next_epoch_hash: None,
+        }
     }
 
     pub fn start_voting() -> Self {
@@ -132,6 +139,7 @@ impl Node {
             schedule: &build_schedule(),
             tree: &self.tree,
             included: Some(&self.included),
+            next_epoch_hash: self.next_epoch_hash,
             now_ms: SLOTS.get_time_ms(CURRENT_SLOT),
             verify_votes: &|_| true,
         };

@@ -2,6 +2,7 @@
 
 mod block_tree;
 mod fixture;
+mod handover;
 mod recovery;
 mod schedule;
 mod voting;

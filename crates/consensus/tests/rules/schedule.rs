@@ -112,7 +112,8 @@ fn metadata_must_continue_the_parent_in_the_current_version() {
     let is_valid =
         |bytes: Vec<u8>| node.validate(&Arc::new(Block::seal(header.clone(), bytes.into(), []))).is_ok();
     let valid = Metadata::for_genesis(4);
-    assert!(is_valid(valid.encode()));
+    let encode = |metadata: &Metadata| metadata.encode(&Default::default()).to_vec();
+    assert!(is_valid(encode(&valid)));
     for metadata in [
         Metadata { report: Bitmap::from_indices(4, 0..2u32), ..valid.clone() },
         Metadata { parent_report: build_report(0), ..valid.clone() },
@@ -120,13 +121,18 @@ fn metadata_must_continue_the_parent_in_the_current_version() {
         Metadata { pass_count: 1, ..valid.clone() },
         Metadata { parent_pass_count: 1, ..valid.clone() },
     ] {
-        assert!(!is_valid(metadata.encode()), "{metadata:?}");
+        assert!(!is_valid(encode(&metadata)), "{metadata:?}");
     }
-    assert!(is_valid(Metadata { nonce_root: tiercert_types::Hash::compute(&[]), ..valid.clone() }.encode()));
-    assert!(!is_valid([&[5], &valid.encode()[1..]].concat()));
+    assert!(is_valid(encode(&Metadata { nonce_root: tiercert_types::Hash::compute(&[]), ..valid.clone() })));
+    assert!(!is_valid([&[6], &encode(&valid)[1..]].concat()));
+    let executions = vec![Default::default()];
+    assert!(!is_valid(
+        valid.encode(&tiercert_types::Commitments { executions, ..Default::default() }).into()
+    ));
+    let version_4 = borsh::to_vec(&(4u8, &valid)).unwrap();
     let version_3 = borsh::to_vec(&(3u8, [&valid.report; 3], 0u8, 0u8)).unwrap();
     let version_1 = borsh::to_vec(&(3u64, 0u32, [&valid.report; 3])).unwrap();
-    for bytes in [[&version_1[..], &[0; 16]].concat(), version_1, version_3] {
+    for bytes in [[&version_1[..], &[0; 16]].concat(), version_1, version_3, version_4] {
         assert_eq!(Metadata::decode(&bytes, 4, 3).as_ref(), Some(&valid));
         assert!(!is_valid(bytes));
     }

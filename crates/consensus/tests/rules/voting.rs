@@ -39,7 +39,7 @@ fn unproven_parent_is_never_reported_as_a_missing_block() {
     let mut node = Node::start_voting();
     let block = build_child(&build_child(&build_genesis(), 1, &[]), 2, &[]);
     node.insert_certificate(build_skip(1));
-    assert_eq!(node.validate(&block), Err(ProposalError::Invalid));
+    assert_eq!(node.validate(&block), Err(Violation::Parent.into()));
 }
 
 #[test]
@@ -66,10 +66,10 @@ fn valid_header_follows_its_parent_and_its_slot_has_come() {
     let validate = |header| node.validate(&seal_child(&build_genesis(), header, Bitmap::full(4), &[])).err();
     assert_eq!(validate(Header { slot: CURRENT_SLOT, ..header.clone() }), None);
     assert_eq!(validate(Header { slot: CURRENT_SLOT + 1, ..header.clone() }), Some(ProposalError::Early));
-    assert_eq!(validate(Header { slot: 0, ..header.clone() }), Some(ProposalError::Invalid));
-    assert_eq!(validate(Header { height: 2, ..header.clone() }), Some(ProposalError::Invalid));
-    assert_eq!(validate(Header { epoch: 1, ..header.clone() }), Some(ProposalError::Invalid));
-    assert_eq!(validate(Header { view: 0, ..header }), Some(ProposalError::Invalid));
+    assert_eq!(validate(Header { slot: 0, ..header.clone() }), Some(Violation::Position.into()));
+    assert_eq!(validate(Header { height: 2, ..header.clone() }), Some(Violation::Position.into()));
+    assert_eq!(validate(Header { epoch: 1, ..header.clone() }), Some(Violation::Position.into()));
+    assert_eq!(validate(Header { view: 0, ..header }), Some(Violation::Parent.into()));
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn block_with_too_many_transactions_gets_no_prepare_vote_but_can_be_final() {
     };
     let (mut node, oversized) = (Node::start_voting(), build_block(32_001));
     assert!(node.validate(&build_block(32_000)).is_ok());
-    assert_eq!(node.validate(&oversized), Err(ProposalError::Invalid));
+    assert_eq!(node.validate(&oversized), Err(Violation::Transactions.into()));
     node.advance_root(&oversized);
     assert_eq!(node.tree.get_root(), &oversized);
 }

@@ -19,7 +19,7 @@ use tiercert_types::{
 
 use self::{equivocation::Equivocation, pacemaker::Pacemaker};
 use crate::{
-    chain::Chain,
+    chain::{Chain, NextEpoch},
     config::Config,
     data::{Arrival, Proposals},
     interface::SyncId,
@@ -287,7 +287,15 @@ impl Agreement {
             if !is_judged {
                 match self.validate(block, proposals.get_evidence(&block.header), chain, timers) {
                     Ok(valid_block) => self.view_state.valid_block = Some(valid_block),
-                    Err(ProposalError::Invalid) => self.view_state.invalid_hashes.push(block.hash),
+                    Err(ProposalError::Invalid(violation)) => {
+                        tracing::warn!(
+                            proposer = block.header.proposer,
+                            view = block.header.view,
+                            ?violation,
+                            "a proposal is invalid"
+                        );
+                        self.view_state.invalid_hashes.push(block.hash)
+                    }
                     Err(ProposalError::Missing(missing)) => self.view_state.missing = Some(missing),
                     Err(ProposalError::Deferred) => {}
                     Err(ProposalError::Early) => {
@@ -318,6 +326,7 @@ impl Agreement {
             schedule: &self.config.schedule,
             tree: chain.get_tree(),
             included: chain.damage.is_index_complete().then_some(&included),
+            next_epoch_hash: chain.next_epoch.as_ref().map(NextEpoch::get_hash),
             now_ms: timers.now.wall_us / 1000,
             verify_votes: &|votes| self.verifier.verify_votes(votes),
         };

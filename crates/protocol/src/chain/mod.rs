@@ -5,6 +5,7 @@
 //! ```
 
 mod damage;
+mod next_epoch;
 mod retention;
 mod windows;
 
@@ -18,12 +19,13 @@ use tiercert_consensus::{
     BlockId, BlockTree, Missing, ProposalError, Verified, find_parent, get_pending_depth,
 };
 use tiercert_types::{
-    Bitmap, Block, Certificate, DurableState, FinalBlock, Hash, Header, Height, Record, SavedCertificate,
-    Statement, TransactionIndex, ValidatorIndex, View,
+    Bitmap, Block, BlockKind, Certificate, DurableState, FinalBlock, Hash, Header, Height, Record,
+    SavedCertificate, Statement, TransactionIndex, ValidatorIndex, View,
 };
 
 pub use self::{
     damage::Damage,
+    next_epoch::NextEpoch,
     retention::get_memory_size,
     windows::{VIEW_WINDOW, Windows},
 };
@@ -66,6 +68,7 @@ pub struct Chain {
     delivered_saved_height: Height,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     pub damage: Damage,
+    pub next_epoch: Option<NextEpoch>,
     /// The size of the catch-up's reorder buffer, which shares its bound with the saved blocks in the tree.
     fetched_bytes: usize,
     /// What keeps a proposal of the current view from being built.
@@ -101,6 +104,7 @@ impl Chain {
             delivered_saved_height: state.saved.as_ref().map_or(Height::ZERO, SavedCertificate::get_height),
             transaction_index,
             damage,
+            next_epoch: None,
             fetched_bytes: 0,
             missing: None,
             revision: 0,
@@ -172,6 +176,17 @@ impl Chain {
             self.get_proposer(view) == validator
                 || self.config.schedule.iter_candidates(view).next() == Some(validator)
         })
+    }
+
+    /// The kind of this validator's proposal that extends `parent`.
+    pub fn select_kind(&self, parent: &Block) -> BlockKind {
+        match (parent.commitments.kind, &self.next_epoch) {
+            (BlockKind::Last { .. } | BlockKind::Closing, _) => BlockKind::Closing,
+            (_, Some(next)) if next.is_due(self.get_preliminary_height()) => {
+                BlockKind::Last { next_epoch_hash: next.get_hash() }
+            }
+            _ => BlockKind::Regular,
+        }
     }
 
     pub fn get_missing(&self) -> Option<Missing> {
@@ -275,7 +290,9 @@ impl Chain {
     /// The view whose roles carry the votes on `statement`.
     pub fn get_statement_view(&self, statement: &Statement) -> View {
         let header = match statement {
-            Statement::Prepare { view, .. } | Statement::Skip { view } => return *view,
+            Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
+                return *view;
+            }
             Statement::Commit { height, block_hash } => self
                 .tree
                 .get_block(block_hash)
@@ -311,7 +328,7 @@ impl Chain {
             Statement::Prepare { view, block_hash } => {
                 self.tree.get_block(&block_hash).is_some_and(|block| block.header.get_view() == view)
             }
-            Statement::Commit { height, block_hash } => {
+            Statement::Commit { height, block_hash } | Statement::Close { height, block_hash, .. } => {
                 self.get_final_hash(height) == Some(block_hash)
                     || self
                         .tree
@@ -336,6 +353,9 @@ impl Chain {
             }
             Statement::Store { height } => height <= self.tree.get_final_height() + VIEW_WINDOW,
             Statement::Prepare { .. } | Statement::Skip { .. } => true,
+            Statement::Close { .. } => {
+                self.next_epoch.is_some() || self.latest.block.commitments.kind != BlockKind::Regular
+            }
         }
     }
 
@@ -392,6 +412,7 @@ impl Chain {
         });
         certificates.extend(preliminary.by_ref().take(MAX_ANSWER_COUNT));
         certificates.extend(preliminary.next_back());
+        certificates.extend(self.tree.get_close_certificate().cloned());
         certificates.extend(self.saved.clone().filter(|_| self.get_highest_saved() > progress.saved_height));
         let full = self.iter_full().filter(|proof| proof.block_id.height > progress.full_height);
         let full = full.take(MAX_ANSWER_COUNT).cloned().map(Message::Full);

@@ -72,7 +72,7 @@ impl Windows<'_> {
     /// Whether votes on the uncertified `statement` are collected.
     pub(super) fn is_open(&self, statement: &Statement) -> bool {
         match *statement {
-            Statement::Prepare { view, .. } | Statement::Skip { view } => {
+            Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
                 view.0.abs_diff(self.tree.get_view().0) <= VIEW_WINDOW
             }
             Statement::Commit { height, .. } => self.is_height_open(height),
@@ -89,7 +89,7 @@ impl Windows<'_> {
                 !self.is_far_behind() || view.saturating_add(RECENT_VIEW_COUNT) > self.tree.get_highest_view()
             }
             Statement::Commit { height, block_hash } => self.is_block_kept(BlockId { height, block_hash }),
-            Statement::Store { .. } => true,
+            Statement::Store { .. } | Statement::Close { .. } => true,
         }
     }
 

@@ -1,7 +1,7 @@
 //! Builds this validator's blocks.
 
 use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
-use tiercert_types::{Block, Certificate, Hash, Header};
+use tiercert_types::{Block, BlockKind, Certificate, Commitments, Hash, Header};
 
 use super::transactions::Transactions;
 use crate::{
@@ -37,8 +37,15 @@ pub fn seal_block(
     let (metadata, evidence) = overlay.build_metadata(&parent, &header, chain, context);
     let metadata = Metadata { nonce_root, ..metadata };
     let depth = chain.get_pending_depth(&header);
-    let selected = (depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
-        .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
-    let block = Block::seal_with_ids(header, metadata.encode().into(), selected.unwrap_or_default(), &[]);
+    let kind = chain.select_kind(&parent.block);
+    let selected =
+        (kind != BlockKind::Closing && depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
+            .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
+    let block = Block::seal_with_ids(
+        header,
+        metadata.encode(&Commitments::new(kind, &[])),
+        selected.unwrap_or_default(),
+        &[],
+    );
     (block, evidence, transactions.find_region_limit(context))
 }

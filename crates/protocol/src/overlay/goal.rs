@@ -10,12 +10,13 @@ pub enum GoalKind {
     Preliminary,
     Full,
     Saved,
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Goal {
     pub kind: GoalKind,
-    /// The view of a proof, and otherwise the height.
+    /// The view of a proof or of close votes, and otherwise the height.
     pub number: u64,
 }
 
@@ -25,6 +26,7 @@ impl Goal {
             Statement::Prepare { view, .. } | Statement::Skip { view } => (GoalKind::Proof, view.0),
             Statement::Commit { height, .. } => (GoalKind::Preliminary, height.0),
             Statement::Store { height } => (GoalKind::Saved, height.0),
+            Statement::Close { view, .. } => (GoalKind::Close, view.0),
         };
         Self { kind, number }
     }

@@ -39,6 +39,7 @@ fn is_useful(statement: &Statement, is_sent: bool, chain: &Chain) -> bool {
         Statement::Prepare { view, .. } | Statement::Skip { view } => {
             view > chain.get_tree().get_highest_view()
         }
+        Statement::Close { .. } => chain.needs_votes(statement),
         _ if chain.is_certified(statement) => !is_sent,
         Statement::Commit { height, block_hash } => chain.needs_own_commit(BlockId { height, block_hash }),
         Statement::Store { height } => !is_sent || height + 1 >= chain.get_full_height(),

@@ -124,14 +124,14 @@ impl Adversary {
         let parent = self.schedule.decode_metadata(&parent.metadata).expect("a prepared block is valid");
         let mut report = parent.get_active();
         self.steer_report(&mut report, header.get_view());
-        let metadata = self.schedule.build_metadata(&parent, header, report).encode();
+        let metadata = self.schedule.build_metadata(&parent, header, report).encode(&Default::default());
         let mut payload = self.rng.random::<[u8; 16]>().to_vec();
         payload.resize(PAYLOAD_BYTES, 0);
         let transaction = Transaction {
             payload: payload.into(),
             expires_at_ms: self.keys.genesis.get_slot_time_ms(header.slot),
         };
-        let block = Block::seal(header.clone(), metadata.into(), [&transaction]);
+        let block = Block::seal(header.clone(), metadata, [&transaction]);
         let (layout, stripes) =
             StripeLayout::encode(&block.body, &self.keys.genesis.parameters, self.keys.schemes.len());
         let proposal =

@@ -11,7 +11,9 @@ use crate::metadata::{MAX_EVIDENCE_AGE, Metadata};
 
 fn is_recent(votes: &Certificate, header: &Header) -> bool {
     let (number, current) = match votes.statement {
-        Statement::Prepare { view, .. } | Statement::Skip { view } => (view.0, header.view),
+        Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
+            (view.0, header.view)
+        }
         Statement::Commit { height, .. } | Statement::Store { height } => (height.0, header.height),
     };
     current.saturating_sub(number) <= MAX_EVIDENCE_AGE

@@ -67,6 +67,9 @@ impl Checker {
                 .blocks
                 .get(&block_hash)
                 .is_some_and(|block| is_unlogged(block.header.get_view(), VoteKind::Commit(block_hash))),
+            Statement::Close { view, .. } => {
+                self.find_prepared_hash(view).is_some_and(|hash| is_unlogged(view, VoteKind::Commit(hash)))
+            }
             // A current log records its floor before it has stored the blocks that an earlier disk held.
             Statement::Store { height } => {
                 height > log.get_tip_height()
@@ -89,12 +92,14 @@ impl Checker {
             signers.contains(requester) && self.lacks_vote(log, statement)
         };
         let is_conclusive = |votes: &&Certificate| match votes.statement {
-            Statement::Prepare { .. } | Statement::Skip { .. } => true,
+            Statement::Prepare { .. } | Statement::Skip { .. } | Statement::Close { .. } => true,
             // A floor above the tip may stand for damaged blocks, and then explains a missing vote at any height.
             _ if log.floor > get_tip_view(log) => false,
             // These are also cast below the floor. A store vote covers all lower heights.
             Statement::Commit { .. } => !sent.contains(&votes.statement),
-            Statement::Store { .. } => sent.range(votes.statement..).next().is_none(),
+            Statement::Store { .. } => {
+                sent.range(votes.statement..=Statement::Store { height: Height::MAX }).next().is_none()
+            }
         };
         // A peer keeps only its latest saved certificate, whatever its disk still holds.
         let is_retained = |(statement, _): &(Statement, &Bitmap)| {

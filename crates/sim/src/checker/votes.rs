@@ -168,6 +168,16 @@ impl Checker {
         }
     }
 
+    /// The block of `view` for which a quorum has sent prepare votes.
+    pub(super) fn find_prepared_hash(&self, view: View) -> Option<Hash> {
+        let first = Statement::Prepare { view, block_hash: Hash::default() };
+        let mut candidates = self.voters.range(first..).map_while(|(statement, voters)| match *statement {
+            Statement::Prepare { view: other, block_hash } if other == view => Some((block_hash, voters)),
+            _ => None,
+        });
+        candidates.find(|(_, voters)| voters.count() >= self.threshold).map(|(hash, _)| hash)
+    }
+
     fn has_voted(&self, voter: ValidatorIndex, statement: &Statement) -> bool {
         self.voters.get(statement).is_some_and(|voters| voters.contains(voter))
     }
@@ -195,7 +205,9 @@ impl Checker {
                 };
                 self.memory_budget.record_quorum(view, block.map(|block| &**block), self.keys.schemes.len());
             }
-            if let Statement::Commit { height, block_hash } = statement {
+            if let Statement::Commit { height, block_hash } | Statement::Close { height, block_hash, .. } =
+                statement
+            {
                 assert!(
                     self.assemble_certificate(statement, voters, level),
                     "a quorum on {statement:?} does not verify"
@@ -246,6 +258,9 @@ impl Checker {
             Statement::Commit { block_hash, .. } => {
                 let view = self.blocks.get(&block_hash).map_or(View::MAX, |block| block.header.get_view());
                 Vote { view, kind: VoteKind::Commit(block_hash) }
+            }
+            Statement::Close { view, .. } => {
+                Vote { view, kind: VoteKind::Commit(self.find_prepared_hash(view).unwrap_or_default()) }
             }
             Statement::Store { height } => {
                 if state.get_tip_height() < height {

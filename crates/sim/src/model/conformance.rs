@@ -60,7 +60,7 @@ pub enum Action {
 
 /// The real block for every [`Chain`].
 static BLOCKS: std::sync::LazyLock<BTreeMap<Chain, Arc<Block>>> = std::sync::LazyLock::new(|| {
-    let metadata = bytes::Bytes::from(consensus::Metadata::for_genesis(4).encode());
+    let metadata = consensus::Metadata::for_genesis(4).encode(&Default::default());
     let seal = |header| Arc::new(Block::seal(header, metadata.clone(), []));
     let mut blocks = BTreeMap::from([(Chain::GENESIS, seal(Header::default()))]);
     for view in 1..=MAX_VIEW {
@@ -165,6 +165,7 @@ impl Process {
                 let order = tiercert_types::ValidatorIndex::iter_all(4).collect();
                 let validation = consensus::Validation {
                     epoch: Epoch::ZERO,
+                    next_epoch_hash: None,
                     slots: SlotSchedule { origin_ms: 0, interval_ms: 1 },
                     schedule: &consensus::Schedule::new(order, THRESHOLD, 1),
                     tree: &self.tree,
